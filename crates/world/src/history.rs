@@ -1,0 +1,51 @@
+//! What a node tells an outside witness. The recorder adds the time and the node's id.
+
+use std::time::Duration;
+
+use hivemesh_ids::{CallId, ClientId, Fingerprint, PartId, PeerId, Version};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Op {
+    Forward,
+    Backward,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Event<'a> {
+    /// A call begins. A backward call has its forward call's `id`.
+    Ask { part: PartId, op: Op, id: CallId },
+    /// A call returns. `outcome` is `ok` or the error's name. Every `Ask` gets one.
+    Call { part: PartId, op: Op, id: CallId, outcome: &'static str, shown: Option<(Version, Fingerprint)> },
+    /// An owner applied `gradients`. `visits` counts their rows that were not all zero.
+    Step {
+        part: PartId,
+        parent: Version,
+        version: Version,
+        weights: Fingerprint,
+        gradients: &'a [(CallId, Version)],
+        visits: u64,
+    },
+    /// A new owner starts from `parent`, or from the initial weights.
+    Own { part: PartId, parent: Option<Version>, version: Version, weights: Fingerprint },
+    /// An owner gave its first answer of an epoch.
+    Answered { part: PartId, version: Version },
+    /// A holder has synced a checkpoint.
+    Stored { part: PartId, version: Version, weights: Fingerprint },
+    /// A council accepted a save, or a change of its holders.
+    Saved { part: PartId, version: Version, weights: Fingerprint, holders: &'a [PeerId] },
+    /// Every copy of the saved version `lost` is gone, and the part goes on from `resumed`.
+    Lost { part: PartId, lost: Version, resumed: Option<Version> },
+    /// A lookup returns.
+    Lookup { client: ClientId, took: Duration, hosts: &'a [PeerId] },
+}
+
+pub trait Recorder: Send + Sync + 'static {
+    fn record(&self, event: Event<'_>);
+}
+
+/// The recorder of a node that nobody watches.
+pub struct Unwatched;
+
+impl Recorder for Unwatched {
+    fn record(&self, _: Event<'_>) {}
+}

@@ -1,0 +1,118 @@
+//! Counters, gauges and histograms, for the status page and the lab's reports.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+type Name = Cow<'static, str>;
+
+/// Names and labels are static, so a stranger can't make them multiply.
+#[derive(Default)]
+pub struct Meter(Mutex<Readings>);
+
+/// Totals since the node started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Readings {
+    /// By name, then by label; the label is empty where there is only one.
+    pub counters: BTreeMap<Name, BTreeMap<Name, u64>>,
+    pub gauges: BTreeMap<Name, f64>,
+    pub histograms: BTreeMap<Name, Histogram>,
+}
+
+impl Meter {
+    pub fn count(&self, name: &'static str, label: &'static str, amount: u64) {
+        *self.0.lock().counters.entry(name.into()).or_default().entry(label.into()).or_default() += amount;
+    }
+
+    pub fn set(&self, name: &'static str, value: f64) {
+        self.0.lock().gauges.insert(name.into(), value);
+    }
+
+    pub fn observe(&self, name: &'static str, value: f64) {
+        self.observe_many(name, value, 1);
+    }
+
+    pub fn observe_many(&self, name: &'static str, value: f64, times: u64) {
+        self.0.lock().histograms.entry(name.into()).or_default().add(value, times);
+    }
+
+    pub fn readings(&self) -> Readings {
+        self.0.lock().clone()
+    }
+}
+
+impl Readings {
+    pub fn counter(&self, name: &str, label: &str) -> u64 {
+        self.counters.get(name).and_then(|labels| labels.get(label)).copied().unwrap_or(0)
+    }
+
+    /// A counter's sum over its labels.
+    pub fn total(&self, name: &str) -> u64 {
+        self.counters.get(name).map_or(0, |labels| labels.values().sum())
+    }
+}
+
+/// Buckets about 2% wide, whose edges include every whole number up to 64.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Histogram {
+    /// Keyed by the leading bits of the bucket's upper edge as an `f32`.
+    buckets: BTreeMap<u16, u64>,
+    pub count: u64,
+    pub sum: f64,
+    pub max: f64,
+}
+
+/// Leaves an `f32` its exponent and five bits of mantissa.
+const DROPPED_BITS: u32 = 18;
+
+impl Histogram {
+    /// Negative values and NaN count as zero.
+    pub fn add(&mut self, value: f64, times: u64) {
+        let value = if value > 0.0 { value } else { 0.0 };
+        let bucket = (value as f32).to_bits().div_ceil(1 << DROPPED_BITS) as u16;
+        *self.buckets.entry(bucket).or_default() += times;
+        self.count += times;
+        self.sum += value * times as f64;
+        self.max = self.max.max(value);
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        for (&bucket, count) in &other.buckets {
+            *self.buckets.entry(bucket).or_default() += count;
+        }
+        self.count += other.count;
+        self.sum += other.sum;
+        self.max = self.max.max(other.max);
+    }
+
+    /// Rounds up, so that a report never flatters a latency. Zero when empty.
+    pub fn quantile(&self, share: f64) -> f64 {
+        let rank = (share * self.count as f64).ceil() as u64;
+        let mut seen = 0;
+        for (&bucket, count) in &self.buckets {
+            seen += count;
+            if seen >= rank {
+                return f64::from(f32::from_bits(u32::from(bucket) << DROPPED_BITS)).min(self.max);
+            }
+        }
+        0.0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn quantiles_are_exact_for_small_whole_numbers_and_never_too_low() {
+        let mut whole = Histogram::default();
+        (0..=40).for_each(|value| whole.add(f64::from(value), 1));
+        assert_eq!((whole.quantile(0.0), whole.quantile(0.5), whole.quantile(1.0)), (0.0, 20.0, 40.0));
+
+        let mut fine = Histogram::default();
+        (1..=1000).for_each(|value| fine.add(f64::from(value) / 337.0, 1));
+        assert!((1.0..1.04).contains(&(fine.quantile(0.9) / (900.0 / 337.0))));
+    }
+}

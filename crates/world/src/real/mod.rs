@@ -1,0 +1,22 @@
+//! The real machine: the only place below the commands that reads its clock or opens its files.
+#![allow(clippy::disallowed_methods)]
+
+mod folder;
+mod runtime;
+mod udp;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+
+pub use folder::Folder;
+pub use runtime::TokioRuntime;
+pub use udp::Udp;
+
+use crate::history::Unwatched;
+use crate::{Disk, Rng, World};
+
+/// The world of an ordinary process. Call it inside a tokio runtime.
+pub fn world(disk: Arc<dyn Disk>) -> World {
+    World::new(Arc::new(TokioRuntime::current()), disk, Arc::new(Unwatched), Rng::from_os_rng())
+}

@@ -1,0 +1,56 @@
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Context, Poll, ready};
+
+use socket2::SockRef;
+use tokio::io::ReadBuf;
+use tokio::net::UdpSocket;
+
+use crate::Socket;
+
+/// A trainer's hosts all answer within a second; the system's default of 200 KB would drop some.
+const BUFFER_BYTES: usize = 4 << 20;
+
+pub struct Udp {
+    socket: UdpSocket,
+    address: SocketAddr,
+}
+
+impl Udp {
+    /// Call it inside a tokio runtime.
+    pub fn bind(address: SocketAddr) -> io::Result<Self> {
+        let socket = std::net::UdpSocket::bind(address)?;
+        socket.set_nonblocking(true)?;
+        // Systems cap these in different ways, and a smaller buffer only costs speed.
+        let _ = SockRef::from(&socket).set_recv_buffer_size(BUFFER_BYTES);
+        let _ = SockRef::from(&socket).set_send_buffer_size(BUFFER_BYTES);
+        Ok(Self { address: socket.local_addr()?, socket: UdpSocket::from_std(socket)? })
+    }
+}
+
+impl Socket for Udp {
+    fn send(&self, to: SocketAddr, packet: &[u8]) {
+        // Straight to the system: tokio's `try_send_to` refuses until its reactor has seen the socket.
+        let _ = SockRef::from(&self.socket).send_to(packet, &to.into());
+    }
+
+    fn poll_recv(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<(usize, SocketAddr)>> {
+        loop {
+            let mut filled = ReadBuf::new(buffer);
+            match ready!(self.socket.poll_recv_from(context, &mut filled)) {
+                Ok(from) => return Poll::Ready(Ok((filled.filled().len(), from))),
+                // Windows reports here that some earlier packet met a closed port.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
+                Err(error) => return Poll::Ready(Err(error)),
+            }
+        }
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.address
+    }
+}

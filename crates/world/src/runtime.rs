@@ -1,0 +1,21 @@
+use std::task::{Context, Poll};
+use std::time::{Instant, SystemTime};
+
+use futures::future::BoxFuture;
+
+/// A node's clock and its processors.
+pub trait Runtime: Send + Sync + 'static {
+    fn now(&self) -> Instant;
+    fn wall(&self) -> SystemTime;
+    /// A timer that fires once [`Runtime::now`] has reached `due`.
+    fn timer(&self, due: Instant) -> Box<dyn Timer>;
+    fn spawn(&self, work: BoxFuture<'static, ()>);
+    /// Runs `job` soon, where it can't delay the tasks given to [`Runtime::spawn`].
+    fn compute(&self, job: Box<dyn FnOnce() + Send>);
+}
+
+/// A timer that can be moved without a new allocation, as QUIC does for nearly every packet.
+pub trait Timer: Send + Sync + 'static {
+    fn reset(&mut self, due: Instant);
+    fn poll(&mut self, context: &mut Context<'_>) -> Poll<()>;
+}

@@ -1,0 +1,21 @@
+use std::io;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+
+/// The largest UDP payload in a 1,500-byte IPv4 packet.
+pub const PACKET_BYTES_MAX: usize = 1472;
+
+/// A node's one UDP socket.
+pub trait Socket: Send + Sync + 'static {
+    /// Never blocks or fails: a packet that can't be sent is lost, as it might be at any later hop.
+    fn send(&self, to: SocketAddr, packet: &[u8]);
+
+    /// The next packet's length and sender. Only one task may poll at a time.
+    fn poll_recv(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<(usize, SocketAddr)>>;
+
+    fn local_addr(&self) -> SocketAddr;
+}
