@@ -1,0 +1,23 @@
+//! What custody must know of a run.
+
+use hivemesh_ids::{PartId, PeerId};
+
+#[derive(Clone, Debug)]
+pub struct CustodyConfig {
+    pub parts: u32,
+    /// Parts from this one on are trunk shards. Training can't do without them, so they get more copies.
+    pub vital_from: u32,
+    /// The largest checkpoint of an expert, and of a shard.
+    pub checkpoint_bytes: (usize, usize),
+    /// The key that may re-found a council.
+    pub organiser: PeerId,
+    /// True only in the founder's first life.
+    pub found: bool,
+    pub disk_bytes_max: Option<u64>,
+}
+
+impl CustodyConfig {
+    pub(crate) fn checkpoint_bytes_of(&self, part: PartId) -> usize {
+        if part.0 < self.vital_from { self.checkpoint_bytes.0 } else { self.checkpoint_bytes.1 }
+    }
+}

@@ -1,0 +1,48 @@
+//! What custody can say about itself, for people and for the lab.
+
+use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+use serde::{Deserialize, Serialize};
+
+/// This node's view. It takes no I/O to get.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct CustodyStatus {
+    /// The parts that this node runs.
+    pub owned: Vec<PartId>,
+    /// Checkpoints on this node's disk, and their size.
+    pub copies_held: usize,
+    pub disk_bytes: u64,
+    /// The councils on which this node sits.
+    pub seats: Vec<SeatStatus>,
+    /// The age of the oldest update on this node that is not yet saved.
+    pub unsaved_age_s: f64,
+    /// What a person should know, in plain words. Empty when all is well.
+    pub troubles: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SeatStatus {
+    pub council: u16,
+    pub generation: u32,
+    pub leads: bool,
+    /// False while this node catches up.
+    pub votes: bool,
+    pub voters: Vec<PeerId>,
+    /// On the leader: the council is full, and each of its parts runs where it should.
+    pub settled: bool,
+}
+
+/// A version that its council has accepted as saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub version: Version,
+    pub weights: Fingerprint,
+    pub holders: Vec<PeerId>,
+}
+
+/// What a council says of one of its parts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartSurvey {
+    pub part: PartId,
+    pub owner: Option<PeerId>,
+    pub saved: Option<Saved>,
+}

@@ -1,0 +1,49 @@
+//! What custody asks of whoever runs the parts on this node.
+
+use std::time::Instant;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_ids::{Fingerprint, PartId, Version};
+
+/// Everything needed to carry on from one version of a part. Custody never looks inside `bytes`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Snapshot {
+    pub version: Version,
+    pub weights: Fingerprint,
+    pub bytes: Bytes,
+}
+
+/// Why a tenant would not take a part. The council then offers it to another node.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct InstallError(pub String);
+
+#[async_trait]
+pub trait Tenant: Send + Sync + 'static {
+    /// Takes the part as `version`: a new epoch, at the step of `from`, or at step 0 of the initial
+    /// weights. The tenant records `Event::Own`. It serves nothing until it is given a lease.
+    async fn install(
+        &self,
+        part: PartId,
+        version: Version,
+        from: Option<Snapshot>,
+    ) -> Result<(), InstallError>;
+
+    /// Cheap: custody asks often, to see whether there is anything to save.
+    fn version(&self, part: PartId) -> Option<Version>;
+
+    /// One version always gives the same weights.
+    async fn snapshot(&self, part: PartId) -> Option<Snapshot>;
+
+    /// Applies pending gradients and stops serving, for a handover. Only `install` undoes it.
+    async fn freeze(&self, part: PartId) -> Option<Snapshot>;
+
+    fn evict(&self, part: PartId);
+
+    /// The part may be served until `until`. A later call replaces an earlier one.
+    fn lease(&self, part: PartId, until: Instant);
+
+    /// The share of this node's capacity that the part uses.
+    fn load(&self, part: PartId) -> f32;
+}
