@@ -1,0 +1,191 @@
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{HEADER_BYTES, IN_FLIGHT_MAX, PACKET_BYTES_MAX, REORDER_HOLD};
+use crate::nat::Router;
+use crate::path::milliseconds;
+use crate::queue::Queue;
+use crate::{Host, Internet, Nat, address};
+
+/// A machine's own line.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Access {
+    pub up_mbps: f64,
+    pub down_mbps: f64,
+    /// The depth of each direction's queue.
+    pub queue_ms: f64,
+    pub nat: Nat,
+    /// How often the machine's public address has changed.
+    pub moves: u8,
+}
+
+impl Access {
+    pub fn open(up_mbps: f64, down_mbps: f64) -> Self {
+        Self { up_mbps, down_mbps, queue_ms: 200.0, nat: Nat::Open, moves: 0 }
+    }
+}
+
+/// Goes with a packet from [`Endpoint::send`] to [`Endpoint::accept`] on `host`, as early as you like.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    pub host: Host,
+    pub from: SocketAddrV4,
+    pub to: SocketAddrV4,
+    /// When the packet reaches the receiver's router.
+    pub arrives: Duration,
+}
+
+#[derive(Debug)]
+pub struct Delivery<P> {
+    pub from: SocketAddr,
+    pub due: Duration,
+    pub packet: P,
+}
+
+/// One machine's router, uplink and downlink, and the packets on their way to it.
+#[derive(Debug)]
+pub struct Endpoint<P> {
+    host: Host,
+    access: Access,
+    rng: ChaCha8Rng,
+    router: Router,
+    uplink: Queue,
+    downlink: Queue,
+    /// On ordinary paths, and on those under a spell.
+    lost_last: [bool; 2],
+    accepted: u64,
+    in_flight: BTreeMap<(Duration, u64), (Envelope, P)>,
+    in_downlink: VecDeque<Delivery<P>>,
+}
+
+impl<P: AsRef<[u8]>> Endpoint<P> {
+    /// `seed` decides which packets are lost and which ports the router picks.
+    pub fn new(host: Host, access: Access, seed: u64) -> Self {
+        Self {
+            host,
+            access,
+            rng: ChaCha8Rng::seed_from_u64(seed),
+            router: Router::default(),
+            uplink: Queue::default(),
+            downlink: Queue::default(),
+            lost_last: [false; 2],
+            accepted: 0,
+            in_flight: BTreeMap::new(),
+            in_downlink: VecDeque::new(),
+        }
+    }
+
+    pub fn access(&self) -> Access {
+        self.access
+    }
+
+    /// A new address or kind of router forgets every mapping.
+    pub fn set_access(&mut self, access: Access) {
+        if (access.moves, access.nat) != (self.access.moves, self.access.nat) {
+            self.router = Router::default();
+        }
+        self.access = access;
+    }
+
+    /// The address that the machine itself sees, which behind a router is of no use to anyone else.
+    pub fn local_address(&self) -> SocketAddr {
+        match self.access.nat {
+            Nat::Open => self.host.address(self.access.moves).into(),
+            Nat::PortRestricted | Nat::Symmetric => address::PRIVATE.into(),
+        }
+    }
+
+    /// An envelope for each copy of the packet that gets across: none, one or two.
+    pub fn send(
+        &mut self,
+        internet: &Internet,
+        now: Duration,
+        to: SocketAddr,
+        payload_bytes: usize,
+    ) -> impl Iterator<Item = Envelope> + use<P> {
+        let crossed = self.cross(internet, now, to, payload_bytes);
+        crossed.into_iter().flat_map(|(envelope, copies)| std::iter::repeat_n(envelope, copies))
+    }
+
+    fn cross(
+        &mut self,
+        internet: &Internet,
+        now: Duration,
+        to: SocketAddr,
+        payload_bytes: usize,
+    ) -> Option<(Envelope, usize)> {
+        let (host, SocketAddr::V4(to)) = (Host::at(to), to) else { return None };
+        if payload_bytes + HEADER_BYTES > PACKET_BYTES_MAX {
+            return None;
+        }
+        let Access { up_mbps, queue_ms, nat, moves, .. } = self.access;
+        let mut from = self.host.address(moves);
+        if nat != Nat::Open {
+            from.set_port(self.router.map(nat, now, to, &mut self.rng));
+        }
+        let departs = self.uplink.offer(now, payload_bytes, up_mbps, milliseconds(queue_ms))?;
+        let host = host.filter(|&host| !internet.blocks(self.host, host))?;
+
+        let spell = internet.spell_between(self.host, host);
+        let path = spell.unwrap_or(&internet.path);
+        let lost = &mut self.lost_last[usize::from(spell.is_some())];
+        *lost = path.loses(*lost, &mut self.rng);
+        if *lost {
+            return None;
+        }
+        let mut arrives = departs
+            + path.round_trip(internet.seed, self.host, host) / 2
+            + path.jitter(internet.seed, self.host, host, departs);
+        if self.rng.random::<f64>() < path.reorder {
+            arrives += REORDER_HOLD + milliseconds(path.jitter_ms);
+        }
+        let copies = 1 + usize::from(self.rng.random::<f64>() < path.duplicate);
+        Some((Envelope { host, from, to, arrives }, copies))
+    }
+
+    pub fn accept(&mut self, envelope: Envelope, packet: P) {
+        if self.in_flight.len() < IN_FLIGHT_MAX {
+            self.accepted += 1;
+            self.in_flight.insert((envelope.arrives, self.accepted), (envelope, packet));
+        }
+    }
+
+    /// When to call [`Endpoint::deliver`] next, unless something else is accepted first.
+    pub fn next_due(&self) -> Option<Duration> {
+        self.in_downlink.front().map(|delivery| delivery.due).or_else(|| {
+            let (envelope, packet) = self.in_flight.values().next()?;
+            Some(self.downlink.finish(envelope.arrives, packet.as_ref().len(), self.access.down_mbps))
+        })
+    }
+
+    /// The next packet that is through the downlink by `now`.
+    pub fn deliver(&mut self, now: Duration) -> Option<Delivery<P>> {
+        let Access { down_mbps, queue_ms, .. } = self.access;
+        while let Some(first) = self.in_flight.first_entry().filter(|first| first.key().0 <= now) {
+            let (envelope, packet) = first.remove();
+            if !self.admits(&envelope) {
+                continue;
+            }
+            let bytes = packet.as_ref().len();
+            let due = self.downlink.offer(envelope.arrives, bytes, down_mbps, milliseconds(queue_ms));
+            self.in_downlink.extend(due.map(|due| Delivery { from: envelope.from.into(), due, packet }));
+        }
+        self.in_downlink.pop_front_if(|delivery| delivery.due <= now)
+    }
+
+    fn admits(&self, envelope: &Envelope) -> bool {
+        let own = self.host.address(self.access.moves);
+        match self.access.nat {
+            Nat::Open => envelope.to == own,
+            Nat::PortRestricted | Nat::Symmetric => {
+                envelope.to.ip() == own.ip()
+                    && self.router.admits(envelope.arrives, envelope.from, envelope.to.port())
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! A home router: it rewrites ports, and lets in only replies.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::MAPPING_LIFE;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Nat {
+    /// No router: anyone may send to the machine's own address.
+    #[default]
+    Open,
+    /// One public port for all peers, open to each address and port that we have lately sent to.
+    PortRestricted,
+    /// As above, but with a different public port for each peer.
+    Symmetric,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Mapping {
+    port: u16,
+    opened: Duration,
+    /// Only what we send keeps a mapping alive.
+    expires: Duration,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Router {
+    by_peer: BTreeMap<SocketAddrV4, Mapping>,
+    latest: Option<Mapping>,
+    swept: Duration,
+}
+
+impl Router {
+    /// The public port from which a packet to `peer` leaves.
+    pub fn map(&mut self, nat: Nat, now: Duration, peer: SocketAddrV4, rng: &mut impl Rng) -> u16 {
+        if now > self.swept + MAPPING_LIFE {
+            self.by_peer.retain(|_, mapping| mapping.expires > now);
+            self.swept = now;
+        }
+        let alive = |mapping: &Mapping| mapping.expires > now;
+        let own = self.by_peer.get(&peer).copied().filter(alive);
+        let shared = self.latest.filter(alive).filter(|_| nat == Nat::PortRestricted);
+        let mapping = Mapping {
+            port: own.or(shared).map_or_else(|| rng.random_range(10_000..60_000), |mapping| mapping.port),
+            opened: own.map_or(now, |mapping| mapping.opened),
+            expires: now + MAPPING_LIFE,
+        };
+        self.by_peer.insert(peer, mapping);
+        self.latest = Some(mapping);
+        mapping.port
+    }
+
+    pub fn admits(&self, at: Duration, peer: SocketAddrV4, port: u16) -> bool {
+        let fits =
+            |mapping: &Mapping| mapping.port == port && (mapping.opened..mapping.expires).contains(&at);
+        self.by_peer.get(&peer).is_some_and(fits)
+    }
+}
