@@ -10,6 +10,14 @@ pub trait Socket: Send + Sync + 'static {
     /// Never blocks or fails: a packet that can't be sent is lost, as it might be at any later hop.
     fn send(&self, to: SocketAddr, packet: &[u8]);
 
+    /// Like `send`, but from another port of this machine, where nothing listens. Only a peer that
+    /// strangers can reach receives it, which is how peers test their routers.
+    ///
+    /// The default suits networks that have no routers.
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        self.send(to, packet);
+    }
+
     /// The next packet's length and sender. Only one task may poll at a time.
     fn poll_recv(
         &self,

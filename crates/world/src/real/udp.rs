@@ -34,6 +34,12 @@ impl Socket for Udp {
         let _ = SockRef::from(&self.socket).send_to(packet, &to.into());
     }
 
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        if let Ok(socket) = std::net::UdpSocket::bind((self.address.ip(), 0)) {
+            let _ = socket.send_to(packet, to);
+        }
+    }
+
     fn poll_recv(
         &self,
         context: &mut Context<'_>,

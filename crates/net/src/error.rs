@@ -1,0 +1,49 @@
+use thiserror::Error;
+
+/// Why a call has no reply. After `Timeout`, `Unreachable`, `Malformed` or `Closed` the peer may or
+/// may not have served the request; after the others it has not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum CallError {
+    #[error("the peer did not answer in time")]
+    Timeout,
+    /// Worth another try later.
+    #[error("this node's link or the peer is too busy to carry the call in time")]
+    Busy,
+    /// Worth another try once the peer's contact has been refreshed.
+    #[error("the peer can't be reached at any address known here")]
+    Unreachable,
+    /// Worth another try if the peer has only just started.
+    #[error("the peer does not serve this kind of call")]
+    Unserved,
+    #[error("the request is larger than this kind of call allows")]
+    TooLarge,
+    #[error("the request or its reply could not be read; check that both nodes run the same version")]
+    Malformed,
+    #[error("the organiser has banned this node or the peer")]
+    Banned,
+    #[error("this node is shutting down")]
+    Closed,
+}
+
+/// Why an address gave no connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+pub enum DialError {
+    #[error("nothing answered at that address; check your connection, or ask a member for a fresh invite")]
+    NoAnswer,
+    #[error("the node at that address belongs to a different run; ask a member for a fresh invite")]
+    WrongRun,
+    #[error(
+        "the node at that address speaks protocol {theirs} and this one {ours}; install the run's version"
+    )]
+    WrongVersion { ours: u8, theirs: u8 },
+    #[error("the organiser has banned this node, or the one at that address")]
+    Banned,
+    #[error("that address is this node's own; give another member's")]
+    Myself,
+    #[error("this node is shutting down")]
+    Closed,
+}
+
+#[derive(Debug, Error)]
+#[error("could not set up encryption ({0}); please report this as a bug")]
+pub struct StartError(pub(crate) String);
