@@ -1,0 +1,162 @@
+//! Many machines in one process, on virtual time. The same seed gives the same run.
+//!
+//! ```
+//! # use std::time::Duration;
+//! hivemesh_testbed::run(7, |bed| async move {
+//!     let machine = bed.machine();
+//!     let (world, _socket) = machine.boot();
+//!     machine.run(world.sleep(Duration::from_secs(3600))).await;
+//!     assert_eq!(bed.now(), Duration::from_secs(3600));
+//! });
+//! ```
+//!
+//! There is no tokio runtime here: tokio's channels, locks and `select!` work, but its timers and
+//! `spawn` don't, which is how code that goes round its `World` is found out.
+
+mod clock;
+mod disk;
+mod life;
+mod limits;
+mod machine;
+mod network;
+mod scheduler;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::channel::oneshot;
+use hivemesh_world::{Rng, Timer};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+
+pub use disk::{DiskSnapshot, SimDisk};
+pub use machine::Machine;
+pub use network::Links;
+
+use clock::Clock;
+use network::Network;
+use scheduler::{Process, Scheduler};
+
+/// Runs `test` to its end. A panic in any task of any machine fails it.
+pub fn run<F: Future>(seed: u64, test: impl FnOnce(Testbed) -> F) -> F::Output {
+    let bed = Testbed::new(seed);
+    let result = bed.0.scheduler.block_on(test(bed.clone()));
+    std::mem::take(&mut *bed.0.machines.lock()).iter().for_each(Machine::kill);
+    bed.0.helpers.kill();
+    bed.0.scheduler.clear();
+    result
+}
+
+/// The machines' surroundings. Cheap to clone.
+#[derive(Clone)]
+pub struct Testbed(Arc<Surroundings>);
+
+struct Surroundings {
+    scheduler: Arc<Scheduler>,
+    network: Arc<Network>,
+    origin: Instant,
+    true_clock: Arc<Clock>,
+    helpers: Arc<Process>,
+    machines: Mutex<Vec<Machine>>,
+    rng: Mutex<Rng>,
+}
+
+impl Testbed {
+    fn new(seed: u64) -> Self {
+        let mut rng = Rng::seed_from_u64(seed);
+        let scheduler = Arc::<Scheduler>::default();
+        #[expect(
+            clippy::disallowed_methods,
+            reason = "the only way to get an Instant; only differences are used"
+        )]
+        let origin = Instant::now() + limits::RUN_MAX;
+        Self(Arc::new(Surroundings {
+            network: Network::new(scheduler.clone(), Rng::from_rng(&mut rng)),
+            origin,
+            true_clock: Clock::new(scheduler.clone(), origin),
+            helpers: Process::new(scheduler.clone()),
+            machines: Mutex::default(),
+            rng: Mutex::new(rng),
+            scheduler,
+        }))
+    }
+
+    /// A new machine, switched off, with an empty disk.
+    pub fn machine(&self) -> Machine {
+        let Surroundings { scheduler, network, origin, .. } = &*self.0;
+        let clock = Clock::new(scheduler.clone(), *origin);
+        let machine = Machine::new(scheduler.clone(), network.clone(), clock, self.rng());
+        self.0.machines.lock().push(machine.clone());
+        machine
+    }
+
+    /// The true time since the run began.
+    pub fn now(&self) -> Duration {
+        self.0.scheduler.now()
+    }
+
+    pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {
+        self.sleep_until(self.now() + duration)
+    }
+
+    pub fn sleep_until(&self, time: Duration) -> impl Future<Output = ()> + Send + use<> {
+        let mut timer = self.0.true_clock.timer(self.0.origin + time);
+        poll_fn(move |context| timer.poll(context))
+    }
+
+    /// The result of `work`, or `None` if it takes longer than `limit`.
+    pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
+        let (mut work, mut expiry) = (std::pin::pin!(work), std::pin::pin!(self.sleep(limit)));
+        poll_fn(|context| match work.poll_unpin(context) {
+            std::task::Poll::Pending => expiry.poll_unpin(context).map(|()| None),
+            done => done.map(Some),
+        })
+        .await
+    }
+
+    /// Runs `work` beside the test, on no machine. It goes on if the returned future is dropped.
+    pub fn spawn<F>(&self, work: F) -> impl Future<Output = F::Output> + Send + use<F>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (sender, receiver) = oneshot::channel();
+        self.0.helpers.spawn(Box::pin(work.map(|result| drop(sender.send(result)))));
+        receiver.map(|result| result.expect("a helper is dropped only when the run is over"))
+    }
+
+    /// A fresh generator, forked from the seed.
+    pub fn rng(&self) -> Rng {
+        Rng::from_rng(&mut *self.0.rng.lock())
+    }
+
+    /// Applies to all machines, present and future.
+    pub fn set_links(&self, links: Links) {
+        self.0.network.state.lock().links = links;
+    }
+
+    /// Without jitter or queues.
+    pub fn round_trip(&self, a: &Machine, b: &Machine) -> Duration {
+        self.0.network.state.lock().round_trip(a.index(), b.index())
+    }
+
+    /// Loses all packets between the two sides, on top of any earlier partition.
+    pub fn partition(&self, left: &[impl AsRef<Machine>], right: &[impl AsRef<Machine>]) {
+        self.block(left, right);
+        self.block(right, left);
+    }
+
+    /// Loses all packets in one direction.
+    pub fn block(&self, from: &[impl AsRef<Machine>], to: &[impl AsRef<Machine>]) {
+        let blocked = &mut self.0.network.state.lock().blocked;
+        for from in from {
+            blocked.extend(to.iter().map(|to| (from.as_ref().index(), to.as_ref().index())));
+        }
+    }
+
+    /// Ends every partition.
+    pub fn heal(&self) {
+        self.0.network.state.lock().blocked.clear();
+    }
+}

@@ -1,0 +1,131 @@
+//! One run of a program on a machine: what its [`World`](hivemesh_world::World) is made of.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::{BoxFuture, pending, poll_fn};
+use hivemesh_world::history::{Event, Recorder};
+use hivemesh_world::{Disk, Rng, Runtime, Timer};
+use parking_lot::Mutex;
+use rand::Rng as _;
+
+use crate::clock::Clock;
+use crate::disk::{Platter, SimDisk};
+use crate::limits::{COMPUTE, DISK_CACHED};
+use crate::scheduler::Process;
+
+pub struct Life {
+    pub process: Arc<Process>,
+    pub clock: Arc<Clock>,
+    pub disk: SimDisk,
+    pub recorder: Arc<dyn Recorder>,
+    pub cpu_factor: Arc<Mutex<f64>>,
+    pub rng: Mutex<Rng>,
+}
+
+impl Life {
+    /// Runs `job` as a task of this life, so that it waits out a pause and never outlives a kill.
+    fn after(&self, delay: Duration, job: impl FnOnce() + Send + 'static) {
+        let mut timer = self.clock.timer(self.clock.now() + delay);
+        self.process.spawn(Box::pin(async move {
+            poll_fn(|context| timer.poll(context)).await;
+            job();
+        }));
+    }
+
+    /// As on a real disk, the job goes on even if its caller stops waiting.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        speed: Speed,
+        name: &str,
+        job: impl FnOnce(&mut Platter, &str) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let delay = match speed {
+            Speed::Cached => self.rng.lock().random_range(DISK_CACHED),
+            Speed::Synced => self.disk.0.lock().fsync.mul_f64(self.rng.lock().random_range(0.5..1.5)),
+        };
+        let (sender, receiver) = oneshot::channel();
+        let (disk, name) = (self.disk.clone(), name.to_owned());
+        self.after(delay, move || drop(sender.send(job(&mut disk.0.lock(), &name))));
+        match receiver.await {
+            Ok(result) => result,
+            Err(oneshot::Canceled) => pending().await,
+        }
+    }
+}
+
+enum Speed {
+    Cached,
+    Synced,
+}
+
+impl Runtime for Life {
+    fn now(&self) -> Instant {
+        self.clock.now()
+    }
+
+    fn wall(&self) -> SystemTime {
+        self.clock.wall()
+    }
+
+    fn timer(&self, due: Instant) -> Box<dyn Timer> {
+        Box::new(self.clock.timer(due))
+    }
+
+    fn spawn(&self, work: BoxFuture<'static, ()>) {
+        self.process.spawn(work);
+    }
+
+    fn compute(&self, job: Box<dyn FnOnce() + Send>) {
+        let takes = self.rng.lock().random_range(COMPUTE).div_f64(*self.cpu_factor.lock());
+        self.after(takes, job);
+    }
+}
+
+impl Recorder for Life {
+    fn record(&self, event: Event<'_>) {
+        if !self.process.is_dead() {
+            self.recorder.record(event);
+        }
+    }
+}
+
+#[async_trait]
+impl Disk for Life {
+    async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
+        self.on_disk(Speed::Cached, name, |disk, name| Ok(disk.read(name))).await
+    }
+
+    async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.on_disk(Speed::Cached, name, |disk, name| disk.write(name, bytes)).await
+    }
+
+    async fn append(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.on_disk(Speed::Cached, name, |disk, name| disk.append(name, bytes)).await
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        self.on_disk(Speed::Synced, name, Platter::sync).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let to = to.to_owned();
+        self.on_disk(Speed::Synced, from, move |disk, from| disk.rename(from, &to)).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        let remove = |disk: &mut Platter, name: &str| {
+            disk.remove(name);
+            Ok(())
+        };
+        self.on_disk(Speed::Cached, name, remove).await
+    }
+
+    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.on_disk(Speed::Cached, prefix, |disk, prefix| Ok(disk.list(prefix))).await
+    }
+}

@@ -1,0 +1,25 @@
+//! The testbed's fixed numbers. The delays are guesses at a home PC; they matter for the orders that they allow.
+
+use std::ops::Range;
+use std::time::Duration;
+
+/// Far more than a thousand nodes starting at once need, and reached within seconds by a task that spins.
+pub const POLLS_AT_ONE_INSTANT_MAX: u64 = 20_000_000;
+
+/// A test that waits this long waits for ever, and should fail rather than hang.
+pub const RUN_MAX: Duration = Duration::from_secs(12 * 3600);
+
+/// What one `World::compute` job takes.
+pub const COMPUTE: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(3);
+
+/// What a read or a write to the page cache takes.
+pub const DISK_CACHED: Range<Duration> = Duration::from_micros(20)..Duration::from_micros(400);
+
+/// An fsync on a cheap SSD.
+pub const FSYNC: Duration = Duration::from_millis(5);
+
+/// The real socket's 4 MiB of buffer, in full packets. A paused process loses what comes after.
+pub const INBOX_PACKETS_MAX: usize = 2800;
+
+/// What every correct calendar shows as a run begins, after 1970.
+pub const CALENDAR_START: Duration = Duration::from_secs(1_800_000_000);

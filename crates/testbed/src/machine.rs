@@ -1,0 +1,181 @@
+//! One computer, which outlives the programs that run on it.
+
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::Poll;
+
+use futures::channel::oneshot;
+use hivemesh_world::history::{Recorder, Unwatched};
+use hivemesh_world::{Rng, Socket, World};
+use parking_lot::Mutex;
+use rand::SeedableRng;
+
+use crate::clock::Clock;
+use crate::disk::SimDisk;
+use crate::life::Life;
+use crate::network::{Inbox, Network, SimSocket};
+use crate::scheduler::{Process, Scheduler};
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Machine(Arc<Hardware>);
+
+struct Hardware {
+    scheduler: Arc<Scheduler>,
+    network: Arc<Network>,
+    port: usize,
+    clock: Arc<Clock>,
+    disk: SimDisk,
+    cpu_factor: Arc<Mutex<f64>>,
+    rng: Mutex<Rng>,
+    running: Mutex<Option<Arc<Process>>>,
+}
+
+impl Machine {
+    pub(crate) fn new(
+        scheduler: Arc<Scheduler>,
+        network: Arc<Network>,
+        clock: Arc<Clock>,
+        mut rng: Rng,
+    ) -> Self {
+        let port = network.state.lock().add_port();
+        let disk = SimDisk::new(Rng::from_rng(&mut rng));
+        let (cpu_factor, rng, running) = (Arc::new(Mutex::new(1.0)), Mutex::new(rng), Mutex::default());
+        Self(Arc::new(Hardware { scheduler, network, port, clock, disk, cpu_factor, rng, running }))
+    }
+
+    /// Machines are numbered from 0, in the order in which they were made.
+    pub fn index(&self) -> usize {
+        self.0.port
+    }
+
+    /// Begins a new life, and kills the last if it still runs.
+    pub fn boot(&self) -> (World, Arc<dyn Socket>) {
+        self.boot_with(Arc::new(Unwatched))
+    }
+
+    pub fn boot_with(&self, recorder: Arc<dyn Recorder>) -> (World, Arc<dyn Socket>) {
+        self.kill();
+        let Hardware { scheduler, network, port, clock, disk, cpu_factor, rng, running } = &*self.0;
+        let process = Process::new(scheduler.clone());
+        *running.lock() = Some(process.clone());
+        network.state.lock().ports[*port].inbox = Some(Inbox::default());
+        let fork = || Rng::from_rng(&mut *rng.lock());
+        let life = Arc::new(Life {
+            process: process.clone(),
+            clock: clock.clone(),
+            disk: disk.clone(),
+            recorder,
+            cpu_factor: cpu_factor.clone(),
+            rng: Mutex::new(fork()),
+        });
+        let socket = SimSocket { network: network.clone(), port: *port, process };
+        (World::new(life.clone(), life.clone(), life, fork()), Arc::new(socket))
+    }
+
+    /// Runs `work` as a part of the present life: it waits out pauses, and gives `None` if the life ends first.
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let process = self.process()?;
+        // Nothing is ever sent: the kill that drops this task is what wakes us.
+        let (alive, mut died) = oneshot::channel::<()>();
+        let (_running, finished) = oneshot::channel::<()>();
+        process.spawn(Box::pin(async move { drop((finished.await, alive)) }));
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            if pin!(&mut died).poll(context).is_ready() {
+                Poll::Ready(None)
+            } else if process.holds(context.waker()) {
+                Poll::Pending
+            } else {
+                work.as_mut().poll(context).map(Some)
+            }
+        })
+        .await
+    }
+
+    /// Ends the life silently. What it wrote stays in the page cache, so only a power loss can lose it.
+    pub fn kill(&self) {
+        let Some(process) = self.0.running.lock().take() else { return };
+        self.0.network.state.lock().ports[self.0.port].inbox = None;
+        self.0.clock.set_frozen(false);
+        process.kill();
+    }
+
+    /// A kill that also loses or tears what was not synced.
+    pub fn power_loss(&self) {
+        self.kill();
+        self.0.disk.0.lock().lose_power();
+    }
+
+    /// Stops all of the life's tasks. Packets wait in its socket's buffer.
+    pub fn pause(&self, freeze_clock: bool) {
+        if let Some(process) = self.process() {
+            process.pause();
+            self.0.clock.set_frozen(freeze_clock);
+        }
+    }
+
+    pub fn resume(&self) {
+        self.0.clock.set_frozen(false);
+        self.process().inspect(|process| process.resume());
+    }
+
+    /// Booted and not killed; it may be paused.
+    pub fn is_up(&self) -> bool {
+        self.process().is_some()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.process().is_some_and(|process| process.is_paused())
+    }
+
+    /// How many tasks the life has, for finding leaks.
+    pub fn tasks(&self) -> usize {
+        self.process().map_or(0, |process| process.tasks())
+    }
+
+    fn process(&self) -> Option<Arc<Process>> {
+        self.0.running.lock().clone()
+    }
+
+    /// The address at which others see it.
+    pub fn address(&self) -> SocketAddr {
+        self.0.network.state.lock().ports[self.0.port].address
+    }
+
+    /// Packets to the old address vanish from now on.
+    pub fn change_address(&self) {
+        self.0.network.state.lock().change_address(self.0.port);
+    }
+
+    pub fn set_mbps(&self, up: f64, down: f64) {
+        self.0.network.state.lock().ports[self.0.port].mbps = Some((up, down));
+    }
+
+    /// In all its lives, IP and UDP headers included.
+    pub fn sent_bytes(&self) -> u64 {
+        self.0.network.state.lock().ports[self.0.port].sent_bytes
+    }
+
+    /// Sets the calendar wrong by `offset_s`, and makes both clocks run fast or slow.
+    pub fn set_clock(&self, offset_s: f64, drift_ppm: f64) {
+        self.0.clock.set_error(offset_s, drift_ppm);
+    }
+
+    /// At 0.1, every `World::compute` takes ten times as long.
+    pub fn set_cpu(&self, factor: f64) {
+        *self.0.cpu_factor.lock() = factor;
+    }
+
+    pub fn disk(&self) -> &SimDisk {
+        &self.0.disk
+    }
+}
+
+impl AsRef<Machine> for Machine {
+    fn as_ref(&self) -> &Machine {
+        self
+    }
+}
