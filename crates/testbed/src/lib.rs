@@ -17,6 +17,7 @@ mod clock;
 mod disk;
 mod life;
 mod limits;
+mod links;
 mod machine;
 mod network;
 mod scheduler;
@@ -27,13 +28,15 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
+use hivemesh_links::{Cut, Internet};
 use hivemesh_world::{Rng, Timer};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 
 pub use disk::{DiskSnapshot, SimDisk};
+pub use hivemesh_links::Nat;
+pub use links::Links;
 pub use machine::Machine;
-pub use network::Links;
 
 use clock::Clock;
 use network::Network;
@@ -133,12 +136,17 @@ impl Testbed {
 
     /// Applies to all machines, present and future.
     pub fn set_links(&self, links: Links) {
-        self.0.network.state.lock().links = links;
+        self.0.network.state.lock().set_links(links);
+    }
+
+    /// Replaces all paths and partitions. A machine's `Host` is its index.
+    pub fn set_internet(&self, internet: Internet) {
+        self.0.network.state.lock().internet = internet;
     }
 
     /// Without jitter or queues.
     pub fn round_trip(&self, a: &Machine, b: &Machine) -> Duration {
-        self.0.network.state.lock().round_trip(a.index(), b.index())
+        self.0.network.state.lock().internet.round_trip(a.host(), b.host())
     }
 
     /// Loses all packets between the two sides, on top of any earlier partition.
@@ -149,14 +157,18 @@ impl Testbed {
 
     /// Loses all packets in one direction.
     pub fn block(&self, from: &[impl AsRef<Machine>], to: &[impl AsRef<Machine>]) {
-        let blocked = &mut self.0.network.state.lock().blocked;
-        for from in from {
-            blocked.extend(to.iter().map(|to| (from.as_ref().index(), to.as_ref().index())));
-        }
+        let cut = Cut {
+            inside: from.iter().map(|machine| machine.as_ref().host()).collect(),
+            outside: Some(to.iter().map(|machine| machine.as_ref().host()).collect()),
+            blocks_inbound: false,
+            blocks_outbound: true,
+        };
+        let cuts = &mut self.0.network.state.lock().internet.cuts;
+        cuts.insert(cuts.keys().last().map_or(0, |last| last + 1), cut);
     }
 
     /// Ends every partition.
     pub fn heal(&self) {
-        self.0.network.state.lock().blocked.clear();
+        self.0.network.state.lock().internet.cuts.clear();
     }
 }

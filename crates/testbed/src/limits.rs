@@ -23,3 +23,6 @@ pub const INBOX_PACKETS_MAX: usize = 2800;
 
 /// What every correct calendar shows as a run begins, after 1970.
 pub const CALENDAR_START: Duration = Duration::from_secs(1_800_000_000);
+
+/// Where `Socket::send_aside` seems to come from: a port that no machine or router uses.
+pub const ASIDE_PORT: u16 = 4001;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::Poll;
 
 use futures::channel::oneshot;
+use hivemesh_links::{Access, Host, Nat};
 use hivemesh_world::history::{Recorder, Unwatched};
 use hivemesh_world::{Rng, Socket, World};
 use parking_lot::Mutex;
@@ -25,7 +26,7 @@ pub struct Machine(Arc<Hardware>);
 struct Hardware {
     scheduler: Arc<Scheduler>,
     network: Arc<Network>,
-    port: usize,
+    host: Host,
     clock: Arc<Clock>,
     disk: SimDisk,
     cpu_factor: Arc<Mutex<f64>>,
@@ -40,15 +41,19 @@ impl Machine {
         clock: Arc<Clock>,
         mut rng: Rng,
     ) -> Self {
-        let port = network.state.lock().add_port();
+        let host = network.state.lock().add_port();
         let disk = SimDisk::new(Rng::from_rng(&mut rng));
         let (cpu_factor, rng, running) = (Arc::new(Mutex::new(1.0)), Mutex::new(rng), Mutex::default());
-        Self(Arc::new(Hardware { scheduler, network, port, clock, disk, cpu_factor, rng, running }))
+        Self(Arc::new(Hardware { scheduler, network, host, clock, disk, cpu_factor, rng, running }))
     }
 
     /// Machines are numbered from 0, in the order in which they were made.
     pub fn index(&self) -> usize {
-        self.0.port
+        self.0.host.index()
+    }
+
+    pub fn host(&self) -> Host {
+        self.0.host
     }
 
     /// Begins a new life, and kills the last if it still runs.
@@ -58,10 +63,10 @@ impl Machine {
 
     pub fn boot_with(&self, recorder: Arc<dyn Recorder>) -> (World, Arc<dyn Socket>) {
         self.kill();
-        let Hardware { scheduler, network, port, clock, disk, cpu_factor, rng, running } = &*self.0;
+        let Hardware { scheduler, network, host, clock, disk, cpu_factor, rng, running } = &*self.0;
         let process = Process::new(scheduler.clone());
         *running.lock() = Some(process.clone());
-        network.state.lock().ports[*port].inbox = Some(Inbox::default());
+        network.state.lock().ports[host.index()].inbox = Some(Inbox::default());
         let fork = || Rng::from_rng(&mut *rng.lock());
         let life = Arc::new(Life {
             process: process.clone(),
@@ -71,7 +76,7 @@ impl Machine {
             cpu_factor: cpu_factor.clone(),
             rng: Mutex::new(fork()),
         });
-        let socket = SimSocket { network: network.clone(), port: *port, process };
+        let socket = SimSocket { network: network.clone(), host: *host, process };
         (World::new(life.clone(), life.clone(), life, fork()), Arc::new(socket))
     }
 
@@ -98,7 +103,7 @@ impl Machine {
     /// Ends the life silently. What it wrote stays in the page cache, so only a power loss can lose it.
     pub fn kill(&self) {
         let Some(process) = self.0.running.lock().take() else { return };
-        self.0.network.state.lock().ports[self.0.port].inbox = None;
+        self.0.network.state.lock().ports[self.index()].inbox = None;
         self.0.clock.set_frozen(false);
         process.kill();
     }
@@ -140,23 +145,35 @@ impl Machine {
         self.0.running.lock().clone()
     }
 
-    /// The address at which others see it.
+    /// Its public address, which is of no use to others if it is behind a router.
     pub fn address(&self) -> SocketAddr {
-        self.0.network.state.lock().ports[self.0.port].address
+        self.0.host.address(self.access().moves).into()
     }
 
     /// Packets to the old address vanish from now on.
     pub fn change_address(&self) {
-        self.0.network.state.lock().change_address(self.0.port);
+        self.set_access(Access { moves: self.access().moves.wrapping_add(1), ..self.access() });
     }
 
-    pub fn set_mbps(&self, up: f64, down: f64) {
-        self.0.network.state.lock().ports[self.0.port].mbps = Some((up, down));
+    pub fn set_mbps(&self, up_mbps: f64, down_mbps: f64) {
+        self.set_access(Access { up_mbps, down_mbps, ..self.access() });
+    }
+
+    pub fn set_nat(&self, nat: Nat) {
+        self.set_access(Access { nat, ..self.access() });
+    }
+
+    pub fn access(&self) -> Access {
+        self.0.network.state.lock().ports[self.index()].endpoint.access()
+    }
+
+    pub fn set_access(&self, access: Access) {
+        self.0.network.state.lock().ports[self.index()].endpoint.set_access(access);
     }
 
     /// In all its lives, IP and UDP headers included.
     pub fn sent_bytes(&self) -> u64 {
-        self.0.network.state.lock().ports[self.0.port].sent_bytes
+        self.0.network.state.lock().ports[self.index()].sent_bytes
     }
 
     /// Sets the calendar wrong by `offset_s`, and makes both clocks run fast or slow.
