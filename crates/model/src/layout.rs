@@ -1,0 +1,177 @@
+//! The weight matrices, how they start, and how the trunk's are cut into shards.
+//!
+//! Every matrix is `[outputs, inputs]` in row order, as PyTorch keeps it. A shard is a run of whole
+//! rows of one matrix, so that its owner can precondition it as a matrix.
+
+use std::ops::Range;
+
+use hivemesh_ids::PartId;
+use rand::Rng;
+
+use crate::experiment::knob;
+use crate::limits::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
+use crate::{Bits, ModelSpec, Packed};
+
+/// Names a matrix. The number is its layer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Weight {
+    Embedding,
+    Query(usize),
+    Key(usize),
+    Value(usize),
+    Output(usize),
+    Gate(usize),
+    Down(usize),
+    Up(usize),
+    Head,
+    HeadBias,
+    /// A researcher's own parameters, as one column.
+    Dense,
+    ExpertInput,
+    ExpertOutput,
+}
+
+impl Weight {
+    /// Its name in an exported file.
+    pub fn name(self) -> String {
+        match self {
+            Self::Embedding => "embedding".into(),
+            Self::Query(layer) => format!("layers.{layer}.query"),
+            Self::Key(layer) => format!("layers.{layer}.key"),
+            Self::Value(layer) => format!("layers.{layer}.value"),
+            Self::Output(layer) => format!("layers.{layer}.output"),
+            Self::Gate(layer) => format!("layers.{layer}.gate"),
+            Self::Down(layer) => format!("layers.{layer}.down"),
+            Self::Up(layer) => format!("layers.{layer}.up"),
+            Self::Head => "head".into(),
+            Self::HeadBias => "head_bias".into(),
+            Self::Dense => "dense".into(),
+            Self::ExpertInput => "input".into(),
+            Self::ExpertOutput => "output".into(),
+        }
+    }
+
+    pub fn shape(self, spec: &ModelSpec) -> [usize; 2] {
+        let attention_width = spec.heads * spec.head_width;
+        match self {
+            Self::Embedding | Self::Head => [spec.vocab, spec.width],
+            Self::Query(_) | Self::Key(_) | Self::Value(_) => [attention_width, spec.width],
+            Self::Output(_) => [spec.width, attention_width],
+            Self::Gate(layer) => [spec.gate_width(layer), spec.width],
+            Self::Down(_) => [spec.expert_width, spec.width],
+            Self::Up(_) => [spec.width, spec.expert_width],
+            Self::HeadBias => [spec.vocab, 1],
+            Self::Dense => [spec.dense_params.unwrap_or(0), 1],
+            Self::ExpertInput => [spec.expert_hidden, spec.expert_width],
+            Self::ExpertOutput => [spec.expert_width, spec.expert_hidden],
+        }
+    }
+
+    /// The standard deviation of its initial entries.
+    fn initial_spread(self, spec: &ModelSpec) -> f32 {
+        let unit = (self.shape(spec)[1] as f32).sqrt().recip();
+        match self {
+            Self::Embedding => 1.0,
+            Self::Query(_) | Self::Key(_) => knob("init_qk", 0.5) * unit,
+            Self::Value(_) | Self::Down(_) | Self::Up(_) => unit,
+            Self::ExpertInput => knob("init_e1", 1.0) * unit,
+            Self::Gate(_) => unit / (spec.grid.len() as f32).sqrt(),
+            Self::Output(_) => knob("init_o", 0.1) * unit,
+            Self::ExpertOutput => knob("init_e2", 0.05) * unit,
+            Self::Head => knob("init_head", 0.1) * unit,
+            Self::HeadBias | Self::Dense => 0.0,
+        }
+    }
+}
+
+/// Consecutive rows of one matrix.
+#[derive(Clone, Debug)]
+pub(crate) struct Block {
+    pub weight: Weight,
+    pub rows: Range<usize>,
+    pub columns: usize,
+}
+
+impl Block {
+    pub fn len(&self) -> usize {
+        self.rows.len() * self.columns
+    }
+}
+
+impl ModelSpec {
+    pub fn trunk_params(&self) -> usize {
+        self.trunk_weights().iter().map(|weight| weight.shape(self).iter().product::<usize>()).sum()
+    }
+
+    pub fn shards(&self) -> u32 {
+        self.cuts().map(|(weight, rows_each)| weight.shape(self)[0].div_ceil(rows_each) as u32).sum()
+    }
+
+    /// The number of weights in a shard, or in an expert; 0 for a part that doesn't exist. A part's
+    /// weights, and a shard's gradient, are packed as one row of this width.
+    pub fn shard_len(&self, part: PartId) -> usize {
+        self.blocks(part).iter().map(Block::len).sum()
+    }
+
+    pub(crate) fn trunk_weights(&self) -> Vec<Weight> {
+        use Weight::*;
+        if self.dense_params.is_some() {
+            return vec![Dense];
+        }
+        let mut weights = vec![Embedding];
+        for layer in 0..self.layers {
+            weights.extend([Query(layer), Key(layer), Value(layer), Output(layer), Gate(layer)]);
+            if self.expert_width != self.width {
+                weights.extend([Down(layer), Up(layer)]);
+            }
+        }
+        weights.extend([Head, HeadBias]);
+        weights
+    }
+
+    /// The block that each shard holds, in order.
+    pub(crate) fn shard_blocks(&self) -> impl Iterator<Item = Block> + '_ {
+        self.cuts().flat_map(|(weight, rows_each)| {
+            let [rows, columns] = weight.shape(self);
+            let block =
+                move |start: usize| Block { weight, rows: start..rows.min(start + rows_each), columns };
+            (0..rows).step_by(rows_each).map(block)
+        })
+    }
+
+    /// What a part's weights consist of, in order.
+    pub(crate) fn blocks(&self, part: PartId) -> Vec<Block> {
+        let whole = |weight: Weight| {
+            let [rows, columns] = weight.shape(self);
+            Block { weight, rows: 0..rows, columns }
+        };
+        match part.0.checked_sub(self.experts()) {
+            Some(shard) => self.shard_blocks().nth(shard as usize).into_iter().collect(),
+            None => vec![whole(Weight::ExpertInput), whole(Weight::ExpertOutput)],
+        }
+    }
+
+    pub(crate) fn initial_weights(&self, part: PartId) -> Packed {
+        let twin = self.is_expert(part) && knob("twins", 1.0) > 0.0;
+        let stream = if twin { self.experts_in(self.layer_of(part)).start } else { part.0 };
+        let mut rng = self.rng("weights", stream.into());
+        let mut weights = Vec::new();
+        for block in self.blocks(part) {
+            let reach = block.weight.initial_spread(self) * 12f32.sqrt();
+            weights.extend((0..block.len()).map(|_| (rng.random::<f32>() - 0.5) * reach));
+        }
+        Packed::pack(&weights, weights.len(), Bits::Eight)
+    }
+
+    /// Each matrix of the trunk, with the rows in each of its shards.
+    fn cuts(&self) -> impl Iterator<Item = (Weight, usize)> + '_ {
+        // Every trainer calls on every shard's owner. A larger grid means a larger swarm, so its
+        // trunk is spread over more owners.
+        let shards_wanted = (self.experts() as usize / 40).clamp(16, 128);
+        let params_each = (self.trunk_params() / shards_wanted).clamp(SHARD_PARAMS_MIN, SHARD_PARAMS_MAX);
+        self.trunk_weights().into_iter().map(move |weight| {
+            let rows_that_fit = (params_each / weight.shape(self)[1]).max(1);
+            (weight, 1 << rows_that_fit.ilog2())
+        })
+    }
+}

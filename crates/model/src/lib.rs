@@ -1,0 +1,50 @@
+//! The language model and how it learns. Nothing here touches a socket or a clock, and only
+//! [`files`] touches a disk.
+//!
+//! - [`ModelSpec`] fixes the sizes, and divides everything that learns into parts.
+//! - The owner of a part keeps a [`Learner`]: its weights and its optimizer.
+//! - A trainer keeps a [`Trunk`], and takes each [`Batch`] through a [`Pass`], which stops wherever
+//!   it needs experts. [`Routes`] says which of them the gate may choose.
+//! - Numbers travel as [`Packed`].
+//! - A [`Model`] is all the parts in one process, for scoring, sampling and export.
+//!
+//! Researchers should start with `transformer.rs`, which is the whole forward computation.
+
+mod balance;
+mod batch;
+mod device;
+mod experiment;
+mod expert;
+mod feedback;
+pub mod files;
+mod grid;
+mod layout;
+mod learner;
+pub mod limits;
+mod matrix;
+mod mixture;
+mod optimizer;
+mod outliers;
+mod packed;
+mod pass;
+mod routes;
+mod skew;
+pub mod solo;
+mod spec;
+mod transformer;
+mod trunk;
+mod whole;
+
+pub use batch::Batch;
+pub use device::device_name;
+pub use feedback::Feedback;
+pub use learner::{CheckpointError, Learner};
+pub use mixture::Visit;
+pub use optimizer::Pace;
+pub use packed::{Bits, Packed, UnpackError};
+pub use pass::Pass;
+pub use routes::Routes;
+pub use skew::{Skew, SkewLayout};
+pub use spec::{ModelSpec, SpecError};
+pub use trunk::Trunk;
+pub use whole::Model;

@@ -1,0 +1,36 @@
+//! The bounds on a model, and on what a stranger's numbers may do to it.
+
+/// Anything larger is refused as it is unpacked. Activations and a token's gradients are near 1,
+/// and a shard's gradient sums at most a few hundred thousand tokens.
+pub const MAGNITUDE_MAX: f32 = 1e6;
+
+/// A gradient counts for at most this many times the usual one. A guess, which clips almost no
+/// honest gradient.
+pub const OUTLIER_RATIO_MAX: f32 = 8.0;
+
+/// Sixteen times the largest planned grid.
+pub const EXPERTS_MAX: usize = 1 << 16;
+
+/// Each axis is one more level of prefix records in the DHT.
+pub const AXES_MAX: usize = 4;
+
+/// Bounds every width, the context and the vocabulary, so that no product of them overflows.
+pub const SIDE_MAX: usize = 1 << 20;
+
+/// Eleven times `loom`'s expert, and half a minute of a slow uplink for each saved copy.
+pub const EXPERT_PARAMS_MAX: usize = 1 << 25;
+
+/// Every trainer holds the whole trunk; this is 4 GB of it.
+pub const TRUNK_PARAMS_MAX: usize = 1 << 30;
+
+/// A shard of this size is 0.1 s of a 10 Mbps uplink, so it never holds up a call for long.
+pub const SHARD_PARAMS_MAX: usize = 1 << 17;
+
+/// Under this, a message's headers would be a large share of a shard.
+pub const SHARD_PARAMS_MIN: usize = 1 << 10;
+
+/// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
+pub const BEAM_PER_CHOICE: usize = 4;
+
+/// Scores have a spread of about 1, so this is enough to silence or to fill any expert.
+pub const BIAS_MAX: f32 = 8.0;

@@ -1,0 +1,51 @@
+//! Arithmetic on plain slices, in row order, on the calling thread.
+
+use faer::linalg::matmul::matmul;
+use faer::{Accum, MatMut, MatRef, Par};
+
+pub(crate) fn view(values: &[f32], columns: usize) -> MatRef<'_, f32> {
+    MatRef::from_row_major_slice(values, values.len() / columns, columns)
+}
+
+pub(crate) fn product(left: MatRef<f32>, right: MatRef<f32>) -> Vec<f32> {
+    let mut result = vec![0.0; left.nrows() * right.ncols()];
+    add_product(&mut result, 1.0, left, right);
+    result
+}
+
+pub(crate) fn add_product(sum: &mut [f32], scale: f32, left: MatRef<f32>, right: MatRef<f32>) {
+    let sum = MatMut::from_row_major_slice_mut(sum, left.nrows(), right.ncols());
+    matmul(sum, Accum::Add, left, right, scale, Par::Seq);
+}
+
+pub(crate) fn add_scaled(sum: &mut [f32], scale: f32, values: &[f32]) {
+    sum.iter_mut().zip(values).for_each(|(sum, value)| *sum += scale * value);
+}
+
+pub(crate) fn scale(values: &mut [f32], by: f32) {
+    values.iter_mut().for_each(|value| *value *= by);
+}
+
+/// Moves a running mean a `share` of the way to `values`.
+pub(crate) fn blend(mean: &mut [f32], share: f32, values: &[f32]) {
+    mean.iter_mut().zip(values).for_each(|(mean, value)| *mean = flush(*mean + share * (value - *mean)));
+}
+
+/// Zero for what is nearly so: a mean that decays into denormal numbers slows arithmetic forty times.
+pub(crate) fn flush(value: f32) -> f32 {
+    if value.abs() < 1e-30 { 0.0 } else { value }
+}
+
+pub(crate) fn dot(left: &[f32], right: &[f32]) -> f32 {
+    // Separate sums let the compiler use vector instructions.
+    let mut sums = [0.0; 8];
+    let ((left, left_rest), (right, right_rest)) = (left.as_chunks::<8>(), right.as_chunks::<8>());
+    for (left, right) in left.iter().zip(right) {
+        sums = std::array::from_fn(|lane| sums[lane] + left[lane] * right[lane]);
+    }
+    sums.iter().sum::<f32>() + left_rest.iter().zip(right_rest).map(|(left, right)| left * right).sum::<f32>()
+}
+
+pub(crate) fn root_mean_square(values: &[f32]) -> f32 {
+    (dot(values, values) / values.len() as f32).sqrt()
+}

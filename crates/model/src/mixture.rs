@@ -1,0 +1,140 @@
+//! One layer's trip to its experts and back.
+//!
+//! A token's output is the sum of its experts' replies, weighted by a softmax of their scores.
+//! Biases steer the choice but not the weights, and the softmax is over those that answered.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PartId;
+
+use crate::matrix::{add_scaled, dot};
+use crate::{ModelSpec, Routes};
+
+/// The rows that one expert is asked to compute.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Visit {
+    pub part: PartId,
+    /// Whole rows of `expert_width`.
+    pub rows: Vec<f32>,
+}
+
+pub(crate) struct Mixture {
+    width: usize,
+    gate_width: usize,
+    /// `[tokens, gate_width]`
+    scores: Vec<f32>,
+    calls: Vec<Call>,
+    /// `[tokens, width]`
+    mixed: Vec<f32>,
+}
+
+struct Call {
+    /// The scores that add up to this expert's.
+    columns: Vec<usize>,
+    /// For each row, its token, and the weight of the reply in that token's output.
+    rows: Vec<(usize, f32)>,
+    reply: Option<Vec<f32>>,
+}
+
+impl Mixture {
+    /// Chooses the experts for each row of `x`, and gathers each expert's rows.
+    pub fn route(
+        spec: &ModelSpec,
+        routes: &Routes,
+        layer: usize,
+        x: &[f32],
+        scores: Vec<f32>,
+    ) -> (Self, Vec<Visit>) {
+        let (width, gate_width) = (spec.expert_width, spec.gate_width(layer));
+        let mut chosen = BTreeMap::<PartId, Vec<(usize, f32)>>::new();
+        for (token, scores) in scores.chunks(gate_width).enumerate() {
+            routes
+                .choose(layer, scores)
+                .into_iter()
+                .for_each(|part| chosen.entry(part).or_default().push((token, 0.0)));
+        }
+        let call = |(part, rows): (PartId, Vec<(usize, f32)>)| {
+            let gathered =
+                rows.iter().map(|&(token, _)| &x[token * width..][..width]).collect::<Vec<_>>().concat();
+            (Call { columns: spec.score_columns(part), rows, reply: None }, Visit { part, rows: gathered })
+        };
+        let (calls, visits) = chosen.into_iter().map(call).unzip();
+        (Self { width, gate_width, scores, calls, mixed: vec![0.0; x.len()] }, visits)
+    }
+
+    /// Takes one reply for each visit, and returns the layer's output. A reply of the wrong size
+    /// counts as missing, and a token that got none has an output of zero.
+    pub fn mix(&mut self, replies: &mut impl Iterator<Item = Option<Vec<f32>>>) -> Vec<f32> {
+        let width = self.width;
+        for call in &mut self.calls {
+            call.reply = replies.next().flatten().filter(|reply| reply.len() == call.rows.len() * width);
+        }
+        self.weigh();
+        for call in &self.calls {
+            for (&(token, weight), reply) in
+                call.rows.iter().zip(call.reply.iter().flat_map(|reply| reply.chunks(width)))
+            {
+                add_scaled(&mut self.mixed[token * width..][..width], weight, reply);
+            }
+        }
+        self.mixed.clone()
+    }
+
+    /// Each token's softmax over the experts that answered it.
+    fn weigh(&mut self) {
+        let mut log_totals = vec![f32::NEG_INFINITY; self.scores.len() / self.gate_width];
+        for call in self.calls.iter_mut().filter(|call| call.reply.is_some()) {
+            for (token, weight) in &mut call.rows {
+                *weight =
+                    call.columns.iter().map(|column| self.scores[*token * self.gate_width + column]).sum();
+                let total = &mut log_totals[*token];
+                *total = total.max(*weight) + (-(*total - *weight).abs()).exp().ln_1p();
+            }
+        }
+        for call in self.calls.iter_mut().filter(|call| call.reply.is_some()) {
+            call.rows.iter_mut().for_each(|(token, weight)| *weight = (*weight - log_totals[*token]).exp());
+        }
+    }
+
+    /// For each visit that was answered, the gradient of its reply.
+    pub fn reply_gradients(&self, d_mixed: &[f32]) -> impl Iterator<Item = Option<Vec<f32>>> {
+        self.calls.iter().map(move |call| {
+            let mut dy = Vec::with_capacity(call.reply.as_ref()?.len());
+            for &(token, weight) in &call.rows {
+                dy.extend(d_mixed[token * self.width..][..self.width].iter().map(|value| weight * value));
+            }
+            Some(dy)
+        })
+    }
+
+    /// The gradient of the gate's scores.
+    pub fn score_gradient(&self, d_mixed: &[f32]) -> Vec<f32> {
+        let mut d_scores = vec![0.0; self.scores.len()];
+        for call in &self.calls {
+            let replies = call.reply.iter().flat_map(|reply| reply.chunks(self.width));
+            for (&(token, weight), reply) in call.rows.iter().zip(replies) {
+                let row = token * self.width..(token + 1) * self.width;
+                let advantage =
+                    dot(&d_mixed[row.clone()], reply) - dot(&d_mixed[row.clone()], &self.mixed[row]);
+                call.columns
+                    .iter()
+                    .for_each(|column| d_scores[token * self.gate_width + column] += weight * advantage);
+            }
+        }
+        d_scores
+    }
+
+    /// Takes one input gradient for each visit, and returns the gradient of `x`.
+    pub fn input_gradient(&self, returned: &mut impl Iterator<Item = Option<Vec<f32>>>) -> Vec<f32> {
+        let mut dx = vec![0.0; self.mixed.len()];
+        for call in &self.calls {
+            let rows = returned.next().flatten().filter(|rows| rows.len() == call.rows.len() * self.width);
+            for (&(token, _), row) in
+                call.rows.iter().zip(rows.iter().flat_map(|rows| rows.chunks(self.width)))
+            {
+                add_scaled(&mut dx[token * self.width..][..self.width], 1.0, row);
+            }
+        }
+        dx
+    }
+}

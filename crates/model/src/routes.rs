@@ -1,0 +1,135 @@
+//! Which experts the gate may choose, and the beam search that chooses among them.
+
+use std::sync::Arc;
+
+use hivemesh_ids::PartId;
+
+use crate::ModelSpec;
+use crate::limits::{BEAM_PER_CHOICE, BIAS_MAX};
+
+const ABSENT: f32 = f32::NEG_INFINITY;
+
+/// The experts that can be called, as a tree of their prefixes. Making one calibrates the skew, so
+/// keep it and `set` what changes; a clone is cheap.
+#[derive(Clone, Debug)]
+pub struct Routes {
+    layers: Vec<Tree>,
+    skew: Arc<[f32]>,
+    top_k: usize,
+}
+
+#[derive(Clone, Debug)]
+struct Tree {
+    first_expert: u32,
+    levels: Vec<Level>,
+}
+
+/// All the prefixes of one length.
+#[derive(Clone, Debug)]
+struct Level {
+    side: usize,
+    /// The highest bias under each prefix, or `ABSENT` if no expert is there. It steers the search
+    /// toward an expert that is asking for tokens, even through a prefix that scores low.
+    best_bias: Vec<f32>,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    prefix: usize,
+    score: f32,
+    /// The score with the best bias under the prefix.
+    promise: f32,
+}
+
+impl Routes {
+    /// No expert is present.
+    pub fn empty(spec: &ModelSpec) -> Self {
+        let tree = |layer| {
+            let mut prefixes = 1;
+            let level = |side| {
+                prefixes *= side;
+                Level { side, best_bias: vec![ABSENT; prefixes] }
+            };
+            Tree {
+                first_expert: spec.experts_in(layer).start,
+                levels: spec.sides(layer).map(level).collect(),
+            }
+        };
+        Self {
+            layers: (0..spec.layers).map(tree).collect(),
+            skew: spec.skew_biases().into(),
+            top_k: spec.top_k,
+        }
+    }
+
+    /// Every expert is present, with no bias of its own.
+    pub fn full(spec: &ModelSpec) -> Self {
+        let mut routes = Self::empty(spec);
+        (0..spec.experts()).for_each(|expert| routes.set(PartId(expert), Some(0.0)));
+        routes
+    }
+
+    /// Makes an expert present with the bias that its host published, or absent. The skew is added
+    /// here. A wild bias is tamed, and a part that isn't an expert is ignored.
+    pub fn set(&mut self, expert: PartId, bias: Option<f32>) {
+        let Some(skew) = self.skew.get(expert.0 as usize) else { return };
+        let tamed = |bias: f32| if bias.is_nan() { 0.0 } else { bias.clamp(-BIAS_MAX, BIAS_MAX) };
+        let mut best = bias.map_or(ABSENT, |bias| tamed(bias) + skew);
+        let layer = self.layers.partition_point(|tree| tree.first_expert <= expert.0) - 1;
+        let tree = &mut self.layers[layer];
+        let mut prefix = (expert.0 - tree.first_expert) as usize;
+        for level in tree.levels.iter_mut().rev() {
+            level.best_bias[prefix] = best;
+            prefix /= level.side;
+            best =
+                level.best_bias[prefix * level.side..][..level.side].iter().copied().fold(ABSENT, f32::max);
+        }
+    }
+
+    /// How many experts are present.
+    pub fn present(&self) -> usize {
+        let leaves = self.layers.iter().filter_map(|tree| tree.levels.last());
+        leaves.flat_map(|level| &level.best_bias).filter(|&&bias| bias != ABSENT).count()
+    }
+
+    /// One token's `top_k` experts, best first, or all that are present if there are fewer.
+    /// `scores` has the layer's [`gate_width`](ModelSpec::gate_width).
+    pub fn choose(&self, layer: usize, scores: &[f32]) -> Vec<PartId> {
+        self.search(layer, scores, self.top_k, BEAM_PER_CHOICE * self.top_k)
+    }
+
+    /// The best `count` experts, found by keeping `beam_width` prefixes at each axis.
+    pub fn search(&self, layer: usize, mut scores: &[f32], count: usize, beam_width: usize) -> Vec<PartId> {
+        let tree = &self.layers[layer];
+        let mut beam = vec![Candidate { prefix: 0, score: 0.0, promise: 0.0 }];
+        for level in &tree.levels {
+            let axis_scores;
+            (axis_scores, scores) = scores.split_at(level.side);
+            let keep = if scores.is_empty() { count } else { beam_width.max(count) };
+            beam = level.extend(&beam, axis_scores, keep);
+        }
+        beam.iter().map(|found| PartId(tree.first_expert + found.prefix as u32)).collect()
+    }
+}
+
+impl Level {
+    /// The `keep` most promising children of the beam that have an expert under them, best first.
+    fn extend(&self, beam: &[Candidate], scores: &[f32], keep: usize) -> Vec<Candidate> {
+        let mut kept: Vec<Candidate> = Vec::with_capacity(keep + 1);
+        let mut bar = ABSENT;
+        for parent in beam {
+            let first = parent.prefix * self.side;
+            for (index, (score, bias)) in scores.iter().zip(&self.best_bias[first..]).enumerate() {
+                let score = parent.score + score;
+                let promise = score + bias;
+                if promise > bar {
+                    let place = kept.partition_point(|better| better.promise >= promise);
+                    kept.insert(place, Candidate { prefix: first + index, score, promise });
+                    kept.truncate(keep);
+                    bar = kept.last().filter(|_| kept.len() == keep).map_or(ABSENT, |last| last.promise);
+                }
+            }
+        }
+        kept
+    }
+}

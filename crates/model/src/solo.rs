@@ -1,0 +1,92 @@
+//! The control: the same model and optimizers in one process, with no staleness and nothing lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_ids::PartId;
+
+use crate::{Batch, Bits, Learner, Model, ModelSpec, Pace, Packed, Pass, Routes, Trunk};
+
+/// A synchronous trainer that owns every part. The caller keeps the clock and draws the batches.
+pub struct Solo {
+    spec: Arc<ModelSpec>,
+    learners: Vec<Learner>,
+    trunk: Trunk,
+    routes: Routes,
+    /// Rows that each expert has computed since the last step.
+    rows: Vec<usize>,
+}
+
+impl Solo {
+    pub fn new(spec: &ModelSpec) -> Self {
+        let spec = Arc::new(spec.clone());
+        Self {
+            learners: (0..spec.parts()).map(|part| Learner::initial(&spec, PartId(part))).collect(),
+            trunk: Trunk::initial(&spec),
+            routes: Routes::full(&spec),
+            rows: vec![0; spec.experts() as usize],
+            spec,
+        }
+    }
+
+    /// Adds a batch's gradients to the next step, and returns its loss in nats a token.
+    pub fn learn(&mut self, batch: Batch) -> f32 {
+        let tokens = batch.tokens() as u32;
+        let mut pass = Pass::begin(&self.trunk, batch);
+        let mut rounds = Vec::new();
+        for _ in 0..self.spec.rounds {
+            let visits = pass.dispatch(&self.routes);
+            pass.combine(
+                visits
+                    .iter()
+                    .map(|visit| Some(self.learners[visit.part.0 as usize].forward(&visit.rows)))
+                    .collect(),
+            );
+            rounds.push(visits);
+        }
+        let nats = pass.loss();
+        for visits in rounds.iter().rev() {
+            let returned = visits.iter().zip(pass.output_gradients()).map(|(visit, dy)| {
+                self.rows[visit.part.0 as usize] += visit.rows.len() / self.spec.expert_width;
+                Some(self.learners[visit.part.0 as usize].backward(&visit.rows, &dy?))
+            });
+            pass.absorb(returned.collect());
+        }
+        for (part, gradient) in self.spec.shard_parts().zip(pass.finish()) {
+            // A gradient that an owner would refuse is left out here too.
+            let _ = self.learners[part.0 as usize]
+                .add_gradient(&Packed::pack(&gradient, gradient.len(), Bits::Full), tokens);
+        }
+        nats
+    }
+
+    /// Steps every part, `elapsed` after the last step of a run that is to last `planned`.
+    pub fn step(&mut self, elapsed: Duration, planned: Option<Duration>) {
+        for layer in 0..self.spec.layers {
+            let experts = self.spec.experts_in(layer);
+            let mean = experts.clone().map(|expert| self.rows[expert as usize]).sum::<usize>() as f32
+                / experts.len() as f32;
+            for expert in experts {
+                let learner = &mut self.learners[expert as usize];
+                learner.balance(std::mem::take(&mut self.rows[expert as usize]) as f32 / mean, elapsed);
+                self.routes.set(PartId(expert), Some(learner.bias()));
+            }
+        }
+        for learner in &mut self.learners {
+            learner.step(Pace { elapsed, planned, rate_scale: 1.0, staleness: 0.0 });
+        }
+        for part in self.spec.shard_parts() {
+            let served = self.learners[part.0 as usize].served();
+            self.trunk.load_shard(part, &served).expect("a learner serves weights that fit");
+        }
+    }
+
+    /// The model as it would be saved now.
+    pub fn model(&self) -> Model {
+        let mut model = Model::initial(&self.spec);
+        for (part, learner) in (0..).map(PartId).zip(&self.learners) {
+            model.load(part, &learner.checkpoint()).expect("a learner's own checkpoint fits");
+        }
+        model
+    }
+}

@@ -1,0 +1,43 @@
+//! A trainer's copy of everything that is not an expert.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use burn::tensor::Tensor;
+use hivemesh_ids::PartId;
+
+use crate::device::upload;
+use crate::layout::Weight;
+use crate::{ModelSpec, Packed, UnpackError};
+
+/// The trunk's matrices. A clone shares them until either side loads a shard.
+#[derive(Clone)]
+pub struct Trunk {
+    pub(crate) spec: Arc<ModelSpec>,
+    pub(crate) matrices: BTreeMap<Weight, Tensor<2>>,
+}
+
+impl Trunk {
+    /// The weights that the shards' owners start from.
+    pub fn initial(spec: &ModelSpec) -> Self {
+        let mut values = BTreeMap::<Weight, Vec<f32>>::new();
+        for (part, block) in spec.shard_parts().zip(spec.shard_blocks()) {
+            values.entry(block.weight).or_default().extend(spec.initial_weights(part).values());
+        }
+        let matrices =
+            values.into_iter().map(|(weight, values)| (weight, upload(values, weight.shape(spec)[1])));
+        Self { matrices: matrices.collect(), spec: Arc::new(spec.clone()) }
+    }
+
+    /// Takes in what a shard's owner served. After an error the trunk is as it was.
+    pub fn load_shard(&mut self, part: PartId, weights: &Packed) -> Result<(), UnpackError> {
+        let blocks = self.spec.blocks(part);
+        let [block] = blocks.as_slice() else { return Err(UnpackError::Misshapen { width: 0 }) };
+        let rows = upload(weights.unpack_row(block.len())?, block.columns);
+        if let Some(matrix) = self.matrices.remove(&block.weight) {
+            self.matrices
+                .insert(block.weight, matrix.slice_assign([block.rows.clone(), 0..block.columns], rows));
+        }
+        Ok(())
+    }
+}
