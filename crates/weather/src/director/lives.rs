@@ -1,0 +1,96 @@
+//! Starts and stops, and who invites whom.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use hivemesh_links::{Host, Nat};
+use rand::seq::IndexedRandom;
+
+use super::{Cue, Departure, Director, Machine};
+use crate::limits::{FOUNDER_LEAD, INVITE_ADDRESSES, JOIN_LIMIT, LAUNCH_GAP, LAUNCH_SENIORITY};
+use crate::{Condition, Order, Role, Start};
+
+impl Director {
+    /// The nodes and probes that are there before time 0, and how long after the founder each starts.
+    pub fn launch(&mut self) -> Vec<(Duration, Host, Start)> {
+        let early = |member: &&crate::Member| member.brought_by.is_none() && member.role != Role::JoinProbe;
+        let hosts: Vec<_> = self.plan.members.iter().filter(early).map(|member| member.host).collect();
+        let time =
+            |host: Host| if host.0 == 0 { Duration::ZERO } else { FOUNDER_LEAD + LAUNCH_GAP * host.0.into() };
+        let launched = hosts.into_iter().map(|host| {
+            let senior = |other: Host, machine: &Machine| {
+                machine.up_since.is_some() && (other.0 == 0 || time(other) + LAUNCH_SENIORITY <= time(host))
+            };
+            let invited_by = self.inviters(host, senior);
+            (time(host), host, self.begin_life(host, invited_by))
+        });
+        launched.collect()
+    }
+
+    pub(super) fn start(&mut self, host: Host, new_address: bool) {
+        if self.is_up(host) {
+            return;
+        }
+        let machine = self.machine(host);
+        machine.moves = machine.moves.wrapping_add(new_address.into());
+        // Only a member prints an invite, so one that is itself still joining is a last resort.
+        let settled = |since: Duration| since.is_zero() || since + JOIN_LIMIT <= self.now;
+        let awake = |machine: &Machine| machine.up_since.filter(|_| machine.paused_by.is_none());
+        let mut invited_by = self.inviters(host, |_, machine| awake(machine).is_some_and(settled));
+        if self.plan.member(host).role == Role::JoinProbe {
+            invited_by.truncate(1);
+            if invited_by.is_empty() {
+                return;
+            }
+        }
+        if invited_by.is_empty() {
+            invited_by = self.inviters(host, |_, machine| awake(machine).is_some());
+        }
+        if invited_by.is_empty() {
+            invited_by = self.inviters(host, |_, machine| machine.lives > 0);
+        }
+        let start = self.begin_life(host, invited_by);
+        self.orders.push(Order::Start(host, start));
+    }
+
+    pub(super) fn depart(&mut self, host: Host, departure: Departure) {
+        if !self.is_up(host) {
+            return;
+        }
+        let Departure { ending, disk, back_after, new_address } = departure;
+        let machine = self.machine(host);
+        (machine.up_since, machine.paused_by) = (None, None);
+        self.orders.push(Order::Stop(host, ending, disk));
+        if let Some(absence) = back_after {
+            self.cue(self.now + absence, Cue::Start { host, new_address });
+        }
+    }
+
+    pub(super) fn condition(&self, host: Host) -> Condition {
+        let machine = &self.machines[host.index()];
+        let mut condition = Condition::healthy(self.plan.member(host).access);
+        condition.access.moves = machine.moves;
+        machine.ailments.values().for_each(|ailment| ailment.afflict(&mut condition));
+        condition
+    }
+
+    fn begin_life(&mut self, host: Host, invited_by: Vec<(Host, SocketAddr)>) -> Start {
+        let (now, condition) = (self.now, self.condition(host));
+        let machine = self.machine(host);
+        machine.up_since = Some(now);
+        machine.lives += 1;
+        Start { life: machine.lives - 1, condition, invited_by }
+    }
+
+    /// A few of the nodes that `fit` and that a stranger can reach.
+    fn inviters(&self, guest: Host, fit: impl Fn(Host, &Machine) -> bool) -> Vec<(Host, SocketAddr)> {
+        let candidates: Vec<_> = (self.plan.members.iter().zip(&self.machines))
+            .filter(|(member, _)| member.is_node() && member.access.nat == Nat::Open && member.host != guest)
+            .filter(|(member, machine)| fit(member.host, machine))
+            .map(|(member, machine)| (member.host, member.host.address(machine.moves).into()))
+            .collect();
+        let purpose = format!("invite to life {}", self.machines[guest.index()].lives);
+        let rng = &mut self.plan.scenario.rng(&purpose, guest.index());
+        candidates.choose_multiple(rng, INVITE_ADDRESSES).copied().collect()
+    }
+}

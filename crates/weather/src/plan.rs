@@ -1,0 +1,171 @@
+//! Who takes part in a run, and on what links: all that the seed settles before anything starts.
+
+use std::time::Duration;
+
+use hivemesh_links::{Access, Distances, Host, Internet, Nat, Path};
+use hivemesh_world::Rng;
+use rand::seq::SliceRandom;
+use rand::{Rng as _, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+use crate::Scenario;
+use crate::limits::JOIN_LIMIT;
+use crate::scenario::{Kind, Links, Span};
+
+/// The same on every machine that is given the same scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Plan {
+    pub scenario: Scenario,
+    /// Indexed by host. The first founds the run.
+    pub members: Vec<Member>,
+    pub internet: Internet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub host: Host,
+    pub role: Role,
+    /// The fault that brings it in, if it is part of a crowd or a storm.
+    pub brought_by: Option<usize>,
+    pub access: Access,
+    pub class: usize,
+    pub region: usize,
+    /// The seed of its key, which it keeps even when it loses its disk.
+    pub key: [u8; 32],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Role {
+    Node { trains: bool },
+    Probe,
+    StormClient,
+    JoinProbe,
+}
+
+impl Member {
+    pub fn is_node(&self) -> bool {
+        matches!(self.role, Role::Node { .. })
+    }
+}
+
+impl Scenario {
+    /// A stream of chance of its own for each use, so that changing one part of a scenario leaves the
+    /// draws of the others alone.
+    pub fn rng(&self, purpose: &str, index: usize) -> Rng {
+        Rng::from_seed(blake3::hash(format!("{} {purpose} {index}", self.seed).as_bytes()).into())
+    }
+
+    /// How many join probes start early enough to have their full time.
+    pub(crate) fn join_probes(&self) -> usize {
+        let window_s = self.length().saturating_sub(JOIN_LIMIT + Duration::from_secs(1)).as_secs_f64();
+        self.traffic.join_probe_every_s.map_or(0, |every_s| (window_s / every_s) as usize)
+    }
+}
+
+impl Plan {
+    /// The scenario must have passed [`Scenario::check`].
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut groups = vec![
+            (Role::Node { trains: false }, scenario.swarm.nodes, None),
+            (Role::Probe, scenario.traffic.probes.clients, None),
+        ];
+        groups.extend(scenario.faults.iter().enumerate().filter_map(|(index, fault)| match fault.kind {
+            Kind::Crowd { nodes } => Some((Role::Node { trains: false }, nodes, Some(index))),
+            Kind::Storm { clients, .. } => Some((Role::StormClient, clients, Some(index))),
+            _ => None,
+        }));
+        groups.push((Role::JoinProbe, scenario.join_probes(), None));
+
+        let mut members = Vec::new();
+        for (role, count, brought_by) in groups {
+            enrol(scenario, &mut members, role, count, brought_by);
+        }
+        let internet = Internet::new(scenario.seed, path(scenario, &members));
+        Self { scenario: scenario.clone(), members, internet }
+    }
+
+    pub fn member(&self, host: Host) -> &Member {
+        &self.members[host.index()]
+    }
+
+    /// The seed of the organiser's key.
+    pub fn organiser_rng(&self) -> Rng {
+        self.scenario.rng("organiser", 0)
+    }
+}
+
+fn enrol(
+    scenario: &Scenario,
+    members: &mut Vec<Member>,
+    role: Role,
+    count: usize,
+    brought_by: Option<usize>,
+) {
+    let (links, first) = (&scenario.links, members.len());
+    let deal = |purpose, shares: &[f64]| deal(shares, count, &mut scenario.rng(purpose, first));
+    let classes = deal("classes", &links.classes.iter().map(|class| class.share).collect::<Vec<_>>());
+    let regions = deal("regions", &links.regions.iter().map(|region| region.share).collect::<Vec<_>>());
+    let idle = deal("trainers", &[scenario.swarm.train_share, 1.0 - scenario.swarm.train_share]);
+    let mut nats = deal("routers", &[links.nat.open, links.nat.port_restricted, links.nat.symmetric]);
+    if first == 0 {
+        // Nobody could join a founder behind a router.
+        let open = nats.iter().position(|&nat| nat == 0).unwrap_or(0);
+        nats[open] = nats[0];
+        nats[0] = 0;
+    }
+    members.extend((0..count).map(|index| {
+        let rng = &mut scenario.rng("member", first + index);
+        let class = &links.classes[classes[index]];
+        let access = Access {
+            up_mbps: class.up_mbps.draw(rng),
+            down_mbps: class.down_mbps.draw(rng),
+            queue_ms: links.queue_ms.draw(rng),
+            nat: [Nat::Open, Nat::PortRestricted, Nat::Symmetric][nats[index]],
+            moves: 0,
+        };
+        Member {
+            host: Host((first + index) as u16),
+            role: if let Role::Node { .. } = role { Role::Node { trains: idle[index] == 0 } } else { role },
+            brought_by,
+            access,
+            class: classes[index],
+            region: regions[index],
+            key: rng.random(),
+        }
+    }));
+}
+
+/// Sorts `count` things into kinds, in a random order but as nearly in the given shares as can be.
+fn deal(shares: &[f64], count: usize, rng: &mut Rng) -> Vec<usize> {
+    let total: f64 = shares.iter().sum();
+    let mut kinds: Vec<_> =
+        (0..count).map(|i| kind_at(shares, total * (i as f64 + 0.5) / count as f64)).collect();
+    kinds.shuffle(rng);
+    kinds
+}
+
+/// Lays the shares end to end, and finds the one that covers `point`.
+pub(crate) fn kind_at(shares: &[f64], mut point: f64) -> usize {
+    let covers = |share: &f64| {
+        point -= share;
+        point < 0.0
+    };
+    shares.iter().position(covers).or_else(|| shares.iter().rposition(|&share| share > 0.0)).unwrap_or(0)
+}
+
+fn path(scenario: &Scenario, members: &[Member]) -> Path {
+    let Links { rtt_ms, regions, between_ms, jitter_ms, loss, loss_burst, duplicate, reorder, .. } =
+        &scenario.links;
+    let rtt_ms = match between_ms {
+        None => Distances::Uniform(rtt_ms.unwrap_or(Span([100.0, 1000.0])).0),
+        Some(between) => Distances::Regions {
+            region_of: members.iter().map(|member| member.region as u8).collect(),
+            within: regions.iter().map(|region| region.rtt_ms.0).collect(),
+            between: between.0,
+        },
+    };
+    let rng = &mut scenario.rng("path", 0);
+    let [jitter_ms, loss, loss_burst, duplicate, reorder] =
+        [jitter_ms, loss, loss_burst, duplicate, reorder].map(|figure| figure.draw(rng));
+    Path { rtt_ms, jitter_ms, loss, loss_burst, duplicate, reorder }
+}

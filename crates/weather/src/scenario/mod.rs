@@ -1,0 +1,207 @@
+//! A scenario file, key for key. `docs/lab.md` says what each means.
+
+mod check;
+mod fault;
+mod load;
+mod span;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+pub use fault::{Blocked, DiskFate, Fault, Kind, LinkFault, Restart, Select, Standing};
+pub use load::{Overrides, ScenarioError};
+pub use span::Span;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub train_s: f64,
+    pub target_bpb: Option<f64>,
+    pub swarm: Swarm,
+    /// `preset`, `expert_params`, and any field of the model's specification.
+    #[serde(default)]
+    pub model: toml::Table,
+    #[serde(default)]
+    pub links: Links,
+    pub churn: Option<Churn>,
+    #[serde(default)]
+    pub traffic: Traffic,
+    #[serde(default)]
+    pub record: Record,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+}
+
+impl Scenario {
+    pub fn length(&self) -> Duration {
+        Duration::from_secs_f64(self.train_s)
+    }
+
+    /// Whether any fault picks its victims by what the swarm is doing, which no other machine can foresee.
+    pub fn depends_on_state(&self) -> bool {
+        self.faults.iter().any(Fault::depends_on_state)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Swarm {
+    pub nodes: usize,
+    #[serde(default = "one")]
+    pub train_share: f64,
+    pub cores_per_node: Option<f64>,
+    pub disk_mb: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    pub rtt_ms: Option<Span>,
+    pub regions: Vec<Region>,
+    pub between_ms: Option<Span>,
+    pub jitter_ms: Span,
+    pub loss: Span,
+    pub loss_burst: Span,
+    pub duplicate: Span,
+    pub reorder: Span,
+    pub queue_ms: Span,
+    pub classes: Vec<Class>,
+    pub nat: NatShares,
+}
+
+impl Default for Links {
+    fn default() -> Self {
+        let mbps = Span([10.0, 50.0]);
+        Self {
+            rtt_ms: None,
+            regions: Vec::new(),
+            between_ms: None,
+            jitter_ms: 0.0.into(),
+            loss: 0.0.into(),
+            loss_burst: 1.0.into(),
+            duplicate: 0.0.into(),
+            reorder: 0.0.into(),
+            queue_ms: 200.0.into(),
+            classes: vec![Class { name: "home".into(), share: 1.0, up_mbps: mbps, down_mbps: mbps }],
+            nat: NatShares { open: 1.0, ..NatShares::default() },
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Region {
+    pub name: Option<String>,
+    pub share: f64,
+    pub rtt_ms: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Class {
+    pub name: String,
+    pub share: f64,
+    pub up_mbps: Span,
+    pub down_mbps: Span,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NatShares {
+    pub open: f64,
+    pub port_restricted: f64,
+    pub symmetric: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Churn {
+    pub leave_per_hour: f64,
+    pub silent_share: f64,
+    pub return_after_s: Span,
+    pub disk: DiskShares,
+    pub new_address_share: f64,
+}
+
+impl Default for Churn {
+    fn default() -> Self {
+        Self {
+            leave_per_hour: 0.0,
+            silent_share: 1.0,
+            return_after_s: 60.0.into(),
+            disk: DiskShares { own: 1.0, ..DiskShares::default() },
+            new_address_share: 0.0,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskShares {
+    pub own: f64,
+    pub stale: f64,
+    pub empty: f64,
+    pub never: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Traffic {
+    pub skew: Option<Skew>,
+    pub probes: Probes,
+    pub join_probe_every_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Skew {
+    pub expert_share: f64,
+    pub call_share: f64,
+    #[serde(default)]
+    pub layout: Layout,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Layout {
+    #[default]
+    Scattered,
+    SamePrefix,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Probes {
+    pub clients: usize,
+    /// Forward calls from each client.
+    pub calls_per_s: f64,
+    pub backward_share: f64,
+    pub resend_share: f64,
+    pub late_share: f64,
+}
+
+impl Default for Probes {
+    fn default() -> Self {
+        Self { clients: 0, calls_per_s: 1.0, backward_share: 0.0, resend_share: 0.0, late_share: 0.0 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Record {
+    pub expert_share: f64,
+}
+
+impl Default for Record {
+    fn default() -> Self {
+        Self { expert_share: 1.0 }
+    }
+}
+
+fn one() -> f64 {
+    1.0
+}
