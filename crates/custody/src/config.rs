@@ -2,6 +2,8 @@
 
 use hivemesh_ids::{PartId, PeerId};
 
+use crate::Warrant;
+
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {
     pub parts: u32,
@@ -9,10 +11,10 @@ pub struct CustodyConfig {
     pub vital_from: u32,
     /// The largest checkpoint of an expert, and of a shard.
     pub checkpoint_bytes: (usize, usize),
-    /// The key that may re-found a council.
+    /// The key that founds councils.
     pub organiser: PeerId,
-    /// True only in the founder's first life.
-    pub found: bool,
+    /// Given only in the founder's first life. It does nothing on a disk that has known a council.
+    pub found: Option<Warrant>,
     pub disk_bytes_max: Option<u64>,
 }
 
