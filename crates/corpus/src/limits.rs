@@ -1,0 +1,43 @@
+//! The sizes and paces of a shared corpus.
+
+use std::time::Duration;
+
+/// A shard is dealt passages from all over the corpus, so that one shard is already a fair sample of it.
+/// Eight of `loom`'s contexts: few sequences are lost to the seams.
+pub const PASSAGE_TOKENS: usize = 8 << 10;
+
+/// Training starts with the first shard, and this one takes 0.2 s at 10 Mbps.
+pub const SHARD_BYTES_MIN: usize = 256 << 10;
+/// A shard, a slice of the tokenizer or the manifest: one reply, and under a second at 10 Mbps.
+pub const PIECE_BYTES_MAX: usize = 1 << 20;
+/// Shards grow once there would be more than this; it keeps an inventory within one packet.
+pub const SHARDS_PREFERRED: usize = 8 << 10;
+/// What a manifest of one piece can name: about 32 GB.
+pub const PIECES_MAX: usize = 32_000;
+
+/// As for an expert's checkpoints: three copies are all lost every few days in a swarm of thousands.
+pub const COPIES_WANTED: u16 = 4;
+/// The peers whose inventories a node remembers. A guess; larger samples only save some copying.
+pub const CENSUS_PEERS_MAX: usize = 24;
+pub const CENSUS_ASKS_AT_ONCE: usize = 4;
+/// An inventory this old counts for nothing: its peer may be dead.
+pub const CENSUS_LIFE: Duration = Duration::from_secs(90);
+/// Between censuses when every piece is safe, and when some piece is not.
+pub const CENSUS_EVERY: Duration = Duration::from_secs(10);
+pub const CENSUS_EVERY_URGENT: Duration = Duration::from_secs(2);
+
+/// The shards in memory, from which sequences are drawn.
+pub const WORKING_SHARDS_MIN: usize = 4;
+pub const WORKING_SHARDS_MAX: usize = 16;
+/// Fresh tokens brought into memory for each one drawn, so that few are drawn twice.
+pub const FRESH_PER_DRAWN: u64 = 4;
+
+/// Shards travel behind calls, so this is far more than their size needs.
+pub const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+pub const ASK_TIMEOUT: Duration = Duration::from_secs(4);
+pub const RETRY_EVERY: Duration = Duration::from_secs(1);
+
+const _: () = assert!(PIECES_MAX * 32 + 64 <= PIECE_BYTES_MAX);
+const _: () = assert!(SHARD_BYTES_MIN.is_multiple_of(PASSAGE_TOKENS * 4));
+const _: () =
+    assert!((CENSUS_PEERS_MAX / CENSUS_ASKS_AT_ONCE) as u64 * CENSUS_EVERY.as_secs() < CENSUS_LIFE.as_secs());

@@ -1,0 +1,60 @@
+//! The run file as it travels: signed, so that a newcomer can take it from any peer.
+
+use hivemesh_ids::PeerId;
+use hivemesh_net::{Identity, Signature, verify};
+use serde::{Deserialize, Serialize};
+
+use crate::RunFile;
+
+const DOMAIN: &str = "hivemesh charter";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Charter {
+    /// JSON, which names its fields: a build that doesn't know one says so, and doesn't misread the rest.
+    run: String,
+    signature: Signature,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CharterError {
+    #[error("the run file was not signed by this run's organiser")]
+    Forged,
+    #[error("this version of Hivemesh can't use the run's file ({0}); install the organiser's version")]
+    Unusable(String),
+}
+
+impl Charter {
+    pub(crate) fn sign(organiser: &Identity, run: &RunFile) -> Self {
+        let run = serde_json::to_string(run).expect("a run file's keys are all strings");
+        Self { signature: organiser.sign(DOMAIN, run.as_bytes()), run }
+    }
+
+    pub fn open(&self, organiser: PeerId) -> Result<RunFile, CharterError> {
+        if !verify(organiser, DOMAIN, self.run.as_bytes(), &self.signature) {
+            return Err(CharterError::Forged);
+        }
+        let run: RunFile =
+            serde_json::from_str(&self.run).map_err(|error| CharterError::Unusable(error.to_string()))?;
+        run.validate().map_err(|error| CharterError::Unusable(error.to_string()))?;
+        Ok(run)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_model::ModelSpec;
+
+    use super::*;
+    use crate::Organiser;
+
+    #[test]
+    fn only_the_organisers_own_run_file_opens() {
+        let (organiser, member) = (Organiser::from_seed([1; 32]), Organiser::from_seed([2; 32]));
+        let run = RunFile::new("loom", ModelSpec::tiny());
+        let mut charter = organiser.charter(&run);
+        assert_eq!(charter.open(organiser.id()).unwrap(), run);
+        assert!(matches!(member.charter(&run).open(organiser.id()), Err(CharterError::Forged)));
+        charter.run = charter.run.replace("loom", "doom");
+        assert!(matches!(charter.open(organiser.id()), Err(CharterError::Forged)));
+    }
+}

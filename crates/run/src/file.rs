@@ -1,0 +1,123 @@
+//! All that the nodes of a run must agree on.
+
+use std::time::Duration;
+
+use hivemesh_corpus::Digest;
+use hivemesh_model::ModelSpec;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{CHARTER_BYTES_MAX, NAME_CHARS_MAX};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RunFile {
+    pub name: String,
+    /// The planned length, over which learning rates decay. Without one they stay level.
+    pub train_s: Option<f64>,
+    pub model: ModelSpec,
+    /// Without a corpus, nodes only host, for trainers that bring their own data.
+    pub data: Option<Data>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Data {
+    pub manifest: Digest,
+    /// Folders on the web that hold the corpus's files.
+    #[serde(default)]
+    pub urls: Vec<String>,
+}
+
+/// One line that says what to fix.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct RunFileError(pub String);
+
+fn mistake(words: impl ToString) -> RunFileError {
+    RunFileError(words.to_string().split_whitespace().collect::<Vec<_>>().join(" "))
+}
+
+impl RunFile {
+    pub fn new(name: impl Into<String>, model: ModelSpec) -> Self {
+        Self { name: name.into(), train_s: None, model, data: None }
+    }
+
+    /// Reads the form that organisers edit, in which `[model]` is a preset and what differs from it.
+    pub fn from_toml(text: &str) -> Result<Self, RunFileError> {
+        let mut file: toml::Table = text.parse().map_err(|error: toml::de::Error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
+            mistake(format!("line {}: {}", before.matches('\n').count() + 1, error.message()))
+        })?;
+        if let Some(toml::Value::Table(model)) = file.get_mut("model") {
+            let preset = model.remove("preset").and_then(|name| ModelSpec::preset(name.as_str()?));
+            let mut preset = preset.ok_or(mistake("[model] needs preset = \"tiny\" or preset = \"loom\""))?;
+            if let Some(layers) = model.get("layers").and_then(|layers| layers.as_integer()?.try_into().ok())
+            {
+                preset = preset.with_layers(layers);
+            }
+            for (key, value) in toml::Table::try_from(preset).map_err(mistake)? {
+                model.entry(key).or_insert(value);
+            }
+        }
+        let run: Self = file.try_into().map_err(mistake)?;
+        run.validate()?;
+        Ok(run)
+    }
+
+    pub fn validate(&self) -> Result<(), RunFileError> {
+        if !(1..=NAME_CHARS_MAX).contains(&self.name.chars().count()) || self.name.contains(char::is_control)
+        {
+            return Err(mistake(format!("name must be 1 to {NAME_CHARS_MAX} printable characters")));
+        }
+        if self.train_s.is_some() && self.planned().is_none_or(|planned| planned.is_zero()) {
+            return Err(mistake("train_s must be a positive number of seconds, or left out"));
+        }
+        let urls = self.data.iter().flat_map(|data| &data.urls);
+        if let Some(url) =
+            urls.clone().find(|url| !url.starts_with("https://") && !url.starts_with("http://"))
+        {
+            return Err(mistake(format!("the URL {url:?} must start with https:// or http://")));
+        }
+        if urls.map(String::len).sum::<usize>() > CHARTER_BYTES_MAX / 4 {
+            return Err(mistake("[data] has too many URLs; keep a few"));
+        }
+        self.model.validate().map_err(|error| mistake(format!("[model]: {error}")))
+    }
+
+    pub fn planned(&self) -> Option<Duration> {
+        Duration::try_from_secs_f64(self.train_s?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GOOD: &str = "name = 'loom'\ntrain_s = 60\n[model]\npreset = 'tiny'\n";
+
+    #[test]
+    fn a_model_is_its_preset_and_what_differs() {
+        let run = RunFile::from_toml(&format!("{GOOD}expert_width = 128")).unwrap();
+        assert_eq!(run.model, ModelSpec { expert_width: 128, ..ModelSpec::tiny() });
+        assert_eq!(run.planned(), Some(Duration::from_secs(60)));
+    }
+
+    #[test]
+    fn each_mistake_gets_one_line_that_names_it() {
+        let mistakes = [
+            (GOOD.replace("60", "sixty"), "line 2"),
+            (GOOD.replace("60", "-1"), "train_s"),
+            (GOOD.replace("train_s", "train"), "`train`"),
+            (GOOD.replace("tiny", "huge"), "preset"),
+            (GOOD.replace("loom", ""), "name"),
+            (format!("{GOOD}widht = 3"), "widht"),
+            (format!("{GOOD}width = 'wide'"), "width"),
+            (format!("{GOOD}layers = 0"), "layers"),
+            (format!("{GOOD}[data]\nmanifest = 'abc'"), "manifest"),
+        ];
+        for (text, word) in mistakes {
+            let RunFileError(line) = RunFile::from_toml(&text).unwrap_err();
+            assert!(line.contains(word) && !line.contains('\n'), "{line}");
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The one string that a volunteer needs.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use data_encoding::BASE32_DNSSEC;
+use hivemesh_ids::PeerId;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::INVITE_ADDRESSES_MAX;
+
+/// Letters and digits only, like the rest, so that a double click selects the whole invite.
+const PREFIX: &str = "hivemesh1";
+const CHECKSUM_BYTES: usize = 4;
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Invite {
+    organiser: PeerId,
+    secret: [u8; 16],
+    addresses: Vec<SocketAddr>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InviteError {
+    #[error("that is not an invite, which starts with \"{PREFIX}\"; ask a member of the run for one")]
+    NotAnInvite,
+    #[error("that invite is for another version of Hivemesh; install the version that the organiser uses")]
+    OtherVersion,
+    #[error("that invite is cut short or mistyped; copy it again, whole")]
+    Damaged,
+}
+
+impl Invite {
+    pub(crate) fn new(organiser: PeerId, secret: [u8; 16]) -> Self {
+        Self { organiser, secret, addresses: Vec::new() }
+    }
+
+    /// The run's identity, and the key that signs its charter and orders.
+    pub fn organiser(&self) -> PeerId {
+        self.organiser
+    }
+
+    /// What a peer must know before any node will talk to it.
+    pub fn net_secret(&self) -> [u8; 32] {
+        blake3::derive_key("hivemesh net secret", &[&self.organiser.0[..], &self.secret].concat())
+    }
+
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.addresses
+    }
+
+    /// An invite to the same run, through the first few distinct `addresses`.
+    pub fn with_addresses(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
+        let mut invite = Self::new(self.organiser, self.secret);
+        for address in addresses {
+            if invite.addresses.len() < INVITE_ADDRESSES_MAX && !invite.addresses.contains(&address) {
+                invite.addresses.push(address);
+            }
+        }
+        invite
+    }
+}
+
+fn checksum(body: &[u8]) -> Vec<u8> {
+    blake3::hash(body).as_bytes()[..CHECKSUM_BYTES].to_vec()
+}
+
+impl fmt::Display for Invite {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = postcard::to_stdvec(self).map_err(|_| fmt::Error)?;
+        bytes.extend(checksum(&bytes));
+        write!(f, "{PREFIX}{}", BASE32_DNSSEC.encode(&bytes))
+    }
+}
+
+/// Keeps the secret out of logs.
+impl fmt::Debug for Invite {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "invite to {:?} through {:?}", self.organiser, self.addresses)
+    }
+}
+
+impl FromStr for Invite {
+    type Err = InviteError;
+
+    /// Forgives the line breaks and capitals that chat programs add.
+    fn from_str(text: &str) -> Result<Self, InviteError> {
+        let text = text.split_whitespace().collect::<String>().to_ascii_lowercase();
+        let Some(encoded) = text.strip_prefix(PREFIX) else {
+            let versioned =
+                text.strip_prefix("hivemesh").is_some_and(|rest| rest.starts_with(char::is_numeric));
+            return Err(if versioned { InviteError::OtherVersion } else { InviteError::NotAnInvite });
+        };
+        let bytes = BASE32_DNSSEC.decode(encoded.as_bytes()).map_err(|_| InviteError::Damaged)?;
+        let (body, sum) = bytes.split_last_chunk::<CHECKSUM_BYTES>().ok_or(InviteError::Damaged)?;
+        if checksum(body) != sum {
+            return Err(InviteError::Damaged);
+        }
+        let invite: Self = postcard::from_bytes(body).map_err(|_| InviteError::Damaged)?;
+        Ok(invite.with_addresses(invite.addresses.iter().copied()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn invite() -> Invite {
+        let addresses = ["192.0.2.1:7420", "[2001:db8::1]:9"].map(|address| address.parse().unwrap());
+        Invite::new(PeerId([7; 32]), [9; 16]).with_addresses(addresses)
+    }
+
+    #[test]
+    fn an_invite_survives_a_chat_program() {
+        let mut text = invite().to_string().to_uppercase();
+        text.insert_str(40, "\r\n ");
+        assert_eq!(text.parse(), Ok(invite()));
+    }
+
+    #[test]
+    fn every_typo_and_every_cut_is_caught() {
+        let text = invite().to_string();
+        for at in PREFIX.len()..text.len() {
+            assert_eq!(text[..at].parse::<Invite>(), Err(InviteError::Damaged));
+            for typo in ('0'..='9').chain('a'..='z').filter(|&typo| !text[at..].starts_with(typo)) {
+                let typed = format!("{}{typo}{}", &text[..at], &text[at + 1..]);
+                assert_eq!(typed.parse::<Invite>(), Err(InviteError::Damaged));
+            }
+        }
+        assert_eq!(text.replacen('1', "2", 1).parse::<Invite>(), Err(InviteError::OtherVersion));
+        assert_eq!("192.0.2.1:7420".parse::<Invite>(), Err(InviteError::NotAnInvite));
+    }
+
+    proptest! {
+        #[test]
+        fn any_bytes_with_a_right_checksum_give_a_bounded_invite_or_an_error(mut body: Vec<u8>) {
+            body.extend(checksum(&body));
+            if let Ok(invite) = format!("{PREFIX}{}", BASE32_DNSSEC.encode(&body)).parse::<Invite>() {
+                prop_assert!(invite.addresses().len() <= INVITE_ADDRESSES_MAX);
+            }
+        }
+    }
+}

@@ -1,0 +1,17 @@
+//! What a run is: its run file, its invite and its organiser's orders. No I/O.
+//!
+//! A run's identity is its organiser's public key. The invite carries that key, so whatever the
+//! organiser signed can be taken from any peer.
+
+mod charter;
+mod file;
+mod invite;
+pub mod limits;
+mod orders;
+mod organiser;
+
+pub use charter::{Charter, CharterError};
+pub use file::{Data, RunFile, RunFileError};
+pub use invite::{Invite, InviteError};
+pub use orders::{Order, OrderBook, SignedOrder};
+pub use organiser::Organiser;

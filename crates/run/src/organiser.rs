@@ -1,0 +1,45 @@
+//! The organiser's key, and the three things that it makes: invites, a charter and orders.
+
+use std::net::SocketAddr;
+
+use hivemesh_ids::PeerId;
+use hivemesh_net::Identity;
+use hivemesh_world::Rng;
+
+use crate::{Charter, Invite, Order, RunFile, SignedOrder};
+
+#[derive(Clone)]
+pub struct Organiser(Identity);
+
+impl Organiser {
+    pub fn generate(rng: &mut Rng) -> Self {
+        Self(Identity::generate(rng))
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(Identity::from_seed(seed))
+    }
+
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.seed()
+    }
+
+    pub fn id(&self) -> PeerId {
+        self.0.id()
+    }
+
+    /// The invite's secret is derived from the key, so the key is all that an organiser must keep.
+    pub fn invite(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Invite {
+        let derived = blake3::derive_key("hivemesh invite secret", &self.seed());
+        Invite::new(self.id(), std::array::from_fn(|index| derived[index])).with_addresses(addresses)
+    }
+
+    pub fn charter(&self, run: &RunFile) -> Charter {
+        Charter::sign(&self.0, run)
+    }
+
+    /// Of two orders on one subject, the one with the higher `stamp` stands.
+    pub fn order(&self, order: Order, stamp: u64) -> SignedOrder {
+        SignedOrder::sign(&self.0, order, stamp)
+    }
+}
