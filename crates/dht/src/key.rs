@@ -1,0 +1,54 @@
+//! The space in which keys and peers lie.
+
+use std::fmt;
+
+use hivemesh_ids::PeerId;
+use serde::{Deserialize, Serialize};
+
+/// A point in Kademlia's space. The peers nearest to a key keep its records.
+///
+/// Eight bytes are enough: a key only says where to look, and what is found there is signed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(#[serde(with = "postcard::fixint::le")] pub(crate) u64);
+
+impl Key {
+    pub fn of(name: &[u8]) -> Self {
+        Self(leading_bits(blake3::hash(name).as_bytes()))
+    }
+
+    /// Where a peer lies. A public key's leading bytes are as even as a hash's.
+    pub(crate) fn at(peer: PeerId) -> Self {
+        Self(leading_bits(&peer.0))
+    }
+
+    pub(crate) fn distance(self, peer: PeerId) -> u64 {
+        self.0 ^ Self::at(peer).0
+    }
+
+    /// The bucket in which a node at this point files `peer`: how many leading bits they share.
+    pub(crate) fn bucket(self, peer: PeerId) -> u32 {
+        self.distance(peer).leading_zeros()
+    }
+
+    /// A point in one of this point's buckets, picked by `chance`.
+    pub(crate) fn within(self, bucket: u32, chance: u64) -> Self {
+        Self(self.0 ^ (chance | 1 << 63).checked_shr(bucket).unwrap_or(0))
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+pub(crate) fn leading_bits(bytes: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|index| bytes[index]))
+}
+
+/// A peer that lies at `point`.
+#[cfg(test)]
+pub(crate) fn peer_at(point: u64) -> PeerId {
+    let bytes = point.to_be_bytes();
+    PeerId(std::array::from_fn(|index| bytes[index % 8]))
+}

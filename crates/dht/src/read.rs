@@ -1,0 +1,192 @@
+//! Reading a key: from its keepers, or through peers that are nearer to them.
+
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use hivemesh_ids::PeerId;
+use rand::seq::IndexedRandom;
+
+use crate::Key;
+use crate::announcement::{Sealed, Tag};
+use crate::limits::{
+    HOPS_MAX, KEEPERS, KEY_WRITERS_MAX, LOOKUP_LIMIT, PAGES_IN_FLIGHT, READS_IN_FLIGHT_MAX, RELAY_HEAD_START,
+    TICK, VERIFY_INLINE_MAX,
+};
+use crate::shared::{Shared, Visit};
+use crate::table::nearest;
+use crate::wire::{Fetch, Listing, Want, digest};
+
+/// Announcements that a listing named, and when each expires.
+type Leases = [(Tag, Instant)];
+
+impl Shared {
+    /// Keeps the watched keys fresh, for as long as the node runs.
+    pub async fn keep_watching(&self) {
+        let mut reads = FuturesUnordered::new();
+        loop {
+            let now = self.world.now();
+            let due = {
+                let state = &mut *self.state();
+                let room = if state.in_touch_since.is_some() { READS_IN_FLIGHT_MAX - reads.len() } else { 0 };
+                state.watchlist.take_due(&state.store, room, now)
+            };
+            for key in due {
+                reads.push(
+                    self.world.within(LOOKUP_LIMIT, self.read_in_turn(key, self.read_from_keepers(key))),
+                );
+            }
+            self.work_until(now + TICK, &mut reads).await;
+        }
+    }
+
+    /// Reads `key` by the fastest way. Returns whether anybody answered.
+    pub async fn read_now(&self, key: Key) -> bool {
+        self.read_in_turn(key, async {
+            let keepers_known = self.state().watchlist.last_read(key).is_some();
+            if keepers_known { self.read_from_keepers(key).await } else { self.read_cold(key).await }
+        })
+        .await
+    }
+
+    async fn read_in_turn(&self, key: Key, read: impl Future<Output = bool>) -> bool {
+        let (turn, before) = {
+            let watchlist = &mut self.state().watchlist;
+            (watchlist.turn(key), watchlist.last_read(key))
+        };
+        let _turn = turn.lock().await;
+        if self.state().watchlist.last_read(key) > before {
+            return true;
+        }
+        let answered = read.await;
+        if answered {
+            self.state().watchlist.mark_read(key, self.world.now());
+        }
+        answered
+    }
+
+    /// One keeper is usually enough. It is drawn at random, so that they share the readers.
+    pub async fn read_from_keepers(&self, key: Key) -> bool {
+        let favourite = {
+            let state = self.state();
+            let keepers = state.watchlist.last_read(key).map(|_| state.table.keepers(key, KEEPERS));
+            keepers.unwrap_or_default().choose(&mut self.world.rng()).copied()
+        };
+        let lookup = self.lookup(key, KEEPERS).beginning_with(favourite);
+        self.walk(lookup, |peer| self.read_from(peer, key, 0)).await
+    }
+
+    /// Each step of a walk costs a handshake as well as a call. Peers' open connections are faster.
+    async fn read_cold(&self, key: Key) -> bool {
+        let connected = self.net.peers();
+        let guides = {
+            let table = &self.state().table;
+            nearest(key, 2, table.members().filter(|peer| connected.contains(peer)))
+        };
+        let mut relayed = std::pin::pin!(self.read_through(&guides, key, HOPS_MAX));
+        match self.world.within(RELAY_HEAD_START, &mut relayed).await {
+            Some(true) => true,
+            Some(false) => self.read_from_keepers(key).await,
+            None => {
+                let mut walked = std::pin::pin!(self.read_from_keepers(key));
+                tokio::select! {
+                    biased;
+                    complete = &mut relayed => complete || walked.await,
+                    answered = &mut walked => answered || relayed.await,
+                }
+            }
+        }
+    }
+
+    /// Asks `guides` to find the answer, and returns whether one brought a complete one. The asker and
+    /// its first peer ask all theirs at once. Later hops, which would multiply the cost, ask in turn.
+    pub async fn read_through(&self, guides: &[PeerId], key: Key, hops: u8) -> bool {
+        let mut delay = Duration::ZERO;
+        let mut asks = FuturesUnordered::new();
+        for &guide in guides {
+            let wait = self.world.sleep(delay);
+            asks.push(async move {
+                wait.await;
+                self.read_from(guide, key, hops).await
+            });
+            if hops + 1 < HOPS_MAX {
+                delay += self.patience(guide);
+            }
+        }
+        while let Some(visit) = asks.next().await {
+            if visit.is_some_and(|visit| visit.conclusive) {
+                return true;
+            }
+        }
+        false
+    }
+
+    async fn read_from(&self, peer: PeerId, key: Key, hops: u8) -> Option<Visit> {
+        let asked = self.world.now();
+        let mine: Vec<_> = self.state().store.listed(key, asked).map(|(listed, _)| listed.tag).collect();
+        let (found, referrals) = self.find(peer, key, Want::Records { have: digest(&mine), hops }).await?;
+        let Listing { complete, roster, lives, page } = found.listing?;
+        // A keeper that was across a partition, say, can't know that it lacks many writers.
+        let plausible = 5 * lives.len() >= 4 * mine.len();
+
+        let leases = roster.unwrap_or(mine).into_iter().zip(lives).take(KEY_WRITERS_MAX);
+        let mut leases: Vec<_> = leases.map(|(tag, life)| (tag, asked + life.left())).collect();
+        leases.sort_unstable();
+        self.take_page(page, &leases, asked).await;
+        self.renew_or_fetch(peer, &leases, asked).await?;
+        Some(Visit { referrals, conclusive: complete && plausible })
+    }
+
+    /// `None` if the listing is from before a sleep, or if `peer` fell silent.
+    async fn renew_or_fetch(&self, peer: PeerId, leases: &Leases, asked: Instant) -> Option<()> {
+        let mut wanted: Vec<_> = leases.iter().filter(|(_, expires)| *expires > asked).copied().collect();
+        loop {
+            {
+                let mut state = self.state();
+                state.trusts(asked).then_some(())?;
+                wanted.retain(|(tag, expires)| !state.store.renew(*tag, *expires));
+            }
+            if wanted.is_empty() {
+                return Some(());
+            }
+            let batch = wanted.split_off(wanted.len().saturating_sub(PAGES_IN_FLIGHT * Fetch::TAGS_MAX));
+            let pages = batch.chunks(Fetch::TAGS_MAX).map(|chunk| self.fetch_page(peer, chunk, asked));
+            for left_over in join_all(pages).await {
+                wanted.extend(left_over?);
+            }
+            wanted.sort_unstable();
+        }
+    }
+
+    /// Returns the leases whose announcements came after the end of the page.
+    async fn fetch_page<'a>(&self, peer: PeerId, leases: &'a Leases, asked: Instant) -> Option<&'a Leases> {
+        let page = self.call(peer, &Fetch { tags: leases.iter().map(|(tag, _)| *tag).collect() }).await?;
+        let last = page.last().map(Sealed::tag);
+        let served = leases.iter().position(|(tag, _)| Some(*tag) == last).map_or(leases.len(), |at| at + 1);
+        self.take_page(page, leases, asked).await;
+        Some(&leases[served..])
+    }
+
+    async fn take_page(&self, page: Vec<Sealed>, leases: &Leases, asked: Instant) {
+        let unknown = |sealed: Sealed| {
+            let tag = sealed.tag();
+            let index = leases.binary_search_by_key(&tag, |(tag, _)| *tag).ok()?;
+            self.state().store.get(tag).is_none().then_some((sealed, leases[index].1))
+        };
+        let page: Vec<_> = page.into_iter().take(leases.len()).filter_map(unknown).collect();
+        let inline = page.len() <= VERIFY_INLINE_MAX;
+        let open = move || -> Vec<_> {
+            page.into_iter().filter_map(|(sealed, expires)| Some((sealed.open()?, expires))).collect()
+        };
+        for ((announcement, contact), expires) in if inline { open() } else { self.world.compute(open).await }
+        {
+            if !self.net.is_banned(announcement.writer) && self.net.learn(contact) {
+                let mut state = self.state();
+                if state.trusts(asked) {
+                    state.store.offer(announcement, expires);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Answering other nodes.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use hivemesh_ids::PeerId;
+use hivemesh_net::{Contact, Rpc};
+
+use crate::Key;
+use crate::announcement::{Announcement, Sealed, Tag};
+use crate::limits::{HOPS_MAX, HORIZONS_MAX, LEASE, PAGE_BYTES, RELAY_LIMIT, SETTLED_AFTER, SHORTLIST, TICK};
+use crate::shared::Shared;
+use crate::table::nearest;
+use crate::wire::{Fetch, Find, Found, Horizon, Life, Listing, Renew, Renewed, Role, Subject, Want, digest};
+
+impl Shared {
+    pub fn serve(self: &Arc<Self>) {
+        self.answer(|shared, from, find| async move { shared.on_find(from, find).await });
+        self.answer(|shared, _, fetch| async move { shared.on_fetch(fetch) });
+        self.answer(|shared, from, renew| async move { shared.on_renew(from, renew) });
+    }
+
+    /// `net` keeps its handlers for good, so they must not keep the DHT, which keeps `net`.
+    fn answer<R, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, PeerId, R) -> F + Send + Sync + 'static)
+    where
+        R: Rpc<Reply: Default>,
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let shared = Arc::downgrade(self);
+        self.net.serve(move |from, request| {
+            let reply = shared.upgrade().map(|shared| handler(shared, from, request));
+            async move { futures::future::OptionFuture::from(reply).await.unwrap_or_default() }
+        });
+    }
+
+    async fn on_find(&self, from: PeerId, Find { role, horizon, want }: Find) -> Found {
+        self.state().table.heard(from, role, self.world.now());
+        let key = horizon.key;
+        let listing = match want {
+            Want::Peers => None,
+            Want::Records { have, hops: 0 } => Some(self.listing(key, have, self.keeps_all_of(key))),
+            Want::Records { have, hops } => {
+                let complete = self.keeps_all_of(key)
+                    || self.has_fresh(key)
+                    || self.world.within(RELAY_LIMIT, self.relay(from, key, hops)).await.unwrap_or(false);
+                Some(self.listing(key, have, complete))
+            }
+        };
+        Found { role: self.role(), referrals: self.referrals(from, &[horizon]), listing }
+    }
+
+    /// Finds the answer on another's behalf, over connections that are open already.
+    async fn relay(&self, asker: PeerId, key: Key, hops: u8) -> bool {
+        let keeps = self.role() == Role::Keeper;
+        let reach = if keeps { key.distance(self.net.id()) } else { u64::MAX };
+        let mut nearer: Vec<_> = self.state().table.all_keepers().collect();
+        nearer.retain(|&peer| {
+            key.distance(peer) < reach
+                && peer != asker
+                && self.net.is_connected(peer)
+                && !self.net.is_silent(peer)
+        });
+        match nearest(key, 2, nearer.into_iter()).as_slice() {
+            [] => self.read_from_keepers(key).await,
+            guides => self.read_through(guides, key, hops.min(HOPS_MAX) - 1).await,
+        }
+    }
+
+    /// Whether every writer of `key` has had the time and the reason to come here.
+    fn keeps_all_of(&self, key: Key) -> bool {
+        let (state, now) = (self.state(), self.world.now());
+        state.keeper_since.is_some_and(|since| since + SETTLED_AFTER <= now)
+            && state.store.listed(key, now).next().is_some()
+            && state.table.is_near(key)
+    }
+
+    pub fn has_fresh(&self, key: Key) -> bool {
+        let (state, now) = (self.state(), self.world.now());
+        state.watchlist.is_fresh(key, now) && state.store.listed(key, now).next().is_some()
+    }
+
+    fn listing(&self, key: Key, have: Option<Tag>, complete: bool) -> Listing {
+        let (state, now) = (self.state(), self.world.now());
+        let listed = || state.store.listed(key, now);
+        let (roster, lives): (Vec<_>, Vec<_>) =
+            listed().map(|(announcement, expires)| (announcement.tag, Life::of(expires - now))).unzip();
+        let page = if have.is_none() { page(listed().map(|(announcement, _)| announcement)) } else { vec![] };
+        Listing { complete, roster: (digest(&roster) != have).then_some(roster), lives, page }
+    }
+
+    fn on_fetch(&self, Fetch { tags }: Fetch) -> Vec<Sealed> {
+        let state = self.state();
+        page(tags.into_iter().filter_map(|tag| state.store.get(tag)))
+    }
+
+    fn on_renew(&self, from: PeerId, Renew { role, sent_ms, subject, horizons }: Renew) -> Renewed {
+        let now = self.world.now();
+        self.state().table.heard(from, role, now);
+        // Drift may put the writer's estimate a little ahead. More is a time from another life or a sleep.
+        let sent = sent_ms.and_then(|ms| self.instant_at(ms)).filter(|sent| *sent < now + TICK);
+        let expires = sent.and_then(|sent| self.lease(from, subject, sent.min(now)));
+        Renewed {
+            role: self.role(),
+            clock_ms: self.clock_ms(),
+            granted: expires.map(|expires| Life::of(expires.saturating_duration_since(now))),
+            referrals: self.referrals(from, &horizons),
+        }
+    }
+
+    fn lease(&self, from: PeerId, subject: Subject, sent: Instant) -> Option<Instant> {
+        let expires = sent + LEASE;
+        if self.role() == Role::Guest || !self.state().trusts(sent) {
+            return None;
+        }
+        let tag = match subject {
+            Subject::Held(tag) => tag,
+            Subject::New(sealed) => {
+                let tag = sealed.tag();
+                if self.state().store.get(tag).is_none() {
+                    let (announcement, contact) =
+                        sealed.open().filter(|(opened, _)| opened.writer == from)?;
+                    self.net.learn(contact).then(|| self.state().store.offer(announcement, expires))?;
+                }
+                tag
+            }
+        };
+        let store = &mut self.state().store;
+        (store.get(tag)?.writer == from && store.renew(tag, expires)).then_some(expires)
+    }
+
+    fn referrals(&self, asker: PeerId, horizons: &[Horizon]) -> Vec<Contact> {
+        let now = self.world.now();
+        let mut peers = Vec::new();
+        for horizon in horizons.iter().take(HORIZONS_MAX) {
+            let named = self.state().table.referrals(horizon, asker, now);
+            for peer in named {
+                if !peers.contains(&peer) {
+                    peers.push(peer);
+                }
+            }
+        }
+        peers.into_iter().filter_map(|peer| self.net.contact_of(peer)).take(2 * SHORTLIST).collect()
+    }
+}
+
+/// As many as fill a page, and at least one.
+fn page<'a>(announcements: impl Iterator<Item = &'a Announcement>) -> Vec<Sealed> {
+    let mut bytes = 0;
+    let fitting = announcements.map(|announcement| &announcement.sealed).take_while(|sealed| {
+        let room = bytes < PAGE_BYTES;
+        bytes += sealed.wire_bytes();
+        room
+    });
+    fitting.cloned().collect()
+}

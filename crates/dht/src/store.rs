@@ -1,0 +1,130 @@
+//! The announcements that a node holds, as a keeper or as a cache, and when each runs out.
+//!
+//! A lease belongs to an announcement and not to a key, so news of a writer under any one of its keys
+//! renews it under all. News only ever lengthens a lease: a keeper that lacks a record removes nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use hivemesh_ids::PeerId;
+
+use crate::Key;
+use crate::announcement::{Announcement, Tag};
+use crate::limits::{KEY_WRITERS_MAX, LEASE, STORE_BYTES_MAX};
+
+pub(crate) struct Store {
+    me: PeerId,
+    held: BTreeMap<Tag, Held>,
+    by_writer: BTreeMap<PeerId, Tag>,
+    by_key: BTreeMap<Key, BTreeSet<Tag>>,
+    bytes: usize,
+}
+
+struct Held {
+    announcement: Announcement,
+    expires: Instant,
+}
+
+impl Store {
+    pub fn new(me: PeerId) -> Self {
+        Self { me, held: BTreeMap::new(), by_writer: BTreeMap::new(), by_key: BTreeMap::new(), bytes: 0 }
+    }
+
+    /// This node's own announcement needs no lease.
+    pub fn publish(&mut self, announcement: Announcement, now: Instant) {
+        self.replace(Held { announcement, expires: now });
+    }
+
+    /// Takes another writer's announcement, unless a newer one is here or there is no room.
+    pub fn offer(&mut self, announcement: Announcement, mut expires: Instant) {
+        if announcement.writer == self.me || self.renew(announcement.tag, expires) {
+            return;
+        }
+        let old = self.by_writer.get(&announcement.writer).and_then(|tag| self.held.get(tag));
+        if let Some(old) = old {
+            let (was, is) = (old.announcement.edition, announcement.edition);
+            let newer = if was.life == is.life { is.number > was.number } else { expires > old.expires };
+            if !newer {
+                return;
+            }
+            expires = expires.max(old.expires);
+        }
+        let freed = old.map_or(0, |old| old.announcement.footprint_bytes());
+        let crowded = |key| {
+            self.writer_count(key) >= KEY_WRITERS_MAX
+                && old.is_none_or(|old| old.announcement.value(key).is_none())
+        };
+        if self.bytes - freed + announcement.footprint_bytes() <= STORE_BYTES_MAX
+            && !announcement.keys().any(crowded)
+        {
+            self.replace(Held { announcement, expires });
+        }
+    }
+
+    /// Whether the announcement is here.
+    pub fn renew(&mut self, tag: Tag, expires: Instant) -> bool {
+        self.held.get_mut(&tag).map(|held| held.expires = held.expires.max(expires)).is_some()
+    }
+
+    pub fn get(&self, tag: Tag) -> Option<&Announcement> {
+        self.held.get(&tag).map(|held| &held.announcement)
+    }
+
+    /// The unexpired announcements with a record under `key`, in order of tag, and when each expires.
+    pub fn listed(&self, key: Key, now: Instant) -> impl Iterator<Item = (&Announcement, Instant)> {
+        let tags = self.by_key.get(&key).into_iter().flatten();
+        tags.filter_map(move |tag| self.if_live(self.held.get(tag)?, now))
+    }
+
+    pub fn live(&self, now: Instant) -> impl Iterator<Item = &Announcement> {
+        self.held.values().filter_map(move |held| Some(self.if_live(held, now)?.0))
+    }
+
+    /// Expired ones included, until they are swept.
+    pub fn writer_count(&self, key: Key) -> usize {
+        self.by_key.get(&key).map_or(0, BTreeSet::len)
+    }
+
+    /// Ends every lease. The announcements stay, so that renewing them costs no signature check.
+    pub fn expire_all(&mut self, now: Instant) {
+        self.held.values_mut().for_each(|held| held.expires = held.expires.min(now));
+    }
+
+    /// Drops what expired so long ago that no other copy of it can still be alive.
+    pub fn sweep(&mut self, now: Instant) {
+        let dead = self.held.values().filter(|held| held.expires + LEASE < now);
+        let writers: Vec<_> = dead.map(|held| held.announcement.writer).collect();
+        let me = self.me;
+        writers.into_iter().filter(|writer| *writer != me).for_each(|writer| self.remove(writer));
+    }
+
+    fn if_live<'a>(&self, held: &'a Held, now: Instant) -> Option<(&'a Announcement, Instant)> {
+        let expires = if held.announcement.writer == self.me { now + LEASE } else { held.expires };
+        (expires > now).then_some((&held.announcement, expires))
+    }
+
+    fn replace(&mut self, held: Held) {
+        let Announcement { tag, writer, .. } = held.announcement;
+        self.remove(writer);
+        for key in held.announcement.keys() {
+            self.by_key.entry(key).or_default().insert(tag);
+        }
+        self.bytes += held.announcement.footprint_bytes();
+        self.by_writer.insert(writer, tag);
+        self.held.insert(tag, held);
+    }
+
+    fn remove(&mut self, writer: PeerId) {
+        let Some(held) = self.by_writer.remove(&writer).and_then(|tag| self.held.remove(&tag)) else {
+            return;
+        };
+        self.bytes -= held.announcement.footprint_bytes();
+        for key in held.announcement.keys() {
+            let tags = self.by_key.entry(key).or_default();
+            tags.remove(&held.announcement.tag);
+            if tags.is_empty() {
+                self.by_key.remove(&key);
+            }
+        }
+    }
+}

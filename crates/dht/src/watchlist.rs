@@ -1,0 +1,119 @@
+//! The keys that a node reads, and which of them to read next. No I/O.
+//!
+//! Reading one key renews its writers under all their keys and shows all that they newly offer. So a few
+//! full keys, the leading ones, are read often, and keep hundreds of others fresh. The others are read in
+//! turn, slowly, to find writers that no leading key lists.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use crate::Key;
+use crate::limits::{LEADING_KEYS, OTHER_READS_PER_S, READ_EVERY, RECENT_KEYS_MAX, TICK, WATCHED_KEYS_MAX};
+use crate::store::Store;
+
+/// Held while a key is read, so that those who want it at the same time share one read.
+pub(crate) type Turn = Arc<tokio::sync::Mutex<()>>;
+
+#[derive(Default)]
+pub(crate) struct Watchlist {
+    keys: BTreeMap<Key, Interest>,
+    watched: usize,
+}
+
+#[derive(Default)]
+struct Interest {
+    /// Its place in the order in which keys were watched.
+    rank: Option<usize>,
+    /// When the last successful read ended.
+    read: Option<Instant>,
+    /// When a background read last began.
+    begun: Option<Instant>,
+    turn: Turn,
+}
+
+impl Watchlist {
+    pub fn watch(&mut self, key: Key) {
+        if self.watched == WATCHED_KEYS_MAX {
+            return tracing::warn!("too many keys are watched; {key:?} will be read only when asked for");
+        }
+        let interest = self.keys.entry(key).or_default();
+        if interest.rank.is_none() {
+            interest.rank = Some(self.watched);
+            self.watched += 1;
+        }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.keys.keys().copied()
+    }
+
+    pub fn turn(&mut self, key: Key) -> Turn {
+        if self.keys.len() >= self.watched + RECENT_KEYS_MAX && !self.keys.contains_key(&key) {
+            let unwatched = self.keys.iter().filter(|(_, interest)| interest.rank.is_none());
+            if let Some((&oldest, _)) = unwatched.min_by_key(|(_, interest)| interest.read) {
+                self.keys.remove(&oldest);
+            }
+        }
+        self.keys.entry(key).or_default().turn.clone()
+    }
+
+    pub fn last_read(&self, key: Key) -> Option<Instant> {
+        self.keys.get(&key)?.read
+    }
+
+    pub fn mark_read(&mut self, key: Key, now: Instant) {
+        self.keys.entry(key).and_modify(|interest| interest.read = Some(now));
+    }
+
+    /// Whether the cache is as good as a read.
+    pub fn is_fresh(&self, key: Key, now: Instant) -> bool {
+        let Some(interest) = self.keys.get(&key) else { return false };
+        interest.read.is_some_and(|read| interest.rank.is_some() || now < read + READ_EVERY)
+    }
+
+    pub fn forget_reads(&mut self) {
+        self.keys.values_mut().for_each(|interest| (interest.read, interest.begun) = (None, None));
+    }
+
+    /// The keys to read in this tick, at most `room`. They count as begun.
+    pub fn take_due(&mut self, store: &Store, room: usize, now: Instant) -> Vec<Key> {
+        let leading = self.leading(store, now);
+        let idle = self.keys.iter().filter(|(_, interest)| {
+            interest.rank.is_some()
+                && interest.begun.is_none_or(|begun| now + TICK / 2 > begun + READ_EVERY)
+                && interest.turn.try_lock().is_ok()
+        });
+        let mut waiting: Vec<_> = idle.map(|(key, interest)| (interest.begun, interest.rank, *key)).collect();
+        waiting.sort_unstable();
+
+        // Spread over the interval, so that a writer with several leading keys is heard of more often.
+        let mut leading_share = leading.len().div_ceil((READ_EVERY.as_millis() / TICK.as_millis()) as usize);
+        let (first, others): (Vec<_>, Vec<_>) =
+            waiting.into_iter().partition(|(.., key)| leading.contains(key));
+        leading_share = leading_share.max(first.iter().filter(|(begun, ..)| begun.is_none()).count());
+        let due = first.into_iter().take(leading_share).chain(others.into_iter().take(OTHER_READS_PER_S));
+        let due: Vec<_> = due.take(room).map(|(.., key)| key).collect();
+        for key in &due {
+            self.keys.entry(*key).and_modify(|interest| interest.begun = Some(now));
+        }
+        due
+    }
+
+    /// The fullest watched keys, and the fullest of each writer that none of those lists.
+    fn leading(&self, store: &Store, now: Instant) -> BTreeSet<Key> {
+        let standing = |key: Key| Some((Reverse(store.writer_count(key)), self.keys.get(&key)?.rank?, key));
+        let mut watched: Vec<_> = self.keys().filter_map(standing).collect();
+        watched.sort_unstable();
+        let mut leading: BTreeSet<_> = watched.iter().take(LEADING_KEYS).map(|(.., key)| *key).collect();
+        if watched.len() > leading.len() {
+            for announcement in store.live(now) {
+                if !announcement.keys().any(|key| leading.contains(&key)) {
+                    leading.extend(announcement.keys().filter_map(standing).min().map(|(.., key)| key));
+                }
+            }
+        }
+        leading
+    }
+}
