@@ -52,6 +52,32 @@ impl Readings {
     pub fn total(&self, name: &str) -> u64 {
         self.counters.get(name).map_or(0, |labels| labels.values().sum())
     }
+
+    /// What was counted after `earlier` was read from the same meter, and the gauges as they are now.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let mut change = self.clone();
+        for (name, labels) in &mut change.counters {
+            labels.iter_mut().for_each(|(label, count)| *count -= earlier.counter(name, label).min(*count));
+            labels.retain(|_, count| *count > 0);
+        }
+        for (name, histogram) in &mut change.histograms {
+            earlier.histograms.get(name).inspect(|earlier| histogram.subtract(earlier));
+        }
+        change.counters.retain(|_, labels| !labels.is_empty());
+        change.histograms.retain(|_, histogram| histogram.count > 0);
+        change
+    }
+
+    /// Adds counters and histograms. Gauges don't add up, and are left alone.
+    pub fn merge(&mut self, other: &Self) {
+        for (name, labels) in &other.counters {
+            let totals = self.counters.entry(name.clone()).or_default();
+            labels.iter().for_each(|(label, count)| *totals.entry(label.clone()).or_default() += count);
+        }
+        for (name, histogram) in &other.histograms {
+            self.histograms.entry(name.clone()).or_default().merge(histogram);
+        }
+    }
 }
 
 /// Buckets about 2% wide, whose edges include every whole number up to 64.
@@ -87,6 +113,16 @@ impl Histogram {
         self.max = self.max.max(other.max);
     }
 
+    fn subtract(&mut self, earlier: &Self) {
+        self.buckets.retain(|bucket, count| {
+            *count = count.saturating_sub(earlier.buckets.get(bucket).copied().unwrap_or(0));
+            *count > 0
+        });
+        self.count = self.count.saturating_sub(earlier.count);
+        self.sum -= earlier.sum;
+        self.max = self.quantile(1.0);
+    }
+
     /// Rounds up, so that a report never flatters a latency. Zero when empty.
     pub fn quantile(&self, share: f64) -> f64 {
         let rank = (share * self.count as f64).ceil() as u64;
@@ -114,5 +150,19 @@ mod tests {
         let mut fine = Histogram::default();
         (1..=1000).for_each(|value| fine.add(f64::from(value) / 337.0, 1));
         assert!((1.0..1.04).contains(&(fine.quantile(0.9) / (900.0 / 337.0))));
+    }
+
+    #[test]
+    fn changes_between_readings_add_up_to_the_last() {
+        let meter = Meter::default();
+        meter.count("calls", "ok", 3);
+        meter.observe("call_s", 2.0);
+        let mut first = meter.readings();
+        meter.count("calls", "busy", 1);
+        meter.observe("call_s", 0.5);
+        let change = meter.readings().since(&first);
+        assert_eq!((change.total("calls"), change.histograms["call_s"].max), (1, 0.5));
+        first.merge(&change);
+        assert_eq!(first, meter.readings());
     }
 }
