@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 /// Outside the private ranges, which a node is right to distrust as a public address.
 const PUBLIC_NETWORK: u8 = 11;
 const PORT: u16 = 4000;
+pub(crate) const ASIDE_PORT: u16 = 4001;
 
 /// What every machine behind a router believes its address to be.
 pub(crate) const PRIVATE: SocketAddrV4 = SocketAddrV4::new(Ipv4Addr::new(192, 168, 1, 2), PORT);

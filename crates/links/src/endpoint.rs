@@ -108,8 +108,18 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
         to: SocketAddr,
         payload_bytes: usize,
     ) -> impl Iterator<Item = Envelope> + use<P> {
-        let crossed = self.cross(internet, now, to, payload_bytes);
-        crossed.into_iter().flat_map(|(envelope, copies)| std::iter::repeat_n(envelope, copies))
+        copies(self.cross(internet, now, to, payload_bytes, false))
+    }
+
+    /// As [`Endpoint::send`], but from another port, where nothing listens.
+    pub fn send_aside(
+        &mut self,
+        internet: &Internet,
+        now: Duration,
+        to: SocketAddr,
+        payload_bytes: usize,
+    ) -> impl Iterator<Item = Envelope> + use<P> {
+        copies(self.cross(internet, now, to, payload_bytes, true))
     }
 
     fn cross(
@@ -118,6 +128,7 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
         now: Duration,
         to: SocketAddr,
         payload_bytes: usize,
+        aside: bool,
     ) -> Option<(Envelope, usize)> {
         let (host, SocketAddr::V4(to)) = (Host::at(to), to) else { return None };
         if payload_bytes + HEADER_BYTES > PACKET_BYTES_MAX {
@@ -125,7 +136,9 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
         }
         let Access { up_mbps, queue_ms, nat, moves, .. } = self.access;
         let mut from = self.host.address(moves);
-        if nat != Nat::Open {
+        if aside {
+            from.set_port(address::ASIDE_PORT);
+        } else if nat != Nat::Open {
             from.set_port(self.router.map(nat, now, to, &mut self.rng));
         }
         let departs = self.uplink.offer(now, payload_bytes, up_mbps, milliseconds(queue_ms))?;
@@ -188,4 +201,8 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
             }
         }
     }
+}
+
+fn copies(crossed: Option<(Envelope, usize)>) -> impl Iterator<Item = Envelope> {
+    crossed.into_iter().flat_map(|(envelope, copies)| std::iter::repeat_n(envelope, copies))
 }

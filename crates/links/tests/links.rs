@@ -177,3 +177,14 @@ fn packets_to_a_former_address_vanish() {
     let new = street.knock(0, address(1), 0).unwrap();
     assert_eq!((street.knock(1, address(0), 1), street.knock(1, new, 1)), (None, Some(address(1))));
 }
+
+#[test]
+fn a_packet_from_another_port_gets_past_no_router() {
+    for (nat, expected) in [(Nat::Open, 1), (Nat::PortRestricted, 0)] {
+        let mut street = Street::new(Path::clean([9.0; 2]), &[Access { nat, ..fast() }, fast()]);
+        let public = street.knock(0, address(1), 0).unwrap();
+        let envelope = street.homes[1].send_aside(&street.internet, ms(50.0), public, 9).next().unwrap();
+        street.homes[0].accept(envelope, vec![0; 9]);
+        assert_eq!(street.drain(0).len(), expected);
+    }
+}

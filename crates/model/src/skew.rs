@@ -18,6 +18,7 @@ const CALIBRATION_TOKENS: usize = 1024;
 pub struct Skew {
     pub expert_share: f64,
     pub call_share: f64,
+    #[serde(default)]
     pub layout: SkewLayout,
 }
 

@@ -20,3 +20,6 @@ pub(crate) const LAUNCH_GAP: Duration = Duration::from_millis(20);
 
 /// At launch a node is invited only by nodes that have had this long to join, a few cold round trips.
 pub(crate) const LAUNCH_SENIORITY: Duration = Duration::from_secs(4);
+
+/// Time to join, and to connect to 1,000 hosts.
+pub(crate) const ROLL_CALLER_LEAD: Duration = Duration::from_secs(20);

@@ -36,10 +36,14 @@ pub struct Member {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
-    Node { trains: bool },
+    Node {
+        trains: bool,
+    },
     Probe,
     StormClient,
     JoinProbe,
+    /// Starts shortly before the end, and then finds out which experts can be called.
+    RollCaller,
 }
 
 impl Member {
@@ -75,6 +79,7 @@ impl Plan {
             _ => None,
         }));
         groups.push((Role::JoinProbe, scenario.join_probes(), None));
+        groups.push((Role::RollCaller, 1, None));
 
         let mut members = Vec::new();
         for (role, count, brought_by) in groups {

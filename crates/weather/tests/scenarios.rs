@@ -54,6 +54,9 @@ fn each_mistake_gets_one_line_that_names_it() {
         ("links.rtt_ms=[9, 1]", "the smaller first"),
         ("links.rtt_ms=slow", "a number or a range"),
         ("churn.disk.own=0.1", "churn.disk add up to 0.700"),
+        ("model.round=2", "model: unknown key `round`"),
+        ("model.rounds=9", "rounds is 9"),
+        ("model.preset=huge", "`tiny` or `loom`"),
         ("train_s", "KEY=VALUE"),
     ] {
         let problem = home_with(&[set]).unwrap_err();
@@ -61,4 +64,12 @@ fn each_mistake_gets_one_line_that_names_it() {
     }
     let problem = Scenario::parse("name = 'x'\nseed = = 1", &Overrides::default()).unwrap_err().to_string();
     assert!(problem.starts_with("line 2: "), "{problem}");
+}
+
+#[test]
+fn the_model_is_its_preset_on_bytes_with_any_size_overridden() {
+    let sets = ["model.preset=loom", "model.layers=2", "model.rounds=2", "model.expert_params=102400"];
+    let spec = home_with(&sets).unwrap().model_spec();
+    assert_eq!((spec.vocab, spec.width, spec.layers, spec.rounds), (256, 1024, 2, 2));
+    assert_eq!((spec.expert_params(), spec.seed, spec.skew.unwrap().call_share), (102_400, 1, 0.4));
 }

@@ -13,7 +13,9 @@ use crate::{Condition, Order, Role, Start};
 impl Director {
     /// The nodes and probes that are there before time 0, and how long after the founder each starts.
     pub fn launch(&mut self) -> Vec<(Duration, Host, Start)> {
-        let early = |member: &&crate::Member| member.brought_by.is_none() && member.role != Role::JoinProbe;
+        let early = |member: &&crate::Member| {
+            member.brought_by.is_none() && (member.is_node() || member.role == Role::Probe)
+        };
         let hosts: Vec<_> = self.plan.members.iter().filter(early).map(|member| member.host).collect();
         let time =
             |host: Host| if host.0 == 0 { Duration::ZERO } else { FOUNDER_LEAD + LAUNCH_GAP * host.0.into() };

@@ -14,6 +14,7 @@ use std::time::Duration;
 use hivemesh_ids::PartId;
 use hivemesh_links::{Host, Internet};
 
+use crate::limits::ROLL_CALLER_LEAD;
 use crate::{DiskLeft, Ending, Order, Plan, Role};
 use faults::Ailment;
 
@@ -98,6 +99,10 @@ impl Director {
         for (turn, probe) in (1..).zip(plan.members.iter().filter(|member| member.role == Role::JoinProbe)) {
             let at = Duration::from_secs_f64(every_s) * turn;
             director.cue(at, Cue::Start { host: probe.host, new_address: false });
+        }
+        for caller in plan.members.iter().filter(|member| member.role == Role::RollCaller) {
+            let at = plan.scenario.length().saturating_sub(ROLL_CALLER_LEAD);
+            director.cue(at, Cue::Start { host: caller.host, new_address: false });
         }
         director
     }

@@ -44,6 +44,7 @@ impl Scenario {
             .and_then(|()| self.check_links())
             .and_then(|()| self.check_churn())
             .and_then(|()| self.check_traffic())
+            .and_then(|()| self.resolve_model().map(drop))
             .and_then(|()| faults())
             .and_then(|()| self.check_size())
             .map_err(ScenarioError)

@@ -3,10 +3,12 @@
 mod check;
 mod fault;
 mod load;
+mod model;
 mod span;
 
 use std::time::Duration;
 
+use hivemesh_model::Skew;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{Blocked, DiskFate, Fault, Kind, LinkFault, Restart, Select, Standing};
@@ -154,23 +156,6 @@ pub struct Traffic {
     pub skew: Option<Skew>,
     pub probes: Probes,
     pub join_probe_every_s: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Skew {
-    pub expert_share: f64,
-    pub call_share: f64,
-    #[serde(default)]
-    pub layout: Layout,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Layout {
-    #[default]
-    Scattered,
-    SamePrefix,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
