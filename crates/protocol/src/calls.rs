@@ -1,0 +1,142 @@
+//! One message carries all of a caller's rows for one host, however many parts they visit.
+//!
+//! A trunk shard is called as an expert is. Its forward call (a pull) takes nothing and returns the
+//! weights; its backward call (a push) takes their gradient and returns nothing.
+
+use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
+use hivemesh_model::Packed;
+use hivemesh_net::{Class, Purpose, Rpc};
+use serde::{Deserialize, Serialize};
+
+/// More than this could not cross a fast home link within the deadline.
+pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+pub const ITEMS_MAX: usize = 1024;
+/// A host with more experts than this tells of them in turn.
+pub const BIASES_MAX: usize = 128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forward {
+    pub client: ClientId,
+    /// The first item's call number; the others follow on.
+    pub first_number: u64,
+    /// The rows that each expert would have had from this trainer since its last message to this
+    /// host, had the gate been even. Summed over trainers, it tells a host which experts run hot.
+    pub fair_rows: f32,
+    /// With no items, the message only asks for a [`Notice`].
+    pub items: Vec<ForwardItem>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardItem {
+    pub part: PartId,
+    /// `None` for a shard.
+    pub input: Option<Packed>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForwardReply {
+    pub results: Vec<Result<Output, Refusal>>,
+    pub notice: Notice,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Output {
+    pub version: Version,
+    pub weights: Fingerprint,
+    /// Good for one backward call, from this caller, in this epoch.
+    pub ticket: u64,
+    pub rows: Packed,
+}
+
+/// How a host would like to be chosen.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Notice {
+    /// Each expert's selection bias, in [`Notice::BIAS_UNIT`]s.
+    pub biases: Vec<(PartId, i16)>,
+    /// From 0 (idle) to 255 (refusing work).
+    pub pressure: u8,
+}
+
+impl Notice {
+    pub const BIAS_UNIT: f32 = 1.0 / 256.0;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Backward {
+    pub items: Vec<BackwardItem>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackwardItem {
+    pub part: PartId,
+    /// The forward call's, so that a host can say `Stale` of a ticket that it no longer keeps.
+    pub version: Version,
+    pub ticket: u64,
+    pub gradient: Packed,
+    /// How many tokens a shard's gradient sums over. An expert counts its rows instead.
+    pub tokens: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Accepted {
+    /// How many versions the part had moved since the forward call.
+    pub staleness: u8,
+    /// `None` for a shard.
+    pub input_gradient: Option<Packed>,
+}
+
+/// Why a host did not take an item. Nothing of a refused item reaches the weights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Its processor or uplink could not finish in time. A ticket is left unspent.
+    Busy,
+    /// It doesn't serve the part now, or not in the ticket's epoch.
+    Moved,
+    Stale,
+    Duplicate,
+    /// The ticket was spent or dropped too long ago to say which.
+    Expired,
+    /// Misshapen, non-finite or enormous numbers.
+    Invalid,
+}
+
+impl Refusal {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Busy => "busy",
+            Self::Moved => "moved",
+            Self::Stale => "stale",
+            Self::Duplicate => "duplicate",
+            Self::Expired => "expired",
+            Self::Invalid => "invalid",
+        }
+    }
+}
+
+pub type BackwardReply = Vec<Result<Accepted, Refusal>>;
+
+/// A [`Forward`] to shards, which is counted apart from calls to experts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Pull(pub Forward);
+
+/// A [`Backward`] to shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Push(pub Backward);
+
+macro_rules! rpc {
+    ($request:ty => $reply:ty, $method:literal, $purpose:ident) => {
+        impl Rpc for $request {
+            type Reply = $reply;
+            const METHOD: u8 = $method;
+            const CLASS: Class = Class::Call;
+            const PURPOSE: Purpose = Purpose::$purpose;
+            const BYTES_MAX: usize = MESSAGE_BYTES_MAX;
+            const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
+        }
+    };
+}
+
+rpc!(Forward => ForwardReply, 64, Calls);
+rpc!(Backward => BackwardReply, 65, Calls);
+rpc!(Pull => ForwardReply, 66, Trunk);
+rpc!(Push => BackwardReply, 67, Trunk);
