@@ -1,0 +1,160 @@
+//! Serves the parts that custody gives this node: admission, tickets and optimizer steps.
+
+mod admission;
+mod limits;
+mod part;
+mod processor;
+mod serve;
+mod tenant;
+mod tickets;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use hivemesh_dht::Dht;
+use hivemesh_ids::{PartId, Version};
+use hivemesh_model::ModelSpec;
+use hivemesh_net::Net;
+use hivemesh_protocol::listing;
+use hivemesh_world::{Task, World};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use admission::Admission;
+use limits::*;
+use part::{Part, Schedule};
+use processor::Processor;
+use tickets::{Bounds, Tickets};
+
+#[derive(Clone, Debug, Default)]
+pub struct HostConfig {
+    /// How long the run is meant to train, for the learning rate's schedule.
+    pub planned: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub parts: Vec<PartStatus>,
+    /// From 0 (idle) to 1 (refusing work).
+    pub pressure: f32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PartStatus {
+    pub part: PartId,
+    pub version: Version,
+    pub serving: bool,
+    /// Falls when the expert is chosen more than its share.
+    pub bias: f32,
+}
+
+pub struct Host {
+    this: Weak<Host>,
+    world: World,
+    net: Net,
+    spec: Arc<ModelSpec>,
+    schedule: Mutex<Schedule>,
+    parts: Mutex<BTreeMap<PartId, Tenancy>>,
+    /// Raised when the parts to announce may have changed.
+    changed: Notify,
+    admission: Mutex<Admission>,
+    processor: Processor,
+    expert_tickets: Mutex<Tickets>,
+    shard_tickets: Mutex<Tickets>,
+    notice_turn: Mutex<usize>,
+}
+
+struct Tenancy {
+    part: Arc<Part>,
+    _stepping: Task,
+}
+
+impl Host {
+    pub fn start(net: Net, dht: Dht, spec: Arc<ModelSpec>, config: HostConfig) -> Arc<Self> {
+        let world = net.world().clone();
+        let expert_tickets = Bounds {
+            life: EXPERT_TICKET_LIFE,
+            bytes: KEPT_ROWS * spec.expert_width,
+            bytes_per_caller: KEPT_ROWS_PER_CALLER * spec.expert_width,
+        };
+        let shard_tickets = Bounds {
+            life: SHARD_TICKET_LIFE,
+            bytes: SHARD_TICKETS * TICKET_BYTES,
+            bytes_per_caller: SHARD_TICKETS_PER_CALLER * TICKET_BYTES,
+        };
+        let host = Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            schedule: Mutex::new(Schedule { planned: config.planned, rate_scale: 1.0 }),
+            parts: Mutex::default(),
+            changed: Notify::new(),
+            admission: Mutex::default(),
+            processor: Processor::new(world.clone()),
+            expert_tickets: Mutex::new(Tickets::new(expert_tickets)),
+            shard_tickets: Mutex::new(Tickets::new(shard_tickets)),
+            notice_turn: Mutex::default(),
+            world,
+            net,
+            spec,
+        });
+        host.listen();
+        host.world.spawn(host.clone().keep_announcing(dht));
+        host.world.spawn(host.clone().keep_up());
+        host
+    }
+
+    /// Multiplies every part's learning rate.
+    pub fn set_rate_scale(&self, scale: f32) {
+        self.schedule.lock().rate_scale = scale;
+    }
+
+    /// The share of one core that hosting may use. Calls beyond it are refused.
+    pub fn set_cpu_share(&self, share: f32) {
+        self.processor.set_share(share);
+    }
+
+    pub fn status(&self) -> HostStatus {
+        let now = self.world.now();
+        let describe = |Tenancy { part, .. }: &Tenancy| {
+            let serving = part.is_serving(now);
+            let summary = part.summary.lock();
+            PartStatus { part: part.id, version: summary.version, serving, bias: summary.bias }
+        };
+        let parts = self.parts.lock().values().map(describe).collect();
+        HostStatus { parts, pressure: self.admission.lock().pressure() as f32 }
+    }
+
+    fn part(&self, id: PartId) -> Option<Arc<Part>> {
+        self.parts.lock().get(&id).map(|held| held.part.clone())
+    }
+
+    /// A part stays listed through a lapse of its lease, which is usually brief.
+    async fn keep_announcing(self: Arc<Self>, dht: Dht) {
+        loop {
+            self.changed.notified().await;
+            // Parts come and go several at a time.
+            self.world.sleep(Duration::from_millis(50)).await;
+            let listed = |Tenancy { part, .. }: &Tenancy| {
+                let summary = part.summary.lock();
+                (!summary.closed && summary.lease.is_some()).then_some((part.id, summary.version))
+            };
+            let parts: Vec<_> = self.parts.lock().values().filter_map(listed).collect();
+            dht.announce(listing::announcement(&self.spec, &parts));
+        }
+    }
+
+    async fn keep_up(self: Arc<Self>) {
+        let kept = 0.5f64.powf(UPKEEP_INTERVAL.div_duration_f64(USAGE_HALF_LIFE));
+        loop {
+            self.world.sleep(UPKEEP_INTERVAL).await;
+            self.expert_tickets.lock().expire(self.world.now());
+            self.shard_tickets.lock().expire(self.world.now());
+            self.admission.lock().age(UPKEEP_INTERVAL);
+            self.processor.age();
+            for held in self.parts.lock().values() {
+                held.part.summary.lock().recent_bytes *= kept;
+            }
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! One part, for one epoch.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hivemesh_custody::Snapshot;
+use hivemesh_ids::{CallId, Fingerprint, PartId, Version};
+use hivemesh_model::{Learner, Pace, Packed};
+use hivemesh_protocol::STALENESS_MAX;
+use hivemesh_protocol::calls::Refusal;
+use hivemesh_world::World;
+use hivemesh_world::history::Event;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedMutexGuard};
+
+use crate::limits::*;
+use crate::tickets::Kept;
+
+pub struct Part {
+    pub id: PartId,
+    /// How many weights it has.
+    pub len: usize,
+    /// Held across arithmetic, perhaps on another thread. The version moves only under it.
+    state: Arc<tokio::sync::Mutex<State>>,
+    /// Never held for long, so the network's thread may read it.
+    pub summary: Mutex<Summary>,
+    /// Raised when there is something for the next step to do.
+    pub work: Notify,
+}
+
+pub struct Summary {
+    pub version: Version,
+    pub bias: f32,
+    pub lease: Option<Instant>,
+    /// Frozen or evicted. Nothing reopens a part: a new epoch is a new `Part`.
+    pub closed: bool,
+    pub answered: bool,
+    /// Trainers' rows since the last step, and what an even gate would have sent.
+    pub rows: f32,
+    pub fair_rows: f32,
+    /// Bytes of answers, fading as callers' usage does.
+    pub recent_bytes: f64,
+}
+
+pub struct State {
+    learner: Learner,
+    pub version: Version,
+    pub weights: Fingerprint,
+    /// A shard's weights as they are sent, made once a version.
+    served: Option<Packed>,
+    pending: Vec<(CallId, Version)>,
+    pending_visits: u64,
+    /// The mean time from a forward call to its gradient.
+    turnaround: Duration,
+    stepped_at: Instant,
+}
+
+/// What the organiser has set for the whole run.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub planned: Option<Duration>,
+    pub rate_scale: f32,
+}
+
+impl Part {
+    pub fn new(id: PartId, learner: Learner, version: Version, weights: Fingerprint, now: Instant) -> Self {
+        let len = learner.weights().len();
+        let summary = Summary {
+            version,
+            bias: learner.bias(),
+            lease: None,
+            closed: false,
+            answered: false,
+            rows: 0.0,
+            fair_rows: 0.0,
+            recent_bytes: 0.0,
+        };
+        let state = State {
+            learner,
+            version,
+            weights,
+            served: None,
+            pending: Vec::new(),
+            pending_visits: 0,
+            turnaround: TURNAROUND_GUESS,
+            stepped_at: now,
+        };
+        Self { id, len, state: Arc::new(state.into()), summary: Mutex::new(summary), work: Notify::new() }
+    }
+
+    pub async fn lock(&self) -> OwnedMutexGuard<State> {
+        self.state.clone().lock_owned().await
+    }
+
+    pub fn is_serving(&self, now: Instant) -> bool {
+        let summary = self.summary.lock();
+        !summary.closed && summary.lease.is_some_and(|until| now < until)
+    }
+
+    /// Applies the pending gradients, and lets the bias follow the load.
+    pub fn step(&self, state: &mut State, world: &World, schedule: Schedule) {
+        let elapsed = world.since(state.stepped_at);
+        let (rows, fair_rows) = {
+            let mut summary = self.summary.lock();
+            (std::mem::take(&mut summary.rows), std::mem::take(&mut summary.fair_rows))
+        };
+        if fair_rows > 0.0 {
+            state.learner.balance(rows / fair_rows, elapsed);
+        }
+
+        let parent = state.version;
+        let gradients = std::mem::take(&mut state.pending);
+        let behind: u64 = gradients.iter().map(|(_, forward)| parent.step - forward.step).sum();
+        let staleness = behind as f32 / gradients.len().max(1) as f32;
+        state.learner.step(Pace {
+            elapsed,
+            planned: schedule.planned,
+            rate_scale: schedule.rate_scale,
+            staleness,
+        });
+        state.version = parent.next();
+        state.weights = state.learner.fingerprint();
+        state.served = None;
+        state.stepped_at = world.now();
+
+        let visits = std::mem::take(&mut state.pending_visits);
+        let (part, version, weights) = (self.id, state.version, state.weights);
+        world.record(Event::Step { part, parent, version, weights, gradients: &gradients, visits });
+        world.meter().count("visits_hosted", "", visits);
+
+        let mut summary = self.summary.lock();
+        summary.version = version;
+        summary.bias = state.learner.bias();
+    }
+}
+
+impl State {
+    /// An expert's output for `input`, or with none a shard's weights.
+    pub fn forward(&mut self, input: Option<&Packed>, width: usize) -> Result<Packed, Refusal> {
+        let Some(input) = input else {
+            return Ok(self.served.get_or_insert_with(|| self.learner.served()).clone());
+        };
+        let rows = input.unpack(width).map_err(|_| Refusal::Invalid)?;
+        Ok(Packed::pack(&self.learner.forward(&rows), width, input.bits()))
+    }
+
+    /// How far the part has moved since `forward`, if a gradient from there may still be applied.
+    pub fn staleness(&self, forward: Version) -> Result<u64, Refusal> {
+        if !self.version.same_epoch(forward) {
+            return Err(Refusal::Moved);
+        }
+        match self.version.step.checked_sub(forward.step) {
+            None => Err(Refusal::Invalid),
+            Some(staleness) if staleness > STALENESS_MAX => Err(Refusal::Stale),
+            Some(staleness) => Ok(staleness),
+        }
+    }
+
+    /// Takes the gradient for a spent ticket into the next step. An expert returns its input's gradient.
+    pub fn backward(
+        &mut self,
+        kept: &Kept,
+        gradient: &Packed,
+        tokens: u32,
+        width: usize,
+        now: Instant,
+    ) -> Result<Option<Packed>, Refusal> {
+        let (input_gradient, teaches) = match &kept.input {
+            None => {
+                self.learner.add_gradient(gradient, tokens).map_err(|_| Refusal::Invalid)?;
+                (None, tokens > 0)
+            }
+            Some(input) => {
+                let input = input.unpack(width).map_err(|_| Refusal::Invalid)?;
+                let rows = gradient.unpack(width).ok().filter(|rows| rows.len() == input.len());
+                let rows = rows.ok_or(Refusal::Invalid)?;
+                let visits = rows.chunks(width).filter(|row| row.iter().any(|&value| value != 0.0)).count();
+                self.pending_visits += visits as u64;
+                (
+                    Some(Packed::pack(&self.learner.backward(&input, &rows), width, gradient.bits())),
+                    visits > 0,
+                )
+            }
+        };
+        if teaches {
+            // One caller that dawdles must not slow the part's steps for everyone.
+            let took = now.saturating_duration_since(kept.issued).min(self.turnaround * 8);
+            self.turnaround = self.turnaround.mul_f32(0.95) + took.mul_f32(0.05);
+        }
+        self.pending.push((kept.call, kept.version));
+        Ok(input_gradient)
+    }
+
+    pub fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pending.len() >= PENDING_GRADIENTS_MAX
+    }
+
+    /// Version pacing: stepping faster would only make everyone's gradients staler.
+    pub fn step_due(&self) -> Instant {
+        let interval = self.learner.step_interval(self.turnaround).max(STEP_INTERVAL_MIN);
+        self.stepped_at + if self.has_pending() { interval } else { interval.max(IDLE_STEP_INTERVAL) }
+    }
+
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { version: self.version, weights: self.weights, bytes: self.learner.checkpoint().into() }
+    }
+}

@@ -1,0 +1,110 @@
+//! The processor time that hosting may use: what work will cost, and how long it would wait.
+
+use std::time::{Duration, Instant};
+
+use hivemesh_world::World;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::limits::INLINE_JOB_MAX;
+
+/// A slow core's pace, believed only until this machine's own has been measured.
+const SECONDS_PER_FLOP_GUESS: f64 = 1e-10;
+
+pub struct Processor {
+    world: World,
+    /// One job at a time: a core's worth of experts already fills a home uplink.
+    turn: Semaphore,
+    books: Mutex<Books>,
+}
+
+struct Books {
+    /// Sums over recent jobs, so that large jobs weigh more than small ones.
+    recent_seconds: f64,
+    recent_flops: f64,
+    booked_flops: f64,
+    /// The share of one core that the volunteer allows.
+    share: f64,
+    /// When the work already done will have been paid for at that share.
+    paid_at: Instant,
+}
+
+impl Books {
+    fn time_for(&self, flops: f64) -> Duration {
+        Duration::from_secs_f64((flops * self.recent_seconds / self.recent_flops).min(3600.0))
+    }
+}
+
+/// Admitted work that is not yet done. It counts toward others' wait until it is dropped.
+pub struct Booking<'a> {
+    processor: &'a Processor,
+    flops: f64,
+}
+
+impl Drop for Booking<'_> {
+    fn drop(&mut self) {
+        let mut books = self.processor.books.lock();
+        books.booked_flops = (books.booked_flops - self.flops).max(0.0);
+    }
+}
+
+impl Processor {
+    pub fn new(world: World) -> Self {
+        let books = Books {
+            recent_seconds: 1e8 * SECONDS_PER_FLOP_GUESS,
+            recent_flops: 1e8,
+            booked_flops: 0.0,
+            share: 1.0,
+            paid_at: world.now(),
+        };
+        Self { world, turn: Semaphore::new(1), books: Mutex::new(books) }
+    }
+
+    pub fn set_share(&self, share: f32) {
+        self.books.lock().share = f64::from(share).clamp(0.01, 1.0);
+    }
+
+    pub fn time_for(&self, flops: f64) -> Duration {
+        self.books.lock().time_for(flops)
+    }
+
+    pub fn wait(&self) -> Duration {
+        let books = self.books.lock();
+        books.time_for(books.booked_flops) + books.paid_at.saturating_duration_since(self.world.now())
+    }
+
+    pub fn book(&self, flops: f64) -> Booking<'_> {
+        self.books.lock().booked_flops += flops;
+        Booking { processor: self, flops }
+    }
+
+    /// Lets a bad estimate fade. One taken during a stall could otherwise refuse all work for good,
+    /// and so never be corrected.
+    pub fn age(&self) {
+        let mut books = self.books.lock();
+        books.recent_seconds = 0.8 * books.recent_seconds + 1e7 * SECONDS_PER_FLOP_GUESS;
+        books.recent_flops = 0.8 * books.recent_flops + 1e7;
+    }
+
+    pub async fn run<T: Send + 'static>(&self, flops: f64, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let world = self.world.clone();
+        let timed = move || {
+            let began = world.now();
+            (job(), world.since(began))
+        };
+        let (result, took) = if self.time_for(flops) <= INLINE_JOB_MAX {
+            timed()
+        } else {
+            let _turn = self.turn.acquire().await;
+            self.world.compute(timed).await
+        };
+
+        // Anything longer was the machine sleeping, not the job.
+        let took = took.min(Duration::from_secs(2));
+        let mut books = self.books.lock();
+        books.recent_seconds += took.as_secs_f64();
+        books.recent_flops += flops;
+        books.paid_at = books.paid_at.max(self.world.now()) + took.mul_f64(1.0 / books.share - 1.0);
+        result
+    }
+}

@@ -1,0 +1,222 @@
+//! Answering forward and backward messages.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_ids::{CallId, PartId, PeerId};
+use hivemesh_model::Packed;
+use hivemesh_net::Class;
+use hivemesh_protocol::calls::*;
+use hivemesh_world::history::{Event, Op};
+use parking_lot::Mutex;
+
+use crate::admission::Forecast;
+use crate::part::Part;
+use crate::processor::Booking;
+use crate::tickets::{Kept, Tickets};
+use crate::{Host, Tenancy};
+
+/// What one item asks of the processor and of the uplink.
+#[derive(Clone, Copy, Default)]
+struct Cost {
+    flops: f64,
+    reply_bytes: usize,
+}
+
+impl Host {
+    pub(crate) fn listen(self: &Arc<Self>) {
+        macro_rules! serve {
+            ($request:ty, |$host:ident, $from:ident, $message:ident| $answer:expr) => {{
+                let host = self.clone();
+                self.net.serve::<$request, _, _>(move |$from, $message| {
+                    let $host = host.clone();
+                    async move { $answer.await }
+                });
+            }};
+        }
+        serve!(Forward, |host, from, message| host.forward(from, message));
+        serve!(Pull, |host, from, message| host.forward(from, message.0));
+        serve!(Backward, |host, from, message| host.backward(from, message));
+        serve!(Push, |host, from, message| host.backward(from, message.0));
+    }
+
+    async fn forward(&self, caller: PeerId, mut message: Forward) -> ForwardReply {
+        message.items.truncate(ITEMS_MAX);
+        self.count_demand(&message);
+        let costs: Vec<Cost> =
+            message.items.iter().map(|item| self.cost(item.part, Op::Forward, item.input.as_ref())).collect();
+        let booking = self.admit(caller, Op::Forward, &costs);
+
+        let mut results = Vec::with_capacity(costs.len());
+        for (offset, (item, cost)) in (0..).zip(message.items.into_iter().zip(costs)) {
+            let call = CallId { client: message.client, number: message.first_number.wrapping_add(offset) };
+            let result = match booking {
+                Some(_) => self.forward_one(caller, call, item, cost).await,
+                None => Err(Refusal::Busy),
+            };
+            results.push(self.tally(result));
+        }
+        ForwardReply { results, notice: self.notice() }
+    }
+
+    async fn backward(&self, caller: PeerId, mut message: Backward) -> BackwardReply {
+        message.items.truncate(ITEMS_MAX);
+        let costs: Vec<Cost> = message
+            .items
+            .iter()
+            .map(|item| self.cost(item.part, Op::Backward, Some(&item.gradient)))
+            .collect();
+        let booking = self.admit(caller, Op::Backward, &costs);
+
+        let mut results = Vec::with_capacity(costs.len());
+        for (item, cost) in message.items.into_iter().zip(costs) {
+            let result = match booking {
+                Some(_) => self.backward_one(caller, item, cost).await,
+                None => Err(Refusal::Busy),
+            };
+            results.push(self.tally(result));
+        }
+        results
+    }
+
+    async fn forward_one(
+        &self,
+        caller: PeerId,
+        call: CallId,
+        ForwardItem { part: id, input }: ForwardItem,
+        cost: Cost,
+    ) -> Result<Output, Refusal> {
+        let part = self.part(id).ok_or(Refusal::Moved)?;
+        if input.is_some() != self.spec.is_expert(id) {
+            return Err(Refusal::Invalid);
+        }
+        let mut state = part.lock().await;
+        if !part.is_serving(self.world.now()) {
+            return Err(Refusal::Moved);
+        }
+
+        let (version, weights, width) = (state.version, state.weights, self.spec.expert_width);
+        let job = move || (state.forward(input.as_ref(), width), input);
+        let (rows, input) = self.processor.run(cost.flops, job).await;
+        let rows = rows?;
+
+        let kept = Kept { caller, call, part: id, version, input, issued: self.world.now() };
+        let ticket = self.tickets_for(id).lock().issue(kept);
+        self.note_answer(&part, cost);
+        Ok(Output { version, weights, ticket, rows })
+    }
+
+    async fn backward_one(
+        &self,
+        caller: PeerId,
+        item: BackwardItem,
+        cost: Cost,
+    ) -> Result<Accepted, Refusal> {
+        let part = self.part(item.part).ok_or(Refusal::Moved)?;
+        // Held until the gradient is pending, so that no step comes between the checks and that.
+        let mut state = part.lock().await;
+        let now = self.world.now();
+        if !part.is_serving(now) {
+            return Err(Refusal::Moved);
+        }
+        if state.is_full() {
+            return Err(Refusal::Busy);
+        }
+        let staleness = state.staleness(item.version)?;
+        let kept = self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
+
+        let width = self.spec.expert_width;
+        let job = move || state.backward(&kept, &item.gradient, item.tokens, width, now);
+        let input_gradient = self.processor.run(cost.flops, job).await?;
+
+        part.work.notify_one();
+        self.note_answer(&part, cost);
+        self.world.meter().observe("staleness", staleness as f64);
+        Ok(Accepted { staleness: staleness as u8, input_gradient })
+    }
+
+    fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>) -> Cost {
+        let Some(size) = self.part(part).map(|part| part.len) else { return Cost::default() };
+        match (self.spec.is_expert(part), op, rows) {
+            (true, _, Some(rows)) => {
+                // Backward repeats the first half of forward, then does twice forward's work.
+                let flops_per_weight = if op == Op::Forward { 2.0 } else { 5.0 };
+                // Reading the weights at all costs about as much as eight rows.
+                let row_count = rows.rows(self.spec.expert_width) + 8;
+                Cost { flops: flops_per_weight * (size * row_count) as f64, reply_bytes: rows.wire_bytes() }
+            }
+            (true, _, None) => Cost::default(),
+            (false, Op::Forward, _) => Cost { flops: 16.0 * size as f64, reply_bytes: size },
+            (false, Op::Backward, _) => Cost { flops: 32.0 * size as f64, reply_bytes: 0 },
+        }
+    }
+
+    /// A message is taken or refused whole.
+    fn admit(&self, caller: PeerId, op: Op, costs: &[Cost]) -> Option<Booking<'_>> {
+        let flops: f64 = costs.iter().map(|cost| cost.flops).sum();
+        let reply_bytes: usize = costs.iter().map(|cost| cost.reply_bytes).sum();
+        let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
+        let forecast = Forecast {
+            wait: self.processor.wait().max(self.net.backlog(Class::Call)),
+            work: self.processor.time_for(flops) + sending,
+            reply_bytes,
+        };
+        let fits = reply_bytes <= MESSAGE_BYTES_MAX / 2;
+        (fits && self.admission.lock().admit(caller, op, forecast)).then(|| self.processor.book(flops))
+    }
+
+    /// Only trainers say what is fair, so probes and storms don't move the biases.
+    fn count_demand(&self, message: &Forward) {
+        if !(message.fair_rows > 0.0 && message.fair_rows.is_finite()) {
+            return;
+        }
+        for (_, Tenancy { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
+            part.summary.lock().fair_rows += message.fair_rows;
+            part.work.notify_one();
+        }
+        for item in &message.items {
+            if let (Some(part), Some(input)) = (self.part(item.part), &item.input) {
+                part.summary.lock().rows += input.rows(self.spec.expert_width) as f32;
+            }
+        }
+    }
+
+    fn notice(&self) -> Notice {
+        let parts = self.parts.lock();
+        let experts = parts.range(..PartId(self.spec.experts()));
+        let count = experts.clone().count();
+        let first = {
+            let mut turn = self.notice_turn.lock();
+            *turn = (*turn + BIASES_MAX) % count.max(1);
+            *turn
+        };
+        let biases = experts.cycle().skip(first).take(count.min(BIASES_MAX));
+        Notice {
+            biases: biases
+                .map(|(&id, held)| (id, (held.part.summary.lock().bias / Notice::BIAS_UNIT) as i16))
+                .collect(),
+            pressure: (self.admission.lock().pressure() * 255.0) as u8,
+        }
+    }
+
+    fn tickets_for(&self, part: PartId) -> &Mutex<Tickets> {
+        if self.spec.is_expert(part) { &self.expert_tickets } else { &self.shard_tickets }
+    }
+
+    fn note_answer(&self, part: &Part, cost: Cost) {
+        let mut summary = part.summary.lock();
+        summary.recent_bytes += cost.reply_bytes as f64;
+        if !std::mem::replace(&mut summary.answered, true) {
+            self.world.record(Event::Answered { part: part.id, version: summary.version });
+        }
+    }
+
+    fn tally<T>(&self, result: Result<T, Refusal>) -> Result<T, Refusal> {
+        self.world.meter().count(
+            "answers",
+            result.as_ref().map_or_else(|refusal| refusal.name(), |_| "ok"),
+            1,
+        );
+        result
+    }
+}

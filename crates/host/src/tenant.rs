@@ -1,0 +1,143 @@
+//! Taking parts from custody, stepping them, and giving them back.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use async_trait::async_trait;
+use hivemesh_custody::{InstallError, Snapshot, Tenant};
+use hivemesh_ids::{PartId, Version};
+use hivemesh_model::Learner;
+use hivemesh_world::history::Event;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::limits::USAGE_HALF_LIFE;
+use crate::part::{Part, State};
+use crate::{Host, Tenancy};
+
+/// Steps, hashes and checkpoints are bound by memory, and take about as long as this much arithmetic.
+const FLOPS_PER_WEIGHT: f64 = 200.0;
+
+#[async_trait]
+impl Tenant for Host {
+    async fn install(
+        &self,
+        id: PartId,
+        version: Version,
+        from: Option<Snapshot>,
+    ) -> Result<(), InstallError> {
+        let host = self.this.upgrade().filter(|_| id.0 < self.spec.parts());
+        let host = host.ok_or_else(|| InstallError(format!("this run has no part {}", id.0)))?;
+        let parent = from.as_ref().map(|snapshot| snapshot.version);
+        let spec = self.spec.clone();
+        let build = move || {
+            let learner = match &from {
+                None => Learner::initial(&spec, id),
+                Some(snapshot) => Learner::restore(&spec, id, &snapshot.bytes)
+                    .map_err(|error| InstallError(error.to_string()))?,
+            };
+            let weights = learner.fingerprint();
+            match from {
+                Some(snapshot) if snapshot.weights != weights => Err(InstallError(format!(
+                    "the checkpoint doesn't hold the weights of {}",
+                    snapshot.version
+                ))),
+                _ => Ok((learner, weights)),
+            }
+        };
+        let (learner, weights) = self.world.compute(build).await?;
+
+        let part = Arc::new(Part::new(id, learner, version, weights, self.world.now()));
+        self.evict(id);
+        self.world.record(Event::Own { part: id, parent, version, weights });
+        let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
+        self.parts.lock().insert(id, Tenancy { part, _stepping });
+        Ok(())
+    }
+
+    fn version(&self, part: PartId) -> Option<Version> {
+        Some(self.part(part)?.summary.lock().version)
+    }
+
+    async fn snapshot(&self, id: PartId) -> Option<Snapshot> {
+        let part = self.part(id)?;
+        let state = part.lock().await;
+        Some(self.processor.run(flops(&part), move || state.snapshot()).await)
+    }
+
+    async fn freeze(&self, id: PartId) -> Option<Snapshot> {
+        let part = self.part(id)?;
+        part.summary.lock().closed = true;
+        self.changed.notify_one();
+        let state = part.lock().await;
+        let state = if state.has_pending() { self.step(&part, state).await } else { state };
+        Some(self.processor.run(flops(&part), move || state.snapshot()).await)
+    }
+
+    fn evict(&self, id: PartId) {
+        let evicted = self.parts.lock().remove(&id);
+        if let Some(Tenancy { part, .. }) = evicted {
+            part.summary.lock().closed = true;
+            self.changed.notify_one();
+        }
+    }
+
+    fn lease(&self, id: PartId, until: Instant) {
+        if self.part(id).is_some_and(|part| part.summary.lock().lease.replace(until).is_none()) {
+            self.changed.notify_one();
+        }
+    }
+
+    fn load(&self, id: PartId) -> f32 {
+        let recent_bytes = self.part(id).map_or(0.0, |part| part.summary.lock().recent_bytes);
+        let bytes_per_s = recent_bytes * std::f64::consts::LN_2 / USAGE_HALF_LIFE.as_secs_f64();
+        (bytes_per_s / self.net.uplink_bytes_per_s() as f64) as f32
+    }
+}
+
+impl Host {
+    async fn keep_stepping(self: Arc<Self>, part: Arc<Part>) {
+        loop {
+            part.work.notified().await;
+            loop {
+                let state = part.lock().await;
+                let (closed, wanted) = {
+                    let summary = part.summary.lock();
+                    (summary.closed, summary.fair_rows > 0.0 && summary.lease.is_some())
+                };
+                if closed {
+                    return;
+                }
+                if !wanted && !state.has_pending() {
+                    break;
+                }
+                let (due, idle) = (state.step_due(), !state.has_pending());
+                if self.world.now() >= due {
+                    self.step(&part, state).await;
+                    break;
+                }
+                drop(state);
+                if idle {
+                    // A gradient brings the step forward.
+                    self.world.before(due, part.work.notified()).await;
+                } else {
+                    self.world.sleep_until(due).await;
+                }
+            }
+        }
+    }
+
+    async fn step(&self, part: &Arc<Part>, mut state: OwnedMutexGuard<State>) -> OwnedMutexGuard<State> {
+        let (part, world, schedule) = (part.clone(), self.world.clone(), *self.schedule.lock());
+        let flops = flops(&part);
+        let _booking = self.processor.book(flops);
+        let job = move || {
+            part.step(&mut state, &world, schedule);
+            state
+        };
+        self.processor.run(flops, job).await
+    }
+}
+
+fn flops(part: &Part) -> f64 {
+    FLOPS_PER_WEIGHT * part.len as f64
+}
