@@ -1,0 +1,84 @@
+//! Who serves what, as far as the DHT's records say.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use hivemesh_dht::{Key, Record};
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::ModelSpec;
+use hivemesh_protocol::listing::{self, Listing};
+
+/// A host's word that it owns a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Claim {
+    pub host: PeerId,
+    /// The epoch claimed; its step is zero.
+    pub epoch: Version,
+    pub expires: Instant,
+}
+
+/// The claims in one listing's records, by index, newest epoch first.
+pub fn claims(records: &[Record]) -> BTreeMap<u16, Vec<Claim>> {
+    let mut claims = BTreeMap::<u16, Vec<Claim>>::new();
+    for record in records {
+        for entry in listing::entries(&record.value) {
+            let epoch = Version { generation: entry.generation, epoch: entry.epoch, step: 0 };
+            claims.entry(entry.index).or_default().push(Claim {
+                host: record.writer,
+                epoch,
+                expires: record.expires,
+            });
+        }
+    }
+    for rivals in claims.values_mut() {
+        rivals.sort_by_key(|claim| std::cmp::Reverse(claim.epoch));
+    }
+    claims
+}
+
+/// The tree of prefixes, laid out once so that it can be walked often.
+pub struct Tree {
+    /// Each listing's key, parents before their children.
+    keys: Vec<Key>,
+    /// For each part, the listings above it (as positions in `keys`) and its index in each.
+    paths: Vec<Vec<(usize, u16)>>,
+}
+
+impl Tree {
+    pub fn new(spec: &ModelSpec) -> Self {
+        let mut keys = Vec::new();
+        let mut positions = BTreeMap::new();
+        let mut place = |(listing, index): (Listing, u16)| {
+            let position = positions.entry(listing).or_insert_with_key(|listing| {
+                keys.push(listing.key());
+                keys.len() - 1
+            });
+            (*position, index)
+        };
+        let path = |part| Listing::above(spec, PartId(part)).into_iter().map(&mut place).collect();
+        let paths = (0..spec.parts()).map(path).collect();
+        Self { keys, paths }
+    }
+
+    pub fn keys(&self) -> &[Key] {
+        &self.keys
+    }
+
+    /// Each part's claims. A part counts only if every prefix above it is alive.
+    pub fn walk(&self, records: impl Fn(Key) -> Vec<Record>) -> Vec<Vec<Claim>> {
+        let mut listings: Vec<_> = self.keys.iter().map(|&key| claims(&records(key))).collect();
+        let mut follow = |path: &Vec<(usize, u16)>| {
+            let ((leaf, index), above) = path.split_last()?;
+            let alive = above.iter().all(|(listing, index)| listings[*listing].contains_key(index));
+            listings[*leaf].remove(index).filter(|_| alive)
+        };
+        self.paths.iter().map(|path| follow(path).unwrap_or_default()).collect()
+    }
+}
+
+/// The key whose records name the part itself, and its index there.
+pub fn leaf(spec: &ModelSpec, part: PartId) -> Option<(Key, u16)> {
+    (part.0 < spec.parts())
+        .then(|| Listing::above(spec, part).pop())?
+        .map(|(listing, index)| (listing.key(), index))
+}

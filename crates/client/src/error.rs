@@ -1,0 +1,74 @@
+use hivemesh_protocol::calls::Refusal;
+
+/// Why a call failed. After any of these the caller can carry on without the part.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("the part's owner is overloaded; try again shortly, or send fewer rows")]
+    Busy,
+    #[error("this machine's own link can't carry the call in time; send less at once")]
+    Congested,
+    #[error("the part has moved more than 32 versions since the forward call; call forward again")]
+    Stale,
+    #[error("this ticket's gradient was already taken")]
+    Duplicate,
+    #[error("the part has a new owner, and its old tickets are void; call forward again")]
+    Moved,
+    #[error("the owner no longer keeps this ticket; call forward again")]
+    Expired,
+    #[error("the answer came from an older version than this client has seen; call again")]
+    Outdated,
+    #[error("no answer in time; a gradient may or may not have been taken, and is safe to send again")]
+    Timeout,
+    #[error("no running node is known to serve the part; try again in a few seconds")]
+    Unavailable,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl CallError {
+    /// The outcome's name in histories and reports.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Busy => "busy",
+            Self::Congested => "congested",
+            Self::Stale => "stale",
+            Self::Duplicate => "duplicate",
+            Self::Moved => "moved",
+            Self::Expired => "expired",
+            Self::Outdated => "outdated",
+            Self::Timeout => "timeout",
+            Self::Unavailable => "unavailable",
+            Self::Invalid(_) => "invalid",
+        }
+    }
+
+    /// Whether a host that took itself for the part's owner said this.
+    pub fn came_from_owner(&self) -> bool {
+        matches!(self, Self::Busy | Self::Stale | Self::Duplicate | Self::Expired)
+    }
+}
+
+impl From<Refusal> for CallError {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Busy => Self::Busy,
+            Refusal::Moved => Self::Moved,
+            Refusal::Stale => Self::Stale,
+            Refusal::Duplicate => Self::Duplicate,
+            Refusal::Expired => Self::Expired,
+            Refusal::Invalid => Self::Invalid(
+                "the owner refused the call: check that the rows have the right shape and are finite".into(),
+            ),
+        }
+    }
+}
+
+impl From<hivemesh_net::CallError> for CallError {
+    fn from(error: hivemesh_net::CallError) -> Self {
+        match error {
+            hivemesh_net::CallError::Timeout => Self::Timeout,
+            hivemesh_net::CallError::Busy => Self::Congested,
+            _ => Self::Unavailable,
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Finds parts and calls them. Trainers, probes and Python all use this one client.
+//!
+//! Every call returns within the promised deadline, and no client is shown a part's version fall.
+
+mod calls;
+mod directory;
+mod error;
+mod knowledge;
+mod limits;
+mod lookup;
+mod replies;
+mod rows;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use hivemesh_dht::Dht;
+use hivemesh_ids::{CallId, ClientId};
+use hivemesh_model::{Bits, ModelSpec, Routes};
+use hivemesh_net::Net;
+use hivemesh_world::{Task, World};
+use parking_lot::Mutex;
+use rand::Rng;
+
+pub use calls::{Answer, Gradient, Receipt, Ticket};
+pub use error::CallError;
+pub use replies::{Arrival, Replies};
+
+use knowledge::Knowledge;
+
+/// Cheap to clone; clones share what they have seen.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>, Bits);
+
+struct Shared {
+    id: ClientId,
+    net: Net,
+    dht: Dht,
+    spec: Arc<ModelSpec>,
+    knowledge: Mutex<Knowledge>,
+    next_number: AtomicU64,
+    watching: OnceLock<Task>,
+    /// Slow to make and quick to copy.
+    no_routes: OnceLock<Routes>,
+}
+
+impl Client {
+    pub fn start(net: Net, dht: Dht, spec: Arc<ModelSpec>) -> Self {
+        let shared = Shared {
+            id: ClientId(net.world().rng().random()),
+            knowledge: Mutex::new(Knowledge::new(spec.parts())),
+            next_number: AtomicU64::new(0),
+            watching: OnceLock::new(),
+            no_routes: OnceLock::new(),
+            net,
+            dht,
+            spec,
+        };
+        Self(Arc::new(shared), Bits::Eight)
+    }
+
+    /// The same client, sending plain numbers at another precision. Hosts answer in kind.
+    pub fn with_bits(&self, bits: Bits) -> Self {
+        Self(self.0.clone(), bits)
+    }
+
+    pub fn id(&self) -> ClientId {
+        self.0.id
+    }
+
+    pub fn spec(&self) -> &Arc<ModelSpec> {
+        &self.0.spec
+    }
+
+    pub fn net(&self) -> &Net {
+        &self.0.net
+    }
+
+    pub fn world(&self) -> &World {
+        self.0.net.world()
+    }
+
+    /// The first of `count` unused call numbers.
+    fn take_numbers(&self, count: usize) -> u64 {
+        self.0.next_number.fetch_add(count as u64, Ordering::Relaxed)
+    }
+
+    fn call_id(&self, number: u64) -> CallId {
+        CallId { client: self.id(), number }
+    }
+}

@@ -1,0 +1,30 @@
+//! The client's bounds, and where each came from.
+
+use std::time::Duration;
+
+use hivemesh_protocol::CALL_DEADLINE;
+
+/// When a call gives up. It leaves room for a lost packet at a 1 s round trip, and the rest of the
+/// promised deadline for a busy machine to notice.
+pub const GIVE_UP_AFTER: Duration = Duration::from_millis(2600);
+const _: () = assert!(GIVE_UP_AFTER.as_millis() < CALL_DEADLINE.as_millis());
+
+/// More rows for one host go in another message: this much is 0.4 s of the slowest uplink.
+pub const BATCH_BYTES: usize = 512 << 10;
+
+/// How often a watching client reads the DHT's cache again.
+pub const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+
+/// A host that has had no call for this long is asked for its notice. That keeps the connection
+/// warm, and lets an expert that nobody chooses learn so and raise its bias.
+pub const GREET_INTERVAL: Duration = Duration::from_secs(8);
+/// Sooner for a host that didn't answer, since its experts are left out until it does.
+pub const GREET_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
+/// For each refresh, so that meeting a thousand hosts doesn't flood the link with handshakes.
+pub const GREETINGS_MAX: usize = 64;
+
+/// How long a part is left out after its owner has said that it moved.
+pub const SHUN_FOR: Duration = Duration::from_secs(3);
+
+/// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
+pub const PRESSURE_PENALTY: f32 = 3.0;

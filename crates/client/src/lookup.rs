@@ -1,0 +1,120 @@
+//! Finding owners: one part at a time when asked, or all of them ahead of time for a gate.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_model::Routes;
+use hivemesh_world::history::Event;
+
+use crate::directory::{self, Claim, Tree};
+use crate::limits::*;
+use crate::{CallError, Client};
+
+impl Client {
+    /// The hosts whose records claim the part, newest epoch first.
+    pub async fn lookup(&self, part: PartId) -> Result<Vec<PeerId>, CallError> {
+        let began = self.world().now();
+        let claims = self.claims(part, false, began + GIVE_UP_AFTER).await;
+        let took = self.world().since(began);
+        self.world().meter().observe("lookup_s", took.as_secs_f64());
+        let hosts: Vec<PeerId> = claims?.iter().map(|claim| claim.host).collect();
+        self.world().record(Event::Lookup { client: self.id(), took, hosts: &hosts });
+        Ok(hosts)
+    }
+
+    pub(crate) async fn find_owner(&self, part: PartId, deadline: Instant) -> Result<Claim, CallError> {
+        let mut last_resort = None;
+        for skip_cache in [false, true] {
+            let claims = self.claims(part, skip_cache, deadline).await?;
+            let now = self.world().now();
+            last_resort =
+                claims.first().copied().filter(|claim| self.0.knowledge.lock().is_usable(part, claim, now));
+            if last_resort.is_some_and(|claim| !self.net().is_silent(claim.host)) {
+                break;
+            }
+        }
+        last_resort.ok_or(CallError::Unavailable)
+    }
+
+    async fn claims(
+        &self,
+        part: PartId,
+        skip_cache: bool,
+        deadline: Instant,
+    ) -> Result<Vec<Claim>, CallError> {
+        let (key, index) = directory::leaf(self.spec(), part)
+            .ok_or_else(|| CallError::Invalid(format!("there is no part {}", part.0)))?;
+        let dht = &self.0.dht;
+        let records =
+            if skip_cache { dht.refetch(key, deadline).await } else { dht.get(key, deadline).await };
+        let records = records.map_err(|_| CallError::Timeout)?;
+        Ok(directory::claims(&records).remove(&index).unwrap_or_default())
+    }
+
+    /// From now on, follows every part's owner and stays connected to them all.
+    pub fn watch_all(&self) {
+        self.0.watching.get_or_init(|| {
+            let tree = Tree::new(self.spec());
+            tree.keys().iter().for_each(|&key| self.0.dht.watch(key));
+            let (shared, bits) = (Arc::downgrade(&self.0), self.1);
+            let world = self.world().clone();
+            self.world().spawn_owned(async move {
+                while let Some(shared) = shared.upgrade() {
+                    Self(shared, bits).refresh(&tree);
+                    world.sleep(REFRESH_INTERVAL).await;
+                }
+            })
+        });
+    }
+
+    fn refresh(&self, tree: &Tree) {
+        let claims = tree.walk(|key| self.0.dht.cached(key));
+        let now = self.world().now();
+        let mut knowledge = self.0.knowledge.lock();
+        knowledge.set_owners(&claims);
+        for host in knowledge.to_greet(now) {
+            let client = self.clone();
+            self.world().spawn(async move {
+                let _unanswered = client.exchange_forward(host, Vec::new(), 0, 0, now + GIVE_UP_AFTER).await;
+            });
+        }
+    }
+
+    /// The experts that a gate may choose now, with their biases. Empty until [`Self::watch_all`].
+    pub fn routes(&self) -> Routes {
+        let mut routes = self.0.no_routes.get_or_init(|| Routes::empty(self.spec())).clone();
+        for (part, bias) in self.offers() {
+            routes.set(part, Some(bias));
+        }
+        routes
+    }
+
+    /// The same experts and biases as [`Self::routes`], as a list.
+    pub fn offers(&self) -> Vec<(PartId, f32)> {
+        let now = self.world().now();
+        let knowledge = self.0.knowledge.lock();
+        let offer = |part| {
+            let (host, bias) = knowledge.offer(part, now)?;
+            (!self.net().is_silent(host)).then_some((part, bias))
+        };
+        (0..self.spec().experts()).map(PartId).filter_map(offer).collect()
+    }
+
+    /// The round trip to the part's owner, if it has one that is answering.
+    pub fn round_trip(&self, part: PartId) -> Option<Duration> {
+        let (host, _) = self.0.knowledge.lock().offer(part, self.world().now())?;
+        self.net().round_trip(host).filter(|_| !self.net().is_silent(host))
+    }
+
+    /// Says that a gate chose these visits (an expert and its rows) among `offered` experts. Hosts
+    /// balance their experts' biases by it, so call it before sending them.
+    pub fn count_visits(&self, visits: impl Iterator<Item = (PartId, usize)>, offered: usize) {
+        self.0.knowledge.lock().count_visits(visits, offered);
+    }
+
+    /// The rows counted by [`Self::count_visits`], for each expert.
+    pub fn visits_by_part(&self) -> Vec<u64> {
+        self.0.knowledge.lock().visits().take(self.spec().experts() as usize).collect()
+    }
+}

@@ -1,0 +1,81 @@
+//! Calls to experts in plain numbers, for callers that don't want to think about the wire.
+
+use hivemesh_ids::PartId;
+use hivemesh_model::Packed;
+
+use crate::{Answer, CallError, Client, Gradient, Receipt, Ticket};
+
+impl Client {
+    /// Sends `rows` (each of the experts' width) through one expert.
+    pub async fn forward(&self, part: PartId, rows: &[f32]) -> Result<Answer, CallError> {
+        self.forward_many(&[(part, rows)]).await?.pop().unwrap_or(Err(CallError::Timeout))
+    }
+
+    /// Gives the expert the gradient of its output, and returns the gradient of its input.
+    pub async fn backward(&self, ticket: &Ticket, gradient: &[f32]) -> Result<Receipt, CallError> {
+        self.backward_many(&[(ticket, gradient)]).await?.pop().unwrap_or(Err(CallError::Timeout))
+    }
+
+    /// Each call succeeds or fails alone. If any input is bad, nothing is sent.
+    pub async fn forward_many(
+        &self,
+        calls: &[(PartId, &[f32])],
+    ) -> Result<Vec<Result<Answer, CallError>>, CallError> {
+        let pack = |&(part, rows): &(PartId, &[f32])| Ok((part, Some(self.pack(part, rows)?)));
+        let calls = calls.iter().map(pack).collect::<Result<_, CallError>>()?;
+        let unpack = |Answer { output, version, weights, ticket }| {
+            Ok(Answer { output: self.unpack(Some(&output), &ticket)?, version, weights, ticket })
+        };
+        Ok(self.forward_packed(calls).all().await.into_iter().map(|result| result.and_then(unpack)).collect())
+    }
+
+    pub async fn backward_many(
+        &self,
+        calls: &[(&Ticket, &[f32])],
+    ) -> Result<Vec<Result<Receipt, CallError>>, CallError> {
+        let pack = |&(ticket, rows): &(&Ticket, &[f32])| {
+            if rows.len() != ticket.len {
+                let (wanted, given) = (ticket.len, rows.len());
+                return Err(invalid(format!(
+                    "the gradient needs {wanted} numbers, as the output had, not {given}"
+                )));
+            }
+            Ok(Gradient { ticket: ticket.clone(), rows: self.pack(ticket.part, rows)?, tokens: 0 })
+        };
+        let gradients = calls.iter().map(pack).collect::<Result<_, CallError>>()?;
+        let unpack =
+            |(result, (ticket, _)): (Result<Receipt<Option<Packed>>, CallError>, &(&Ticket, &[f32]))| {
+                let Receipt { input_gradient, staleness } = result?;
+                Ok(Receipt { input_gradient: self.unpack(input_gradient.as_ref(), ticket)?, staleness })
+            };
+        Ok(self.backward_packed(gradients).all().await.into_iter().zip(calls).map(unpack).collect())
+    }
+
+    /// The numbers of an expert's reply to the call that `ticket` belongs to.
+    pub fn unpack(&self, rows: Option<&Packed>, ticket: &Ticket) -> Result<Vec<f32>, CallError> {
+        let rows = rows.and_then(|rows| rows.unpack(self.spec().expert_width).ok());
+        rows.filter(|rows| rows.len() == ticket.len).ok_or_else(|| {
+            invalid("the owner's reply was misshapen or not finite; leave this expert out".into())
+        })
+    }
+
+    fn pack(&self, part: PartId, rows: &[f32]) -> Result<Packed, CallError> {
+        let (width, experts) = (self.spec().expert_width, self.spec().experts());
+        if part.0 >= experts {
+            Err(invalid(format!("there is no expert {}; this run has {experts}", part.0)))
+        } else if rows.is_empty() || !rows.len().is_multiple_of(width) {
+            Err(invalid(format!(
+                "give one or more whole rows of {width} numbers, not {} numbers",
+                rows.len()
+            )))
+        } else if !rows.iter().all(|value| value.is_finite()) {
+            Err(invalid("the rows hold NaN or infinity; only finite numbers can be sent".into()))
+        } else {
+            Ok(Packed::pack(rows, width, self.1))
+        }
+    }
+}
+
+fn invalid(why: String) -> CallError {
+    CallError::Invalid(why)
+}
