@@ -1,0 +1,178 @@
+//! Keeping the trunk fresh: pulling shards from their owners, and pushing gradients back.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hivemesh_client::Client;
+use hivemesh_ids::{CallId, PartId};
+use hivemesh_model::{Batch, Feedback, Pass, Trunk};
+use parking_lot::Mutex;
+use rand::Rng;
+
+use crate::Sabotage;
+use crate::limits::*;
+use crate::shard::{Complete, Shard};
+
+pub struct Exchange {
+    client: Client,
+    parts: Vec<PartId>,
+    /// Each shard's weights, which are also its bytes.
+    sizes: Vec<usize>,
+    books: Mutex<Books>,
+    /// Held while shards are loaded, so that steps load them in the order in which they began.
+    trunk: Arc<tokio::sync::Mutex<Trunk>>,
+    feedback: Mutex<Vec<Feedback>>,
+    sabotage: Sabotage,
+}
+
+struct Books {
+    shards: Vec<Shard>,
+    /// When the next step is expected to begin; `None` while that is too far off to say.
+    next_step: Option<Instant>,
+}
+
+/// Which pull of each shard a step computes with.
+pub struct Bases(Vec<CallId>);
+
+impl Exchange {
+    pub async fn new(client: Client, sabotage: Sabotage) -> Self {
+        let spec = client.spec().clone();
+        let parts: Vec<PartId> = spec.shard_parts().collect();
+        let sizes = parts.iter().map(|&part| spec.shard_len(part)).collect();
+        let trunk = client.world().compute(move || Trunk::initial(&spec)).await;
+        let shards = parts.iter().map(|_| Shard::default()).collect();
+        Self {
+            books: Mutex::new(Books { shards, next_step: None }),
+            trunk: Arc::new(trunk.into()),
+            feedback: Mutex::new(parts.iter().map(|_| Feedback::default()).collect()),
+            parts,
+            sizes,
+            client,
+            sabotage,
+        }
+    }
+
+    /// How many shards have been fetched.
+    pub fn fetched(&self) -> usize {
+        self.books.lock().shards.iter().filter(|shard| shard.has_weights()).count()
+    }
+
+    pub fn expect_step(&self, at: Instant) {
+        self.books.lock().next_step = Some(at);
+    }
+
+    /// Starts a pass on the newest weights. Every shard must have been fetched.
+    pub async fn begin(&self, batch: Batch) -> (Pass, Bases) {
+        let mut trunk = self.trunk.clone().lock_owned().await;
+        let (bases, fresh): (Vec<_>, Vec<_>) = {
+            let mut books = self.books.lock();
+            books.next_step = None;
+            books.shards.iter_mut().filter_map(Shard::begin_step).unzip()
+        };
+        let parts = self.parts.clone();
+        let load = move || {
+            for (part, weights) in parts.into_iter().zip(fresh) {
+                if let Some(Err(error)) = weights.map(|weights| trunk.load_shard(part, &weights)) {
+                    tracing::warn!(part = part.0, %error, "an owner served a bad shard; keeping the last one");
+                }
+            }
+            Pass::begin(&trunk, batch)
+        };
+        (self.client.world().compute(load).await, Bases(bases))
+    }
+
+    /// Takes a step's gradients, one for each shard. It may take long: call it off the network's thread.
+    pub fn end(&self, bases: Bases, gradients: Option<(Vec<Vec<f32>>, u32)>) {
+        let (gradients, tokens) = gradients.unwrap_or_default();
+        let mut gradients = gradients.into_iter();
+        for (index, basis) in bases.0.into_iter().enumerate() {
+            self.books.lock().shards[index]
+                .end_step(basis, gradients.next().map(|gradient| (gradient, tokens)));
+        }
+        self.push();
+    }
+
+    fn push(&self) {
+        let complete = take_complete(&mut self.books.lock().shards);
+        let mut feedback = self.feedback.lock();
+        let pack = |(index, complete): (usize, Complete)| complete.pack(&mut feedback[index]);
+        let mut gradients: Vec<_> = complete.into_iter().filter_map(pack).collect();
+        for gradient in &mut gradients {
+            self.sabotage.spoil(&mut gradient.rows, gradient.ticket.len, gradient.ticket.len);
+        }
+        // A push that fails is one trainer's gradient for one step; the next is worth more than a resend.
+        drop(self.client.backward_packed(gradients));
+    }
+
+    pub async fn keep_pulling(self: Arc<Self>) {
+        let world = self.client.world();
+        loop {
+            let wanted = self.choose_pulls(world.now());
+            if !wanted.is_empty() {
+                world.spawn(self.clone().pull(wanted));
+            }
+            world.sleep(EXCHANGE_TICK).await;
+        }
+    }
+
+    /// A shard that is pulled for every step is pulled just in time, so that it is as fresh as can be.
+    fn choose_pulls(&self, now: Instant) -> Vec<usize> {
+        let Books { shards, next_step } = &mut *self.books.lock();
+        let size = |index: usize| self.sizes[index];
+        let mut in_flight: usize = (0..shards.len()).filter(|&index| shards[index].pulling).map(size).sum();
+        let mut wanted: Vec<usize> =
+            (0..shards.len()).filter(|&index| shards[index].wants_pull(now)).collect();
+        wanted.sort_by_key(|&index| shards[index].pull_due);
+        wanted.retain(|&index| {
+            let is_time = !shards[index].has_weights()
+                || self.period(index) > EVERY_STEP_PERIOD
+                || next_step.is_some_and(|step| {
+                    now + self.client.round_trip(self.parts[index]).unwrap_or_default() + PULL_MARGIN >= step
+                });
+            let go = is_time && in_flight < PULL_BYTES_MAX;
+            if go {
+                in_flight += size(index);
+                shards[index].pulling = true;
+            }
+            go
+        });
+        wanted
+    }
+
+    async fn pull(self: Arc<Self>, wanted: Vec<usize>) {
+        let world = self.client.world();
+        let mut rng = world.rng();
+        let began = world.now();
+        let mut replies =
+            self.client.forward_packed(wanted.iter().map(|&index| (self.parts[index], None)).collect());
+        while let Some(arrival) = replies.next().await {
+            let mut books = self.books.lock();
+            for (position, result) in arrival {
+                let shard = &mut books.shards[wanted[position]];
+                shard.pulling = false;
+                let Ok(answer) = result else {
+                    shard.pull_due = Some(world.now() + PULL_RETRY);
+                    continue;
+                };
+                // The first pulls all come together; spread the next ones over a period.
+                let spread = if shard.has_weights() { 1.0 } else { rng.random_range(0.1..1.0) };
+                shard.pull_due = Some(began + self.period(wanted[position]).mul_f64(spread));
+                shard.receive(answer);
+            }
+        }
+    }
+
+    /// The least time between pulls of a shard. Each gets the same share of the bytes.
+    fn period(&self, index: usize) -> Duration {
+        let bytes = self.sizes[index] * self.parts.len();
+        let link = self.client.net().downlink_bytes_per_s() as f64;
+        Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * LINK_SHARE))
+    }
+}
+
+fn take_complete(shards: &mut [Shard]) -> Vec<(usize, Complete)> {
+    let drain = |(index, shard): (usize, &mut Shard)| {
+        std::iter::from_fn(|| shard.take_complete()).map(|complete| (index, complete)).collect::<Vec<_>>()
+    };
+    shards.iter_mut().enumerate().flat_map(drain).collect()
+}

@@ -1,0 +1,191 @@
+//! A trainer: runs batches through the trunk here and the experts elsewhere, waiting for nobody.
+//!
+//! It steps no weights itself. Every gradient goes to the owner of its part.
+
+mod exchange;
+mod limits;
+mod pace;
+mod round;
+mod sabotage;
+mod shard;
+mod step;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_client::Client;
+use hivemesh_corpus::Batches;
+use hivemesh_model::{Batch, Bits};
+use hivemesh_world::Task;
+use parking_lot::Mutex;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
+
+use exchange::Exchange;
+use limits::*;
+use pace::Pace;
+use sabotage::Sabotage;
+
+#[derive(Clone, Debug, Default)]
+pub struct TrainConfig {
+    /// Caps a step, which otherwise fits itself to the link and the processor.
+    pub step_tokens_max: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Activity {
+    #[default]
+    Paused,
+    FetchingTrunk {
+        shards: usize,
+        of: usize,
+    },
+    WaitingForExperts {
+        found: usize,
+        of: usize,
+    },
+    WaitingForText,
+    Training,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TrainStatus {
+    pub activity: Activity,
+    pub steps: u64,
+    pub tokens: u64,
+    /// A moving mean over the last few steps.
+    pub bits_per_token: Option<f32>,
+}
+
+/// Starts paused. Cheap to clone.
+#[derive(Clone)]
+pub struct Trainer {
+    shared: Arc<Shared>,
+    running: Arc<Mutex<Option<Task>>>,
+}
+
+struct Shared {
+    client: Client,
+    batches: Arc<dyn Batches>,
+    bits: Bits,
+    pace: Mutex<Pace>,
+    cores: Mutex<f32>,
+    sabotage: Sabotage,
+    status: Mutex<TrainStatus>,
+}
+
+impl Trainer {
+    pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
+        client.watch_all();
+        let bits = if client.spec().expert_width >= FOUR_BIT_WIDTH_MIN { Bits::Four } else { Bits::Eight };
+        let shared = Shared {
+            pace: Mutex::new(Pace::new(client.spec(), bits, config.step_tokens_max)),
+            cores: Mutex::new(1.0),
+            sabotage: Sabotage::default(),
+            status: Mutex::default(),
+            client,
+            batches,
+            bits,
+        };
+        Self { shared: Arc::new(shared), running: Arc::default() }
+    }
+
+    /// Pausing lets the steps in flight finish and frees the trunk, which would only go stale.
+    pub fn set_running(&self, run: bool) {
+        let mut running = self.running.lock();
+        if run {
+            running
+                .get_or_insert_with(|| self.shared.client.world().spawn_owned(self.shared.clone().train()));
+        } else {
+            *running = None;
+            self.shared.status.lock().activity = Activity::Paused;
+        }
+    }
+
+    /// How many cores' worth of time training may use.
+    pub fn set_cpu_share(&self, cores: f32) {
+        *self.shared.cores.lock() = cores;
+    }
+
+    /// While on, every gradient sent is NaN, infinite or enormous.
+    pub fn set_sabotage(&self, on: bool) {
+        self.shared.sabotage.set(on);
+    }
+
+    pub fn status(&self) -> TrainStatus {
+        self.shared.status.lock().clone()
+    }
+}
+
+impl Shared {
+    async fn train(self: Arc<Self>) {
+        let (world, net) = (self.client.world(), self.client.net());
+        let mut rng = world.rng();
+        world.sleep(STAGGER.mul_f32(rng.random())).await;
+        let exchange = Arc::new(Exchange::new(self.client.clone(), self.sabotage.clone()).await);
+        let _pulling = world.spawn_owned(exchange.clone().keep_pulling());
+
+        let lanes = Arc::new(Semaphore::new(LANES_MAX));
+        loop {
+            let link = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()) as f64;
+            let plan = self.pace.lock().plan(link, *self.cores.lock());
+            let Ok(lane) = lanes.clone().acquire_many_owned((LANES_MAX / plan.lanes) as u32).await else {
+                return;
+            };
+            self.wait_for_parts(&exchange).await;
+
+            let length = self.client.spec().context;
+            let Some(tokens) = self.batches.draw(&mut rng, plan.sequences, length + 1) else {
+                self.idle(Activity::WaitingForText).await;
+                continue;
+            };
+            self.status.lock().activity = Activity::Training;
+            let next_start = world.now() + plan.spacing;
+            let (trainer, exchange) = (self.clone(), exchange.clone());
+            world.spawn(async move {
+                step::run(&trainer, &exchange, Batch::new(tokens, length), next_start).await;
+                drop(lane);
+            });
+            world.sleep_until(next_start).await;
+        }
+    }
+
+    async fn wait_for_parts(&self, exchange: &Exchange) {
+        let spec = self.client.spec();
+        let of = spec.shards() as usize;
+        while exchange.fetched() < of {
+            self.idle(Activity::FetchingTrunk { shards: exchange.fetched(), of }).await;
+        }
+
+        let (began, of) = (self.client.world().now(), spec.experts() as usize);
+        loop {
+            let found = self.client.offers().len();
+            let impatient = self.client.world().since(began) > EXPERTS_PATIENCE;
+            if found as f32 >= EXPERTS_WANTED_SHARE * of as f32 || (found > 0 && impatient) {
+                return;
+            }
+            self.idle(Activity::WaitingForExperts { found, of }).await;
+        }
+    }
+
+    async fn idle(&self, why: Activity) {
+        self.status.lock().activity = why;
+        self.client.world().sleep(IDLE_POLL).await;
+    }
+
+    fn note_step(&self, tokens: usize, nats: f32, took: Duration) {
+        let bits = nats / std::f32::consts::LN_2;
+        let mut status = self.status.lock();
+        let mean = status.bits_per_token.map_or(bits, |mean| mean + 0.3 * (bits - mean));
+        status.bits_per_token = Some(mean);
+        status.steps += 1;
+        status.tokens += tokens as u64;
+
+        let meter = self.client.world().meter();
+        meter.count("tokens", "", tokens as u64);
+        meter.observe("step_s", took.as_secs_f64());
+        meter.set("train_bits_per_token", mean.into());
+    }
+}

@@ -1,0 +1,50 @@
+//! The trainer's bounds, and where each came from.
+
+use std::time::Duration;
+
+/// A round stops waiting this much later than the time in which most of its rows came back.
+/// Losing a tenth of the calls costs no loss (see the journal); waiting out a resend doubles the round.
+pub const ROUND_QUORUM: f32 = 0.9;
+pub const ROUND_GRACE: f32 = 1.15;
+/// With half of its rows back, a round also stops at this many times the usual round: more than a
+/// tenth of the hosts may have crashed together.
+pub const ROUND_OVERRUN: f32 = 1.4;
+
+/// A batch grows until sending one round of it, or computing on it, takes this long. Either is then
+/// a small part of the round trip that the step waits for anyway.
+pub const ROUND_SENDING: Duration = Duration::from_millis(120);
+pub const STEP_COMPUTING: Duration = Duration::from_millis(150);
+/// Below this, a message's fixed cost outweighs its rows.
+pub const STEP_TOKENS_MIN: usize = 512;
+pub const STEP_TOKENS_MAX: usize = 2048;
+
+/// The share of the link that a trainer's own calls may fill. Its hosting takes as much again, on
+/// average, and the trunk, saves and headers take the rest.
+pub const LINK_SHARE: f64 = 0.3;
+/// Steps in flight, where one alone would leave the link idle while it waits or computes.
+pub const LANES_MAX: usize = 3;
+/// A step that loses more of its rows than this was too much for the swarm.
+pub const FAILED_SHARE_MAX: f32 = 0.25;
+
+/// What pulling the trunk may take: a fifth of the slowest link, because owners serve as much as
+/// they pull and may have that link.
+pub const TRUNK_BYTES_PER_S: f64 = 250_000.0;
+/// Pulls in flight: 0.4 s of the slowest link.
+pub const PULL_BYTES_MAX: usize = 512 << 10;
+/// A pull is timed to arrive this long before the step that will use it.
+pub const PULL_MARGIN: Duration = Duration::from_millis(120);
+/// A shard that may be pulled this often is pulled for every step: no step is much shorter.
+pub const EVERY_STEP_PERIOD: Duration = Duration::from_secs(2);
+pub const PULL_RETRY: Duration = Duration::from_millis(500);
+pub const EXCHANGE_TICK: Duration = Duration::from_millis(50);
+
+/// A trainer waits for this share of the experts, since its gate would learn to shun the rest...
+pub const EXPERTS_WANTED_SHARE: f32 = 0.6;
+/// ...but no longer than this, since they may be gone for a while.
+pub const EXPERTS_PATIENCE: Duration = Duration::from_secs(20);
+pub const IDLE_POLL: Duration = Duration::from_millis(200);
+/// Trainers that start together would push together, and owners would see bursts.
+pub const STAGGER: Duration = Duration::from_secs(2);
+
+/// Rows this wide travel at 4 bits, where the link is what limits; narrower ones at 8.
+pub const FOUR_BIT_WIDTH_MIN: usize = 256;

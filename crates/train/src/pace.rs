@@ -1,0 +1,121 @@
+//! How much a trainer takes on: the size of a step, and how often one starts.
+
+use std::time::Duration;
+
+use hivemesh_model::{Bits, ModelSpec, Packed};
+
+use crate::limits::*;
+
+/// What one finished step showed.
+pub struct Lesson {
+    pub tokens: usize,
+    pub computing: Duration,
+    pub failed_share: f32,
+}
+
+#[derive(Debug, PartialEq)]
+pub struct Plan {
+    pub sequences: usize,
+    /// Steps that may be in flight together.
+    pub lanes: usize,
+    /// The least time from this step's start to the next one's.
+    pub spacing: Duration,
+}
+
+pub struct Pace {
+    context: usize,
+    rounds: usize,
+    /// What one token sends on its way forward; as much goes back.
+    token_bytes: f64,
+    tokens_max: usize,
+    token_computing: Duration,
+    /// Falls when hosts refuse or miss calls, and creeps back to 1.
+    confidence: f64,
+    round: Option<Duration>,
+}
+
+impl Pace {
+    pub fn new(spec: &ModelSpec, bits: Bits, tokens_max: Option<usize>) -> Self {
+        Self {
+            context: spec.context,
+            rounds: spec.rounds,
+            token_bytes: Packed::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64,
+            tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
+            token_computing: Duration::ZERO,
+            confidence: 1.0,
+            round: None,
+        }
+    }
+
+    /// `cores` is how much of a processor training may use.
+    pub fn plan(&self, link_bytes_per_s: f64, cores: f32) -> Plan {
+        let link = link_bytes_per_s * self.confidence;
+        let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
+        let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
+        let wanted = (for_link.min(for_processor) as usize).max(STEP_TOKENS_MIN).min(self.tokens_max);
+        let sequences = (wanted / self.context).max(1);
+
+        let tokens = sequences * self.context;
+        let sending = Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link * LINK_SHARE));
+        let computing = (self.token_computing * tokens as u32).div_f32(cores.max(0.01));
+        // Where a step could be larger, one large step is cheaper than several in flight.
+        let lanes = if sequences == 1 && tokens > wanted { LANES_MAX } else { 1 };
+        Plan { sequences, lanes, spacing: sending.max(computing) }
+    }
+
+    pub fn learn(&mut self, lesson: &Lesson) {
+        let each = lesson.computing / lesson.tokens as u32;
+        self.token_computing =
+            if self.token_computing.is_zero() { each } else { blend(self.token_computing, each) };
+        let confidence = match lesson.failed_share > FAILED_SHARE_MAX {
+            true => self.confidence * 0.8,
+            false => self.confidence + 0.05,
+        };
+        self.confidence = confidence.clamp(0.2, 1.0);
+    }
+
+    /// How long a round usually takes, once there has been one.
+    pub fn round(&self) -> Option<Duration> {
+        self.round
+    }
+
+    pub fn note_round(&mut self, took: Duration) {
+        self.round = Some(self.round.map_or(took, |usual| blend(usual, took)));
+    }
+}
+
+/// A moving mean that one stall can't run away with.
+fn blend(mean: Duration, sample: Duration) -> Duration {
+    mean.mul_f32(0.75) + sample.min(mean * 4 + Duration::from_micros(1)).mul_f32(0.25)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MBPS: f64 = 125_000.0;
+
+    #[test]
+    fn a_faster_link_gets_a_larger_step_unless_the_processor_is_slow() {
+        let mut pace = Pace::new(&ModelSpec::tiny(), Bits::Eight, None);
+        let (slow, fast) = (pace.plan(10.0 * MBPS, 1.0), pace.plan(50.0 * MBPS, 1.0));
+        assert!(slow.sequences * 2 < fast.sequences);
+
+        pace.learn(&Lesson { tokens: 512, computing: Duration::from_secs(1), failed_share: 0.0 });
+        let plan = pace.plan(50.0 * MBPS, 0.5);
+        assert_eq!(plan.sequences, slow.sequences);
+        assert!(plan.spacing >= Duration::from_millis(1990));
+    }
+
+    #[test]
+    fn full_size_steps_overlap_within_the_links_share_and_slow_down_when_refused() {
+        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
+        let plan = pace.plan(20.0 * MBPS, 1.0);
+        assert_eq!((plan.sequences, plan.lanes), (1, LANES_MAX));
+        let bytes_per_s = (2 * 1024 * 4 * 256) as f64 / plan.spacing.as_secs_f64();
+        assert!(bytes_per_s <= LINK_SHARE * 20.0 * MBPS);
+
+        pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.5 });
+        assert!(pace.plan(20.0 * MBPS, 1.0).spacing > plan.spacing);
+    }
+}

@@ -1,0 +1,69 @@
+//! How long to wait for a round's replies.
+
+use std::time::Duration;
+
+use hivemesh_client::Replies;
+use hivemesh_world::World;
+
+use crate::limits::*;
+
+/// The replies that came in time, and the share of the rows that were refused or failed by then.
+pub struct Round<T> {
+    pub replies: Vec<Option<T>>,
+    pub failed_share: f32,
+    pub took: Duration,
+}
+
+/// Waits for most of the calls, whose sizes are `rows`. The rest go on, unheeded.
+pub async fn gather<T>(
+    world: &World,
+    mut pending: Replies<T>,
+    rows: &[usize],
+    usual: Option<Duration>,
+) -> Round<T> {
+    let began = world.now();
+    let total = rows.iter().sum::<usize>().max(1) as f32;
+    let mut replies: Vec<Option<T>> = rows.iter().map(|_| None).collect();
+    let (mut returned, mut answered) = (0, 0);
+    let mut limit: Option<Duration> = None;
+    loop {
+        let arrival = match limit {
+            Some(limit) => world.before(began + limit, pending.next()).await.flatten(),
+            None => pending.next().await,
+        };
+        let Some(arrival) = arrival else { break };
+        for (position, result) in arrival {
+            returned += rows[position];
+            answered += if result.is_ok() { rows[position] } else { 0 };
+            replies[position] = result.ok();
+        }
+        limit =
+            [limit, patience(returned as f32 / total, world.since(began), usual)].into_iter().flatten().min();
+    }
+    Round { replies, failed_share: 1.0 - answered as f32 / total, took: world.since(began) }
+}
+
+/// How long the whole round may take, given that `share` of its rows were back after `elapsed`.
+fn patience(share: f32, elapsed: Duration, usual: Option<Duration>) -> Option<Duration> {
+    let graced = elapsed.mul_f32(ROUND_GRACE);
+    if share >= ROUND_QUORUM {
+        Some(graced)
+    } else {
+        usual.filter(|_| share >= 0.5).map(|usual| usual.mul_f32(ROUND_OVERRUN).max(graced))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_waits_for_half_its_rows_and_not_long_for_the_last_tenth() {
+        let seconds = Duration::from_secs_f32;
+        let limit_ms =
+            |share, elapsed| patience(share, seconds(elapsed), Some(seconds(1.0))).map(|d| d.as_millis());
+        assert_eq!(limit_ms(0.4, 2.0), None);
+        assert!(limit_ms(0.6, 0.5).is_some_and(|ms| (1300..1500).contains(&ms)));
+        assert!(limit_ms(0.95, 0.9).is_some_and(|ms| (1000..1100).contains(&ms)));
+    }
+}
