@@ -23,6 +23,8 @@ pub struct RunFile {
 #[serde(deny_unknown_fields)]
 pub struct Data {
     pub manifest: Digest,
+    /// Every token in the corpus is below this.
+    pub vocab: usize,
     /// Folders on the web that hold the corpus's files.
     #[serde(default)]
     pub urls: Vec<String>,
@@ -72,6 +74,9 @@ impl RunFile {
         if self.train_s.is_some() && self.planned().is_none_or(|planned| planned.is_zero()) {
             return Err(mistake("train_s must be a positive number of seconds, or left out"));
         }
+        if let Some(data) = self.data.as_ref().filter(|data| data.vocab > self.model.vocab) {
+            return Err(mistake(format!("the model's vocab must be at least the corpus's, {}", data.vocab)));
+        }
         let urls = self.data.iter().flat_map(|data| &data.urls);
         if let Some(url) =
             urls.clone().find(|url| !url.starts_with("https://") && !url.starts_with("http://"))
@@ -114,6 +119,7 @@ mod tests {
             (format!("{GOOD}width = 'wide'"), "width"),
             (format!("{GOOD}layers = 0"), "layers"),
             (format!("{GOOD}[data]\nmanifest = 'abc'"), "manifest"),
+            (format!("{GOOD}[data]\nmanifest = '{}'\nvocab = 257", Digest::of(b"")), "vocab"),
         ];
         for (text, word) in mistakes {
             let RunFileError(line) = RunFile::from_toml(&text).unwrap_err();

@@ -20,11 +20,6 @@ pub enum Order {
     /// Multiplies every part's learning rate.
     ScaleRate(f32),
     Ban(PeerId),
-    /// Re-founds a council that has lost its majority for good.
-    Recover {
-        council: u32,
-        generation: u32,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,7 +27,6 @@ enum Subject {
     Pause,
     Rate,
     Peer(PeerId),
-    Council(u32),
 }
 
 impl Order {
@@ -41,7 +35,6 @@ impl Order {
             Self::Pause(_) => Subject::Pause,
             Self::ScaleRate(_) => Subject::Rate,
             Self::Ban(peer) => Subject::Peer(peer),
-            Self::Recover { council, .. } => Subject::Council(council),
         }
     }
 }

@@ -28,6 +28,11 @@ impl Organiser {
         self.0.id()
     }
 
+    /// For custody's warrants.
+    pub fn identity(&self) -> &Identity {
+        &self.0
+    }
+
     /// The invite's secret is derived from the key, so the key is all that an organiser must keep.
     pub fn invite(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Invite {
         let derived = blake3::derive_key("hivemesh invite secret", &self.seed());

@@ -1,0 +1,245 @@
+//! One node's share of the corpus.
+//!
+//! Three chores run side by side. The census learns what other peers hold. The feeder brings random
+//! shards into memory as fast as the trainer uses them. The keeper copies whatever is rarest until
+//! each piece is on several machines, so that the corpus outlives its organiser's.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::future::{join_all, join3};
+use hivemesh_dht::Dht;
+use hivemesh_net::Net;
+use hivemesh_world::{Disk, Rng, Task};
+use parking_lot::Mutex;
+use rand::seq::{IteratorRandom, SliceRandom};
+use serde::{Deserialize, Serialize};
+
+use crate::cache::Cache;
+use crate::census::{Census, Inventory};
+use crate::limits::{
+    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, COPIES_WANTED, RETRY_EVERY,
+};
+use crate::transfer::{self, AskInventory, AskPiece};
+use crate::working_set::WorkingSet;
+use crate::{Batches, Digest, Manifest, Mirror};
+
+pub struct LibraryConfig {
+    pub manifest: Digest,
+    /// The organiser's folder of pieces. It is only read, and doesn't count toward the limit.
+    pub originals: Option<Arc<dyn Disk>>,
+    pub mirror: Option<Arc<dyn Mirror>>,
+    pub disk_bytes_max: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LibraryStatus {
+    /// Zero until the manifest has come.
+    pub pieces: usize,
+    pub held: usize,
+    /// Held here, and by none of the peers asked.
+    pub only_here: usize,
+    pub in_memory: usize,
+    pub disk_bytes: u64,
+}
+
+pub struct Library {
+    shelves: Arc<Shelves>,
+    _chores: Task,
+}
+
+struct Shelves {
+    net: Net,
+    dht: Dht,
+    mirror: Option<Arc<dyn Mirror>>,
+    cache: Cache,
+    manifest: OnceLock<Manifest>,
+    census: Mutex<Census>,
+    working: Mutex<WorkingSet>,
+    disk_bytes_max: Mutex<u64>,
+}
+
+impl Library {
+    pub fn start(net: Net, dht: Dht, config: LibraryConfig) -> Self {
+        let shelves = Arc::new(Shelves {
+            cache: Cache::new(net.world().clone(), config.originals),
+            net: net.clone(),
+            dht,
+            mirror: config.mirror,
+            manifest: OnceLock::new(),
+            census: Mutex::default(),
+            working: Mutex::default(),
+            disk_bytes_max: Mutex::new(config.disk_bytes_max),
+        });
+        let weak = Arc::downgrade(&shelves);
+        net.serve::<AskInventory, _, _>(move |_, _| {
+            std::future::ready(weak.upgrade().map(|shelves| shelves.inventory()).unwrap_or_default())
+        });
+        let weak = Arc::downgrade(&shelves);
+        net.serve::<AskPiece, _, _>(move |_, AskPiece(digest)| {
+            let shelves = weak.upgrade();
+            async move { shelves?.cache.read(digest).await }
+        });
+        Self { _chores: net.world().spawn_owned(shelves.clone().run(config.manifest)), shelves }
+    }
+
+    pub fn set_disk_limit(&self, bytes: u64) {
+        *self.shelves.disk_bytes_max.lock() = bytes;
+    }
+
+    pub fn status(&self) -> LibraryStatus {
+        let shelves = &self.shelves;
+        let Some(manifest) = shelves.manifest.get() else { return LibraryStatus::default() };
+        let census = shelves.census.lock();
+        LibraryStatus {
+            pieces: manifest.pieces.len(),
+            held: shelves.held(manifest).count(),
+            only_here: shelves.held(manifest).filter(|&piece| census.copies(piece) == 0).count(),
+            in_memory: shelves.working.lock().len(),
+            disk_bytes: shelves.disk_bytes(manifest),
+        }
+    }
+}
+
+impl Batches for Library {
+    fn draw(&self, rng: &mut Rng, sequences: usize, length: usize) -> Option<Vec<u32>> {
+        self.shelves.working.lock().draw(rng, sequences, length)
+    }
+}
+
+impl Shelves {
+    async fn run(self: Arc<Self>, digest: Digest) {
+        self.cache.scan().await;
+        let bytes = match self.cache.read(digest).await {
+            Some(bytes) => bytes,
+            None => transfer::from_anyone(&self.net, &self.dht, self.mirror.as_deref(), digest).await,
+        };
+        // Whatever the limit, since no piece can be served without it.
+        self.cache.write(digest, bytes.clone()).await;
+        let Some(manifest) = Manifest::decode(&bytes) else {
+            return tracing::error!("the run file names {digest} as its corpus, which is not a manifest");
+        };
+        let manifest = self.manifest.get_or_init(|| manifest);
+        join3(self.count(manifest), self.feed(manifest), self.keep(manifest)).await;
+    }
+
+    async fn count(&self, manifest: &Manifest) {
+        let world = self.net.world();
+        loop {
+            let mut peers = self.dht.peers();
+            peers.shuffle(&mut world.rng());
+            peers.sort_by_key(|&peer| self.census.lock().asked_at(peer));
+            let asks = peers.into_iter().take(CENSUS_ASKS_AT_ONCE).map(|peer| async move {
+                match self.net.call(peer, &AskInventory, world.now() + ASK_TIMEOUT).await {
+                    Ok(inventory) => self.census.lock().note(peer, inventory, world.now()),
+                    Err(_) => self.census.lock().forget(peer),
+                }
+            });
+            join_all(asks).await;
+            self.census.lock().expire(world.now());
+            let urgent = (0..manifest.pieces.len()).any(|piece| self.census.lock().copies(piece) < 2);
+            world.sleep(if urgent { CENSUS_EVERY_URGENT } else { CENSUS_EVERY }).await;
+        }
+    }
+
+    async fn feed(&self, manifest: &Manifest) {
+        loop {
+            if let Some(piece) = self.next_to_train_on(manifest)
+                && let Some(bytes) = self.obtain(manifest, piece).await
+            {
+                self.working.lock().admit(piece, manifest.token_bytes.into(), bytes.clone());
+                if self.has_room(manifest) && !self.cache.holds(manifest.pieces[piece]) {
+                    self.cache.write(manifest.pieces[piece], bytes).await;
+                }
+            } else {
+                self.net.world().sleep(RETRY_EVERY).await;
+            }
+        }
+    }
+
+    fn next_to_train_on(&self, manifest: &Manifest) -> Option<usize> {
+        let (census, working) = (self.census.lock(), self.working.lock());
+        if !working.is_hungry() {
+            return None;
+        }
+        let within_reach = |&piece: &usize| {
+            self.mirror.is_some() || self.cache.holds(manifest.pieces[piece]) || census.copies(piece) > 0
+        };
+        let fresh = (0..manifest.shards as usize).filter(|&piece| !working.holds(piece));
+        fresh.filter(within_reach).choose(&mut self.net.world().rng())
+    }
+
+    async fn keep(&self, manifest: &Manifest) {
+        loop {
+            while self.disk_bytes(manifest) > *self.disk_bytes_max.lock()
+                && let Some((_, piece)) = self.commonest_cached(manifest)
+            {
+                self.cache.remove(manifest.pieces[piece]).await;
+            }
+            if self.copy_rarest(manifest).await.is_none() {
+                self.net.world().sleep(CENSUS_EVERY_URGENT).await;
+            }
+        }
+    }
+
+    /// `None` if nothing needed copying, or it couldn't be done now.
+    async fn copy_rarest(&self, manifest: &Manifest) -> Option<()> {
+        let mut missing: Vec<_> = (0..manifest.pieces.len())
+            .filter(|&piece| !self.cache.holds(manifest.pieces[piece]))
+            .map(|piece| (self.census.lock().copies(piece), piece))
+            .filter(|&(copies, _)| (1..COPIES_WANTED).contains(&copies))
+            .collect();
+        // Everybody sees the same rarest pieces, and must not all copy the first of them.
+        missing.shuffle(&mut self.net.world().rng());
+        let (_, piece) = missing.into_iter().min_by_key(|&(copies, _)| copies)?;
+        if !self.has_room(manifest) {
+            let (_, spare) =
+                self.commonest_cached(manifest).filter(|&(copies, _)| copies >= COPIES_WANTED)?;
+            self.cache.remove(manifest.pieces[spare]).await;
+        }
+        let bytes = self.obtain(manifest, piece).await?;
+        self.cache.write(manifest.pieces[piece], bytes).await.then_some(())
+    }
+
+    /// From this machine, or else from a mirror, which spares a volunteer's uplink, or else from a peer.
+    async fn obtain(&self, manifest: &Manifest, piece: usize) -> Option<Bytes> {
+        let digest = manifest.pieces[piece];
+        if let Some(bytes) = self.cache.read(digest).await {
+            return Some(bytes);
+        }
+        if let Some(bytes) = transfer::from_mirror(self.mirror.as_deref(), digest).await {
+            return Some(bytes);
+        }
+        let holder = self.census.lock().holders(piece).choose(&mut self.net.world().rng())?;
+        let bytes = transfer::from_peer(&self.net, holder, digest).await;
+        if bytes.is_none() {
+            self.census.lock().forget(holder);
+        }
+        bytes
+    }
+
+    fn held(&self, manifest: &Manifest) -> impl Iterator<Item = usize> {
+        (0..manifest.pieces.len()).filter(|&piece| self.cache.holds(manifest.pieces[piece]))
+    }
+
+    fn inventory(&self) -> Inventory {
+        self.manifest.get().map(|manifest| self.held(manifest).collect()).unwrap_or_default()
+    }
+
+    /// With the number of its copies elsewhere.
+    fn commonest_cached(&self, manifest: &Manifest) -> Option<(u16, usize)> {
+        let census = self.census.lock();
+        let cached =
+            (0..manifest.pieces.len()).filter(|&piece| self.cache.has_cached(manifest.pieces[piece]));
+        cached.map(|piece| (census.copies(piece), piece)).max()
+    }
+
+    /// Counts each piece as the largest, so it is never too low.
+    fn disk_bytes(&self, manifest: &Manifest) -> u64 {
+        self.cache.cached_pieces() as u64 * u64::from(manifest.piece_bytes)
+    }
+
+    fn has_room(&self, manifest: &Manifest) -> bool {
+        self.disk_bytes(manifest) + u64::from(manifest.piece_bytes) <= *self.disk_bytes_max.lock()
+    }
+}

@@ -1,0 +1,141 @@
+//! A corpus spreads through a swarm on home links, on virtual time.
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_corpus::{Batches, Cut, Library, LibraryConfig, Mirror, fetch_tokenizer};
+use hivemesh_dht::{Dht, DhtConfig};
+use hivemesh_net::{Identity, Net, NetConfig};
+use hivemesh_testbed::{Machine, Testbed};
+use rand::RngCore;
+
+const SHARDS: usize = 12;
+const PLENTY: u64 = 1 << 30;
+const TOKENIZER: &[u8] = b"{\"model\": {}}";
+
+/// Every byte is under 128, so that damage shows in what is drawn.
+fn corpus(bed: &Testbed) -> Cut {
+    let mut text = vec![0; SHARDS << 18];
+    bed.rng().fill_bytes(&mut text);
+    text.iter_mut().for_each(|byte| *byte &= 127);
+    Cut::new(&text, 1, TOKENIZER).unwrap()
+}
+
+struct Member {
+    machine: Machine,
+    net: Net,
+    dht: Dht,
+    library: Library,
+}
+
+async fn member(bed: &Testbed, machine: Machine, door: Option<&Machine>, config: LibraryConfig) -> Member {
+    let (world, socket) = machine.boot();
+    let identity = Identity::generate(&mut bed.rng());
+    let net = Net::start(world.clone(), socket, NetConfig::new(identity, [7; 32])).unwrap();
+    let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
+    if let Some(door) = door {
+        let deadline = world.now() + Duration::from_secs(20);
+        machine.run(dht.join(&[door.address()], deadline)).await.unwrap().unwrap();
+    }
+    let library = Library::start(net.clone(), dht.clone(), config);
+    Member { machine, net, dht, library }
+}
+
+fn config(cut: &Cut, disk_bytes_max: u64) -> LibraryConfig {
+    LibraryConfig { manifest: cut.manifest, originals: None, mirror: None, disk_bytes_max }
+}
+
+async fn founder(bed: &Testbed, cut: &Cut) -> Member {
+    use hivemesh_world::Disk;
+    let originals = bed.machine().disk().clone();
+    for (digest, piece) in &cut.files {
+        originals.write(&digest.file_name(), piece.clone()).await.unwrap();
+    }
+    let config = LibraryConfig { originals: Some(Arc::new(originals)), ..config(cut, PLENTY) };
+    member(bed, bed.machine(), None, config).await
+}
+
+#[test]
+fn the_corpus_outlives_its_founder_though_no_volunteer_has_room_for_it() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let (cut, room) = (corpus(&bed), 7 << 18);
+        let founder = founder(&bed, &cut).await;
+        let mut volunteers = Vec::new();
+        for _ in 0..8 {
+            volunteers.push(member(&bed, bed.machine(), Some(&founder.machine), config(&cut, room)).await);
+        }
+        bed.sleep(Duration::from_secs(60)).await;
+        assert_eq!(founder.library.status().only_here, 0);
+        assert!(volunteers.iter().all(|member| member.machine.disk().used_bytes() as u64 <= room));
+        founder.machine.kill();
+
+        let late = member(&bed, bed.machine(), Some(&volunteers[0].machine), config(&cut, PLENTY)).await;
+        for _ in 0..90 {
+            late.library.draw(&mut bed.rng(), 64, 1024);
+            bed.sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(late.library.status().in_memory, SHARDS);
+        let tokenizer = late.machine.run(fetch_tokenizer(&late.net, &late.dht, None, cut.manifest));
+        assert_eq!(
+            bed.within(Duration::from_secs(60), tokenizer).await.flatten().flatten().unwrap(),
+            TOKENIZER
+        );
+
+        late.library.set_disk_limit(1 << 20);
+        bed.sleep(Duration::from_secs(40)).await;
+        assert!(late.machine.disk().used_bytes() <= 1 << 20);
+    });
+}
+
+#[test]
+fn a_corrupt_cache_is_fetched_again() {
+    hivemesh_testbed::run(2, |bed| async move {
+        let cut = corpus(&bed);
+        let founder = founder(&bed, &cut).await;
+        let volunteer = member(&bed, bed.machine(), Some(&founder.machine), config(&cut, PLENTY)).await;
+        bed.sleep(Duration::from_secs(90)).await;
+        assert_eq!(volunteer.library.status().held, SHARDS + 1);
+        volunteer.machine.kill();
+        volunteer.machine.disk().corrupt();
+
+        let again = member(&bed, volunteer.machine, Some(&founder.machine), config(&cut, PLENTY)).await;
+        for _ in 0..120 {
+            again.library.draw(&mut bed.rng(), 64, 1024);
+            bed.sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(again.library.status().in_memory, SHARDS);
+        for (digest, shard) in &cut.files[..SHARDS] {
+            let stored = hivemesh_world::Disk::read(again.machine.disk(), &digest.file_name()).await.unwrap();
+            assert!(stored.as_ref() == Some(shard));
+        }
+    });
+}
+
+struct Website(BTreeMap<String, Bytes>);
+
+#[async_trait]
+impl Mirror for Website {
+    async fn fetch(&self, file_name: &str) -> Option<Bytes> {
+        self.0.get(file_name).cloned()
+    }
+}
+
+#[test]
+fn a_mirror_is_enough_and_is_believed_only_where_it_is_right() {
+    hivemesh_testbed::run(3, |bed| async move {
+        let cut = corpus(&bed);
+        let mut files: Vec<_> =
+            cut.files.iter().map(|(name, piece)| (name.file_name(), piece.clone())).collect();
+        files[2..SHARDS].iter_mut().for_each(|(_, shard)| *shard = vec![200; 1 << 18].into());
+        let mirror: Arc<dyn Mirror> = Arc::new(Website(files.into_iter().collect()));
+        let config = LibraryConfig { mirror: Some(mirror), ..config(&cut, PLENTY) };
+        let alone = member(&bed, bed.machine(), None, config).await;
+        bed.sleep(Duration::from_secs(120)).await;
+        assert_eq!(alone.library.status().in_memory, 2);
+        assert!(alone.library.draw(&mut bed.rng(), 100, 65).unwrap().iter().all(|&token| token < 128));
+    });
+}
