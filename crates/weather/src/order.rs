@@ -28,12 +28,12 @@ pub enum Order {
     Storm(Host, Storm),
     /// Replaces the paths and partitions, for everyone.
     Internet(Internet),
-    /// For the history: a fault of this kind begins or ceases to act on the host. Stops, starts and
+    /// For the history: a fault of this kind acts on the host, from now for so long. Stops, starts and
     /// pauses are not announced; whoever carries them out knows better when they took effect.
     Announce {
         host: Host,
         kind: &'static str,
-        begins: bool,
+        lasts: Duration,
     },
 }
 

@@ -119,14 +119,13 @@ impl Director {
             if leaves_stale_disks(&fault) && (!fault.depends_on_state() || strikes >= self.now + STALE_AGE) {
                 self.cue(strikes.saturating_sub(STALE_AGE), Cue::Give(Order::CopyDisk(host, index as u32)));
             }
-            self.cue(strikes, Cue::Strike { fault: index, host });
-            if let Some(span) = lasts {
-                self.cue(strikes + span.draw_seconds(rng), Cue::Relent { fault: index, host });
-            }
+            let lasts = lasts.map_or(self.plan.scenario.length(), |span| span.draw_seconds(rng));
+            self.cue(strikes, Cue::Strike { fault: index, host, lasts });
+            self.cue(strikes + lasts, Cue::Relent { fault: index, host });
         }
     }
 
-    pub(super) fn strike(&mut self, index: usize, host: Host) {
+    pub(super) fn strike(&mut self, index: usize, host: Host, lasts: Duration) {
         let kind = self.plan.scenario.faults[index].kind.clone();
         let rng = &mut self.plan.scenario.rng(&format!("fault {index} strikes"), host.index());
         match kind {
@@ -148,12 +147,14 @@ impl Director {
             }
             Kind::AddressChange {} => {
                 self.machine(host).moves = self.machine(host).moves.wrapping_add(1);
-                self.announce(host, index, true);
+                self.announce(host, index, Duration::ZERO);
                 self.tell_condition(host);
-                self.announce(host, index, false);
             }
             _ => {
-                self.announce(host, index, true);
+                // Corruption is over in an instant, and the history learns of it from its own order.
+                if !matches!(kind, Kind::Disk { full: false, fsync_ms: Span([_, 0.0]), .. }) {
+                    self.announce(host, index, lasts);
+                }
                 self.caught_in(index).for_each(|hosts| _ = hosts.insert(host));
                 if let Some(ailment) = Ailment::draw(&kind, rng) {
                     self.machine(host).ailments.insert(index, ailment);
@@ -180,7 +181,6 @@ impl Director {
                 if self.machine(host).ailments.remove(&index).is_some() {
                     self.tell_condition(host);
                 }
-                self.announce(host, index, false);
             }
         }
     }
@@ -198,8 +198,7 @@ impl Director {
         });
         let storm = Storm { targets: targets.collect(), rows, length };
         for host in stormed.iter().map(|&(_, owner)| owner).collect::<BTreeSet<_>>() {
-            self.announce(host, index, true);
-            self.cue(self.now + length, Cue::Relent { fault: index, host });
+            self.announce(host, index, length);
         }
         self.orders.extend(self.brought_by(index).into_iter().map(|host| Order::Storm(host, storm.clone())));
     }
@@ -214,12 +213,8 @@ impl Director {
         self.plan.members.iter().filter(|m| m.brought_by == Some(fault)).map(|m| m.host).collect()
     }
 
-    fn announce(&mut self, host: Host, fault: usize, begins: bool) {
-        self.orders.push(Order::Announce {
-            host,
-            kind: self.plan.scenario.faults[fault].kind.name(),
-            begins,
-        });
+    fn announce(&mut self, host: Host, fault: usize, lasts: Duration) {
+        self.orders.push(Order::Announce { host, kind: self.plan.scenario.faults[fault].kind.name(), lasts });
     }
 
     fn tell_condition(&mut self, host: Host) {

@@ -67,6 +67,7 @@ enum Cue {
     Strike {
         fault: usize,
         host: Host,
+        lasts: Duration,
     },
     Relent {
         fault: usize,
@@ -124,7 +125,7 @@ impl Director {
                 Cue::Start { host, new_address } => self.start(host, new_address),
                 Cue::Depart(departure, host) => self.depart(host, departure),
                 Cue::Choose { fault, at } => self.choose(fault, at, roles),
-                Cue::Strike { fault, host } => self.strike(fault, host),
+                Cue::Strike { fault, host, lasts } => self.strike(fault, host, lasts),
                 Cue::Relent { fault, host } => self.relent(fault, host),
             }
         }
