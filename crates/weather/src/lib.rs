@@ -2,11 +2,13 @@
 //!
 //! A [`Scenario`] is a file. Its seed turns it into a [`Plan`]: who takes part, and on what links. The
 //! [`Director`] plays the plan out as [`Order`]s, which the lab or the simulator carries out.
+//! The clients in [`probe`] measure the swarm from outside.
 
 mod director;
 mod limits;
 mod order;
 mod plan;
+pub mod probe;
 pub mod scenario;
 
 pub use director::{Director, Roles};

@@ -23,3 +23,24 @@ pub(crate) const LAUNCH_SENIORITY: Duration = Duration::from_secs(4);
 
 /// Time to join, and to connect to 1,000 hosts.
 pub(crate) const ROLL_CALLER_LEAD: Duration = Duration::from_secs(20);
+
+/// One more than the fourth promise allows.
+pub(crate) const LATE_VERSIONS: u64 = 33;
+
+/// The longest that a probe holds back a late or a resent gradient.
+pub(crate) const HOLD_MAX: Duration = Duration::from_secs(60);
+
+/// Long enough for a busy expert to have stepped a few times.
+pub(crate) const FIRST_LOOK: Duration = Duration::from_secs(8);
+
+/// Experts that one join probe calls.
+pub(crate) const JOIN_EXPERTS: usize = 8;
+
+/// Keeps a caller from spinning on calls that fail at once. Small beside any round trip.
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A storm's calls go out in bursts this far apart, which is far less than a link's queue holds.
+pub(crate) const STORM_TICK: Duration = Duration::from_millis(10);
+
+/// 1,000 calls a second, of one row each, fit the slowest home link.
+pub(crate) const ROLL_CALL_GAP: Duration = Duration::from_millis(1);

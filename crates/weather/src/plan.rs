@@ -50,6 +50,10 @@ impl Member {
     pub fn is_node(&self) -> bool {
         matches!(self.role, Role::Node { .. })
     }
+
+    pub fn trains(&self) -> bool {
+        self.role == Role::Node { trains: true }
+    }
 }
 
 impl Scenario {

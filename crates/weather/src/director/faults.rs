@@ -10,7 +10,7 @@ use rand::Rng as _;
 use super::{Cue, Departure, Director, Roles};
 use crate::limits::{JOIN_LIMIT, STALE_AGE};
 use crate::scenario::{Blocked, DiskFate, Fault, Kind, LinkFault, Span};
-use crate::{Condition, DiskLeft, Ending, Order, Storm};
+use crate::{Condition, DiskLeft, Ending, Member, Order, Storm};
 
 /// What a lasting fault does to one machine's [`Condition`], with its ranges drawn.
 pub(super) enum Ailment {
@@ -94,12 +94,15 @@ impl Director {
         let mut hosts = match fault.kind {
             Kind::Storm { .. } => return self.storm(index, &fault, roles, rng),
             Kind::Crowd { .. } => self.brought_by(index),
-            _ => self.select(&fault.select, roles, rng),
+            Kind::BadGradients {} => self.select(&fault.select, Member::trains, roles, rng),
+            _ => self.select(&fault.select, Member::is_node, roles, rng),
         };
         if let Kind::Partition { blocked, from } = &fault.kind {
             let cut = Cut {
                 inside: BTreeSet::new(),
-                outside: from.as_ref().map(|from| self.select(from, roles, rng).into_iter().collect()),
+                outside: from
+                    .as_ref()
+                    .map(|from| self.select(from, Member::is_node, roles, rng).into_iter().collect()),
                 blocks_inbound: *blocked != Blocked::Outbound,
                 blocks_outbound: *blocked != Blocked::Inbound,
             };

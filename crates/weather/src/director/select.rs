@@ -8,7 +8,13 @@ use crate::{Member, Role};
 
 impl Director {
     /// Running nodes, in the order in which they are struck.
-    pub(super) fn select(&self, select: &Select, roles: &dyn Roles, rng: &mut Rng) -> Vec<Host> {
+    pub(super) fn select(
+        &self,
+        select: &Select,
+        fits: fn(&Member) -> bool,
+        roles: &dyn Roles,
+        rng: &mut Rng,
+    ) -> Vec<Host> {
         let mut hosts = match select.role {
             None => self.shuffled(Member::is_node, rng),
             Some(Standing::Founders) => {
@@ -21,7 +27,7 @@ impl Director {
             Some(Standing::Holders) => roles.holders(),
             Some(Standing::Voters) => roles.voters(),
         };
-        hosts.retain(|&host| self.plan.member(host).is_node() && self.passes(select, host));
+        hosts.retain(|&host| fits(self.plan.member(host)) && self.passes(select, host));
         // A small share of a small swarm is still somebody.
         let by_share = |share: f64| ((share * hosts.len() as f64).round() as usize).max((share > 0.0).into());
         hosts.truncate(select.count.or(select.share.map(by_share)).unwrap_or(usize::MAX));

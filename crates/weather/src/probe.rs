@@ -1,0 +1,135 @@
+//! Clients that measure a swarm from outside. They use only the public client, and their gradients are
+//! zero, so they teach the model nothing.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use hivemesh_client::{Client, Ticket};
+use hivemesh_ids::PartId;
+use hivemesh_model::{Bits, Packed};
+use hivemesh_world::{Rng, World};
+use rand::Rng as _;
+use rand::seq::{IndexedRandom, index};
+
+use crate::Storm;
+use crate::limits::*;
+use crate::scenario::Probes;
+
+/// Looks experts up and calls them at the rate asked for, however slowly they answer. It never returns.
+///
+/// Half its calls go to the `recorded` experts, since only there can every promise be checked.
+pub async fn steady(client: Client, traffic: Probes, recorded: Vec<PartId>) {
+    let world = client.world();
+    let rng = &mut world.rng();
+    let gap = Duration::from_secs_f64(1.0 / traffic.calls_per_s);
+    let mut due = world.now() + gap.mul_f64(rng.random());
+    loop {
+        world.sleep_until(due).await;
+        due += gap;
+        let anyone = PartId(rng.random_range(0..client.spec().experts()));
+        let part = recorded.choose(rng).copied().filter(|_| rng.random()).unwrap_or(anyone);
+        let looker = client.clone();
+        world.spawn(async move { drop(looker.lookup(part).await) });
+        world.spawn(visit(client.clone(), traffic, part));
+    }
+}
+
+async fn visit(client: Client, traffic: Probes, part: PartId) {
+    let rng = &mut client.world().rng();
+    let Ok(answer) = client.forward(part, &rows(&client, 1, rng)).await else { return };
+    if !rng.random_bool(traffic.backward_share) {
+        return;
+    }
+    if rng.random_bool(traffic.late_share) {
+        outstay(&client, &answer.ticket, rng).await;
+    }
+    let zeros = vec![0.0; answer.output.len()];
+    let _recorded = client.backward(&answer.ticket, &zeros).await;
+    if rng.random_bool(traffic.resend_share) {
+        // Squared, so that many resends come while the owner still remembers the ticket.
+        client.world().sleep(HOLD_MAX.mul_f64(rng.random::<f64>().powi(2))).await;
+        let _recorded = client.backward(&answer.ticket, &zeros).await;
+    }
+}
+
+/// Waits until the ticket is too stale. Each look at the version is a call, so it looks only when the
+/// expert's pace so far says that the time has come.
+async fn outstay(client: &Client, ticket: &Ticket, rng: &mut Rng) {
+    let (world, began) = (client.world(), client.world().now());
+    let mut wait = FIRST_LOOK;
+    while wait < HOLD_MAX {
+        world.sleep_until(began + wait).await;
+        let Ok(seen) = client.forward(ticket.part, &rows(client, 1, rng)).await else { break };
+        let moved = seen.version.step.saturating_sub(ticket.version.step);
+        if moved >= LATE_VERSIONS {
+            return;
+        }
+        wait = world.since(began).mul_f64(LATE_VERSIONS as f64 / moved.max(1) as f64);
+    }
+    world.sleep_until(began + HOLD_MAX).await;
+}
+
+/// Calls its targets on a fixed schedule, whatever comes back.
+pub async fn storm(client: Client, storm: Storm) {
+    let world = client.world();
+    let input = rows(&client, storm.rows, &mut world.rng());
+    let call_bytes = Packed::bytes_for(storm.rows, client.spec().expert_width, Bits::Eight) as f64;
+    let (began, mut made) = (world.now(), vec![0; storm.targets.len()]);
+    while world.since(began) < storm.length {
+        for (&(part, bytes_per_s), made) in storm.targets.iter().zip(&mut made) {
+            let owed = (world.since(began).as_secs_f64() * bytes_per_s / call_bytes) as u64;
+            for _ in std::mem::replace(made, owed)..owed {
+                let (client, input) = (client.clone(), input.clone());
+                world.spawn(async move { drop(client.forward(part, &input).await) });
+            }
+        }
+        world.sleep(STORM_TICK).await;
+    }
+}
+
+/// Joins by way of `connect` and calls a few random experts, telling `report` of each, the moment that it
+/// is known, whether its owner answered within the promised time of `started`.
+pub async fn join(
+    world: &World,
+    started: Instant,
+    experts: u32,
+    connect: impl Future<Output = Option<Client>>,
+    report: impl Fn(PartId, bool),
+) {
+    let deadline = started + JOIN_LIMIT;
+    let chosen = index::sample(&mut world.rng(), experts as usize, JOIN_EXPERTS.min(experts as usize));
+    let client = world.before(deadline, connect).await.flatten();
+    let reach = async |part| match &client {
+        Some(client) => report(part, answers(client, part, deadline).await && world.now() <= deadline),
+        None => report(part, false),
+    };
+    join_all(chosen.into_iter().map(|expert| reach(PartId(expert as u32)))).await;
+}
+
+/// The share of experts whose owners answer.
+pub async fn roll_call(client: &Client) -> f64 {
+    let (world, experts) = (client.world(), client.spec().experts());
+    let call = async |expert| {
+        world.sleep(ROLL_CALL_GAP * expert).await;
+        answers(client, PartId(expert), world.now() + JOIN_LIMIT).await
+    };
+    let present = join_all((0..experts).map(call)).await.into_iter().filter(|&answered| answered).count();
+    present as f64 / f64::from(experts)
+}
+
+/// Keeps calling until the owner answers, if only to say that it is busy, or until `deadline` has passed.
+async fn answers(client: &Client, part: PartId, deadline: Instant) -> bool {
+    let world = client.world();
+    let input = rows(client, 1, &mut world.rng());
+    while world.now() < deadline {
+        match client.forward(part, &input).await {
+            Err(error) if !error.came_from_owner() => world.sleep(RETRY_PAUSE).await,
+            _ => return true,
+        }
+    }
+    false
+}
+
+fn rows(client: &Client, count: usize, rng: &mut Rng) -> Vec<f32> {
+    (0..count * client.spec().expert_width).map(|_| rng.random_range(-1.0..1.0)).collect()
+}
