@@ -3,6 +3,7 @@
 use hivemesh_ids::{PartId, PeerId};
 
 use crate::Warrant;
+use crate::limits::{COPIES, COPIES_VITAL, COUNCILS_MAX, PARTS_PER_COUNCIL, VOTERS, VOTERS_OF_SEVERAL};
 
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {
@@ -16,10 +17,65 @@ pub struct CustodyConfig {
     /// Given only in the founder's first life. It does nothing on a disk that has known a council.
     pub found: Option<Warrant>,
     pub disk_bytes_max: Option<u64>,
+    /// The most parts that this node will run.
+    pub parts_max: Option<u32>,
 }
 
 impl CustodyConfig {
+    pub(crate) fn layout(&self) -> Layout {
+        Layout { parts: self.parts, vital_from: self.vital_from }
+    }
+
     pub(crate) fn checkpoint_bytes_of(&self, part: PartId) -> usize {
-        if part.0 < self.vital_from { self.checkpoint_bytes.0 } else { self.checkpoint_bytes.1 }
+        if self.layout().is_vital(part) { self.checkpoint_bytes.1 } else { self.checkpoint_bytes.0 }
+    }
+}
+
+/// How many councils a run of this many parts has. They are numbered from 0.
+pub fn councils(parts: u32) -> u16 {
+    (parts / PARTS_PER_COUNCIL).clamp(1, COUNCILS_MAX) as u16
+}
+
+/// The council that decides for `part`.
+pub fn council_of(part: PartId, parts: u32) -> u16 {
+    (part.0 % u32::from(councils(parts))) as u16
+}
+
+/// How a run's parts are divided among its councils.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Layout {
+    pub parts: u32,
+    pub vital_from: u32,
+}
+
+impl Layout {
+    pub fn councils(self) -> u16 {
+        councils(self.parts)
+    }
+
+    pub fn council_of(self, part: PartId) -> u16 {
+        council_of(part, self.parts)
+    }
+
+    pub fn parts_of(self, council: u16) -> impl Iterator<Item = PartId> {
+        (u32::from(council)..self.parts).step_by(self.councils().into()).map(PartId)
+    }
+
+    pub fn is_vital(self, part: PartId) -> bool {
+        part.0 >= self.vital_from
+    }
+
+    pub fn copies_wanted(self, part: PartId) -> usize {
+        if self.is_vital(part) { COPIES_VITAL } else { COPIES }
+    }
+
+    pub fn voters_wanted(self) -> usize {
+        if self.councils() == 1 { VOTERS } else { VOTERS_OF_SEVERAL }
+    }
+
+    /// A node serves some councils in a row, from one that its id picks. This is `council`'s place in the row.
+    pub fn preference(self, peer: PeerId, council: u16) -> u16 {
+        let first = u16::from_le_bytes([peer.0[0], peer.0[1]]) % self.councils();
+        (council + self.councils() - first) % self.councils()
     }
 }

@@ -1,0 +1,173 @@
+//! Custody's numbers, and where each came from. "A round trip" is the worst planned one, 1 s.
+
+use std::time::Duration;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+// Copies.
+
+/// The first promise.
+pub const COPIES_MIN: usize = 3;
+/// With 4,096 parts and a minute to repair, 3 copies are all lost every 12 days, and 4 every 15 years.
+pub const COPIES: usize = 4;
+/// Losing a shard stops everyone. A guess: two more than an expert.
+pub const COPIES_VITAL: usize = 6;
+/// The peers that a member is offered to keep its copies: enough for a shard, and two spares.
+pub const PARTNERS: usize = COPIES_VITAL + 1;
+/// The first promise excuses a loss once every holder has been down this long; the rest is slack.
+pub const HOLDER_GIVEN_UP: Duration = seconds(600 + 15);
+
+// Councils.
+
+/// A leader then commits about 100 saves a second, which costs it some 50 KB/s.
+pub const PARTS_PER_COUNCIL: u32 = 512;
+pub const COUNCILS_MAX: u32 = 32;
+/// If a tenth of a swarm crashes at once, a council of 9 loses its majority once in 1,100 times.
+pub const VOTERS: usize = 9;
+/// A run with several councils takes that chance several times; for 13 it is once in 10,000.
+pub const VOTERS_OF_SEVERAL: usize = 13;
+/// The assumed bound on a council's voters whose disks are stale, corrupt or empty at one time.
+pub const FORGETFUL_MAX: usize = 2;
+/// The smallest council in which every majority outnumbers the forgetful.
+pub const VOTERS_SAFE_MIN: usize = 2 * FORGETFUL_MAX;
+/// How long such a council waits for a voter before it would rather be smaller. A guess.
+pub const VOTER_GIVEN_UP: Duration = seconds(120);
+/// Voters, and those who are learning to be.
+pub const SEATS_MAX: usize = 48;
+/// Nodes serve as many councils as gives each this many members, so that chance evens out (12%).
+pub const MEMBERS_WANTED: f32 = 64.0;
+/// Twice what 4,000 volunteers give each of 8 councils.
+pub const MEMBERS_MAX: usize = 1024;
+
+// Raft, in ticks.
+
+pub const TICK: Duration = millis(250);
+pub const HEARTBEAT_TICKS: usize = 4;
+/// Three heartbeats and a round trip.
+pub const ELECTION_TICKS: usize = 16;
+/// Voters stand one after another, far enough apart for one's request to reach the next.
+pub const ELECTION_STAGGER_TICKS: usize = 3;
+/// Proposals wait this long for company, so that a voter syncs its disk at most twice a second.
+pub const BATCH_TICKS: u64 = 2;
+pub const APPENDS_IN_FLIGHT_MAX: usize = 16;
+pub const APPEND_BYTES_MAX: u64 = 64 << 10;
+/// What a leader that can't commit may pile up.
+pub const UNCOMMITTED_ENTRIES_MAX: u64 = 128;
+/// About two minutes' worth. A voter that is further behind gets the whole state.
+pub const ENTRIES_KEPT: usize = 256;
+/// A log file is written afresh once this much, and its own first size, have been appended.
+pub const LOG_GROWTH_BYTES: usize = 128 << 10;
+/// A seat whose disk is this many writes behind stops listening.
+pub const WRITES_PENDING_MAX: usize = 256;
+/// Calls that wait for one council to commit.
+pub const WAITERS_MAX: usize = 2 * MEMBERS_MAX;
+/// A learner that has not caught up by then gives way to another. A guess.
+pub const LEARNER_PATIENCE: Duration = seconds(40);
+/// A voter that has been removed stays this long, in case the others have not yet heard.
+pub const SEAT_LINGER: Duration = seconds(30);
+/// Between attempts to take a seat whose disk has failed.
+pub const SEAT_RETRY: Duration = seconds(5);
+
+// A leader and its members.
+
+pub const POLL_EVERY: Duration = seconds(2);
+/// A member that is this late is polled twice as often.
+pub const MEMBER_LATE: Duration = millis(3500);
+/// Five polls in a row must go unanswered.
+pub const MEMBER_DEAD: Duration = millis(7500);
+/// A new leader may first have to find a member and connect to it.
+pub const MEMBER_AWAITED: Duration = millis(9500);
+/// A member that is silent for this long is left to enrol again by itself.
+pub const MEMBER_UNPOLLED: Duration = seconds(20);
+/// A member that has not been polled for this long looks for a new leader.
+pub const LEADER_MISSED: Duration = seconds(5);
+/// Outlasts an election that takes three attempts. It needn't end before a failover: see `docs/custody.md`.
+pub const LEASE: Duration = seconds(30);
+/// A small call, with time to connect and to lose a packet.
+pub const CALL_TIME: Duration = seconds(5);
+/// A call that waits for a commit, or carries a council's whole state.
+pub const SLOW_CALL_TIME: Duration = seconds(12);
+/// How often a node may look one peer up in the DHT.
+pub const LOOKUP_EVERY: Duration = seconds(4);
+
+// Placement.
+
+/// Parts are spread once no newcomer has arrived for this long...
+pub const ARRIVALS_QUIET: Duration = seconds(2);
+/// ...or, while they keep coming, this often.
+pub const SPREAD_EVERY: Duration = seconds(12);
+/// New parts a node is given in a second, so that a founder isn't handed them all just before others come.
+pub const INTAKE_PER_S: u32 = 48;
+/// The share of a council's parts that may be out of service for handovers at once. A guess.
+pub const MOVING_SHARE_MAX: f32 = 0.1;
+/// An owner that has not started its part by then, or handed it over, is passed over.
+pub const OWNER_PATIENCE: Duration = seconds(30);
+/// A host is overloaded above this share of its capacity, and has room below the other. Guesses.
+pub const LOAD_HIGH: f32 = 0.85;
+pub const LOAD_LOW: f32 = 0.4;
+/// How long overload must last before parts move, and ease before they come back.
+pub const STRAIN_TIME: Duration = seconds(20);
+pub const EASE_TIME: Duration = seconds(120);
+/// A re-founded council waits this long for holders to find it, before it asks what they have.
+pub const CENSUS_WAIT: Duration = seconds(25);
+
+// Saves.
+
+/// A save takes about 3 s, so a shorter interval would buy little.
+pub const SAVE_EVERY_MIN: Duration = seconds(6);
+/// The share of its uplink that a node spends on saves, unless that leaves work unsaved too long.
+pub const SAVE_UPLINK_SHARE: f64 = 0.03;
+/// Leaves slack under the 120 s that full-size parts are allowed.
+pub const UNSAVED_AGE_AIM: Duration = seconds(85);
+/// How long a save that has its three copies waits for the rest, beyond half the time they took.
+pub const STRAGGLER_WAIT: Duration = millis(2500);
+/// A partner that has failed twice is passed over for this long.
+pub const PARTNER_RESTED: Duration = seconds(60);
+/// A transfer is given up if it gets less than this: a tenth of the slowest planned link.
+pub const TRANSFER_BYTES_PER_S_MIN: f64 = 125_000.0;
+/// What one round of saves holds in memory, unless one checkpoint is larger.
+pub const ROUND_BYTES_MAX: usize = 16 << 20;
+pub const ROUND_PARTS_MAX: usize = 256;
+/// A bundle's parts are listed in its file's name, which must stay short.
+pub const BUNDLE_PARTS_MAX: usize = 16;
+pub const BUNDLE_BYTES_MAX: usize = 1 << 20;
+/// Ten times a full-size expert's.
+pub const CHECKPOINT_BYTES_MAX: usize = 32 << 20;
+pub const RESTORES_AT_ONCE: usize = 16;
+/// Hashing this much takes about 0.2 ms, which the network's thread can spare.
+pub const HASH_INLINE_BYTES_MAX: usize = 256 << 10;
+
+// Holding.
+
+/// A holder that restarts or finds a bad copy tells its council at once; this is for clearing up.
+pub const AUDIT_EVERY: Duration = seconds(30);
+/// A file that has lain this long is read again, to find corruption while other copies are good.
+pub const SCRUB_AFTER: Duration = seconds(30);
+pub const SCRUB_BYTES_PER_S: f64 = 200_000.0;
+/// An honest owner needs two: the saved copy and the next.
+pub const COPIES_PER_SENDER_AND_PART_MAX: usize = 4;
+/// One sender's room, in checkpoints of the largest size, and at the least.
+pub const SENDER_CHECKPOINTS_MAX: u64 = 128;
+pub const SENDER_BYTES_MIN: u64 = 128 << 20;
+/// When the volunteer has set no limit.
+pub const DISK_BYTES_DEFAULT: u64 = 8 << 30;
+/// After a write has failed, a node offers to hold nothing for this long.
+pub const DISK_RESTED: Duration = seconds(15);
+
+/// A node that leaves goes after this long, whatever is left.
+pub const LEAVE_TIME: Duration = seconds(60);
+
+const _: () = {
+    assert!(COPIES_MIN <= COPIES && COPIES <= COPIES_VITAL);
+    assert!(VOTERS / 2 + 1 + FORGETFUL_MAX < VOTERS, "a blackout must leave room for a dead voter");
+    assert!(2 * VOTERS_OF_SEVERAL < SEATS_MAX);
+    assert!(POLL_EVERY.as_millis() < MEMBER_LATE.as_millis());
+    assert!(MEMBER_AWAITED.as_millis() < MEMBER_UNPOLLED.as_millis());
+    assert!(ELECTION_TICKS as u128 * TICK.as_millis() * 4 < LEASE.as_millis());
+};
