@@ -1,0 +1,101 @@
+//! Promises 2 and 3, as a caller sees them.
+
+use hivemesh_client::CallError;
+use hivemesh_custody::Tenant;
+use hivemesh_ids::PartId;
+use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_testbed::Links;
+
+use crate::harness::*;
+
+#[test]
+fn a_call_to_a_crashed_owner_fails_within_the_deadline_and_the_gate_soon_leaves_it_out() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 5, 1).await;
+        let caller = &swarm.members[5];
+        let is_offered = || caller.client.offers().iter().any(|&(part, _)| part == EXPERT);
+        assert!(is_offered());
+
+        swarm.members[0].machine.kill();
+        let began = bed.now();
+        assert_eq!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.err(), Some(CallError::Timeout));
+        assert!(bed.now() - began < CALL_DEADLINE);
+        assert!(!is_offered());
+    });
+}
+
+#[test]
+fn a_deposed_owner_that_still_answers_is_never_shown_to_a_client_that_has_seen_its_successor() {
+    hivemesh_testbed::run(2, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let swarm = Swarm::start(&bed, small_spec(), 5, 1).await;
+        let (successor, caller) = (&swarm.members[1], &swarm.members[5]);
+        successor.own(EXPERT, epoch(2, 0), None).await;
+        bed.sleep(seconds(20)).await;
+        assert_eq!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().version, epoch(2, 0));
+
+        successor.machine.kill();
+        for _ in 0..60 {
+            let result = caller.run(caller.client.forward(EXPERT, &rows(1))).await;
+            assert_eq!(result.ok().map(|answer| answer.version), None);
+            bed.sleep(seconds(1)).await;
+        }
+    });
+}
+
+#[test]
+fn an_answer_overtaken_by_a_newer_one_is_not_shown() {
+    hivemesh_testbed::run(3, |bed| async move {
+        bed.set_links(Links { loss: 0.1, ..Links::steady(600.0) });
+        let swarm = Swarm::start(&bed, small_spec(), 3, 1).await;
+        let caller = &swarm.members[3];
+        let shown = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
+        for _ in 0..2000 {
+            let (client, shown) = (caller.client.clone(), shown.clone());
+            caller.client.world().spawn(async move {
+                let result = client.forward(EXPERT, &rows(1)).await;
+                shown.lock().push(result.as_ref().map(|answer| answer.version).map_err(CallError::clone));
+                if let Ok(answer) = result {
+                    let _either_way = client.backward(&answer.ticket, &rows(1)).await;
+                }
+            });
+            bed.sleep(seconds(1) / 20).await;
+        }
+        let shown = shown.lock();
+        assert!(shown.contains(&Err(CallError::Outdated)), "no answer was overtaken, so this shows nothing");
+        assert!(shown.iter().flatten().is_sorted());
+    });
+}
+
+#[test]
+fn a_part_is_not_served_once_its_lease_has_run_out() {
+    hivemesh_testbed::run(4, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let swarm = Swarm::start(&bed, small_spec(), 3, 1).await;
+        let (owner, caller) = (&swarm.members[0], &swarm.members[3]);
+        owner.host.lease(EXPERT, owner.client.world().now() + seconds(2));
+        assert!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.is_ok());
+        bed.sleep(seconds(2)).await;
+        assert_eq!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.err(), Some(CallError::Moved));
+    });
+}
+
+#[test]
+fn bad_inputs_are_named_before_anything_is_sent() {
+    hivemesh_testbed::run(5, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 2, 1).await;
+        let caller = &swarm.members[2];
+        let cases = [
+            (EXPERT, rows(1)[1..].to_vec(), "whole rows"),
+            (EXPERT, Vec::new(), "whole rows"),
+            (EXPERT, vec![f32::NAN; rows(1).len()], "NaN"),
+            (PartId(9999), rows(1), "no expert"),
+        ];
+        let began = bed.now();
+        for (part, input, complaint) in cases {
+            let error = caller.run(caller.client.forward(part, &input)).await.unwrap_err();
+            assert!(error.to_string().contains(complaint), "{error}");
+        }
+        assert_eq!(bed.now(), began);
+    });
+}

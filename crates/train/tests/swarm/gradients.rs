@@ -1,0 +1,165 @@
+//! Promise 4, and that what is applied is right.
+
+use std::sync::Arc;
+
+use hivemesh_client::{CallError, Gradient};
+use hivemesh_custody::Tenant;
+use hivemesh_ids::PartId;
+use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Packed, Pass, Routes, Trunk};
+use hivemesh_testbed::{Links, Testbed};
+
+use crate::harness::*;
+
+async fn steady_swarm(bed: &Testbed, spec: ModelSpec) -> Swarm {
+    bed.set_links(Links::steady(200.0));
+    Swarm::start(bed, spec, 3, 1).await
+}
+
+/// Makes the expert take exactly one step.
+async fn step_once(bed: &Testbed, swarm: &Swarm) {
+    let caller = &swarm.members[3];
+    let answer = caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap();
+    caller.run(caller.client.backward(&answer.ticket, &rows(1))).await.unwrap();
+    bed.sleep(seconds(1)).await;
+    while swarm.members[0].host.version(EXPERT) == Some(answer.version) {
+        bed.sleep(seconds(1) / 10).await;
+    }
+}
+
+#[test]
+fn remote_gradients_match_the_same_models_local_ones() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let spec = ModelSpec { rounds: 2, ..small_spec() };
+        let swarm = steady_swarm(&bed, spec.clone()).await;
+        let (caller, spec) = (&swarm.members[3], Arc::new(spec));
+        let client = caller.client.with_bits(Bits::Full);
+        let (trunk, routes) = (Trunk::initial(&spec), Routes::full(&spec));
+        let batch = || Batch::new((0..4 * 17).map(|index| index * 31 % 256).collect(), 16);
+        let (mut remote, mut local) = (Pass::begin(&trunk, batch()), Pass::begin(&trunk, batch()));
+        let mut experts: Vec<_> =
+            (0..spec.experts()).map(|part| Learner::initial(&spec, PartId(part))).collect();
+
+        let mut rounds = Vec::new();
+        for _ in 0..spec.rounds {
+            let (asked, visits) = (remote.dispatch(&routes), local.dispatch(&routes));
+            let calls: Vec<_> = asked.iter().map(|visit| (visit.part, visit.rows.as_slice())).collect();
+            let answers =
+                caller.run(client.forward_many(&calls)).await.unwrap().into_iter().map(Result::unwrap);
+            let (outputs, tickets): (Vec<_>, Vec<_>) = answers.map(|it| (Some(it.output), it.ticket)).unzip();
+            remote.combine(outputs);
+            local.combine(
+                visits.iter().map(|it| Some(experts[it.part.0 as usize].forward(&it.rows))).collect(),
+            );
+            rounds.push((tickets, visits));
+        }
+        assert_eq!(remote.loss(), local.loss());
+
+        for (tickets, visits) in rounds.into_iter().rev() {
+            let gradients: Vec<Vec<f32>> = remote.output_gradients().into_iter().flatten().collect();
+            let calls: Vec<_> = tickets.iter().zip(gradients.iter().map(Vec::as_slice)).collect();
+            let receipts = caller.run(client.backward_many(&calls)).await.unwrap();
+            remote
+                .absorb(receipts.into_iter().map(|receipt| Some(receipt.unwrap().input_gradient)).collect());
+            let gradients = visits.iter().zip(local.output_gradients());
+            local.absorb(
+                gradients
+                    .map(|(it, dy)| Some(experts[it.part.0 as usize].backward(&it.rows, &dy?)))
+                    .collect(),
+            );
+        }
+        let (remote, local) = (remote.finish(), local.finish());
+        assert!(local.iter().flatten().any(|&value| value != 0.0));
+        assert_eq!(remote, local);
+    });
+}
+
+#[test]
+fn a_resent_gradient_is_applied_once() {
+    hivemesh_testbed::run(2, |bed| async move {
+        let swarm = steady_swarm(&bed, small_spec()).await;
+        let caller = &swarm.members[3];
+        let ticket = caller.run(caller.client.forward(EXPERT, &rows(2))).await.unwrap().ticket;
+        let gradient = rows(2);
+        let send = || caller.client.backward(&ticket, &gradient);
+
+        let (first, second) = caller.run(async { tokio::join!(send(), send()) }).await;
+        assert_eq!((first.is_ok(), second.err()), (true, Some(CallError::Duplicate)));
+        bed.sleep(seconds(30)).await;
+        assert_eq!(caller.run(send()).await.err(), Some(CallError::Duplicate));
+        bed.sleep(seconds(30)).await;
+        assert_eq!(swarm.times_applied(ticket.id), 1);
+    });
+}
+
+#[test]
+fn a_gradient_resent_after_its_owner_took_a_new_epoch_is_not_applied_again() {
+    hivemesh_testbed::run(3, |bed| async move {
+        let swarm = steady_swarm(&bed, small_spec()).await;
+        let (owner, caller) = (&swarm.members[0], &swarm.members[3]);
+        let spent = caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().ticket;
+        let unspent = caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().ticket;
+        caller.run(caller.client.backward(&spent, &rows(1))).await.unwrap();
+
+        let frozen = owner.run(owner.host.freeze(EXPERT)).await.unwrap();
+        assert_eq!(frozen.version, epoch(1, 1), "a handover keeps the pending gradient");
+        owner.own(EXPERT, epoch(2, 1), Some(frozen)).await;
+        for ticket in [&spent, &unspent] {
+            assert_eq!(
+                caller.run(caller.client.backward(ticket, &rows(1))).await.err(),
+                Some(CallError::Moved)
+            );
+        }
+        bed.sleep(seconds(10)).await;
+        assert_eq!((swarm.times_applied(spent.id), swarm.times_applied(unspent.id)), (1, 0));
+    });
+}
+
+#[test]
+fn a_gradient_32_versions_stale_is_applied_and_one_33_stale_is_rejected() {
+    hivemesh_testbed::run(4, |bed| async move {
+        let swarm = steady_swarm(&bed, small_spec()).await;
+        let (owner, caller) = (&swarm.members[0], &swarm.members[3]);
+        let older = caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().ticket;
+        step_once(&bed, &swarm).await;
+        let newer = caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().ticket;
+        for _ in 0..32 {
+            step_once(&bed, &swarm).await;
+        }
+        assert_eq!((older.version.step, newer.version.step), (0, 1));
+        assert_eq!(owner.host.version(EXPERT), Some(epoch(1, 33)));
+
+        assert_eq!(caller.run(caller.client.backward(&older, &rows(1))).await.err(), Some(CallError::Stale));
+        assert_eq!(caller.run(caller.client.backward(&newer, &rows(1))).await.unwrap().staleness, 32);
+        bed.sleep(seconds(10)).await;
+        assert_eq!((swarm.times_applied(older.id), swarm.times_applied(newer.id)), (0, 1));
+    });
+}
+
+#[test]
+fn bad_gradients_never_reach_the_weights() {
+    hivemesh_testbed::run(5, |bed| async move {
+        let spec = small_spec();
+        let swarm = steady_swarm(&bed, spec.clone()).await;
+        let (owner, caller) = (&swarm.members[0], &swarm.members[3]);
+        let shard = spec.shard_parts().find(|part| part.0 % 3 == 0).unwrap();
+        let input = Packed::pack(&rows(1), spec.expert_width, Bits::Eight);
+
+        for (part, input, len) in
+            [(EXPERT, Some(input), spec.expert_width), (shard, None, spec.shard_len(shard))]
+        {
+            let before = owner.snapshot(part).await;
+            let misshapen = [vec![1.0; len - 1], vec![1.0; 2 * len], Vec::new()];
+            for bad in
+                [f32::NAN, f32::INFINITY, 1e30].map(|value| vec![value; len]).into_iter().chain(misshapen)
+            {
+                let asked = caller.client.forward_packed(vec![(part, input.clone())]);
+                let ticket = caller.run(asked.all()).await.remove(0).unwrap().ticket;
+                let gradient = Gradient { ticket, rows: Packed::pack(&bad, len, Bits::Full), tokens: 1 };
+                let result = caller.run(caller.client.backward_packed(vec![gradient]).all()).await.remove(0);
+                assert!(matches!(result, Err(CallError::Invalid(_))), "{result:?}");
+            }
+            bed.sleep(seconds(10)).await;
+            assert_eq!(owner.snapshot(part).await, before);
+        }
+    });
+}

@@ -1,0 +1,112 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_client::Client;
+use hivemesh_custody::{Snapshot, Tenant};
+use hivemesh_dht::{Dht, DhtConfig};
+use hivemesh_host::{Host, HostConfig};
+use hivemesh_ids::{CallId, PartId, Version};
+use hivemesh_model::ModelSpec;
+use hivemesh_net::{Identity, Net, NetConfig};
+use hivemesh_testbed::{Machine, Testbed};
+use hivemesh_world::history::{Event, Recorder};
+use parking_lot::Mutex;
+
+pub const EXPERT: PartId = PartId(0);
+
+pub fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+pub fn epoch(epoch: u32, step: u64) -> Version {
+    Version { generation: 0, epoch, step }
+}
+
+pub fn small_spec() -> ModelSpec {
+    let spec = ModelSpec::tiny().with_layers(2);
+    ModelSpec {
+        width: 32,
+        expert_width: 32,
+        expert_hidden: 32,
+        heads: 2,
+        context: 16,
+        grid: vec![2, 3, 3],
+        ..spec
+    }
+}
+
+/// Some rows that are neither zero nor alike.
+pub fn rows(count: usize) -> Vec<f32> {
+    (0..count * small_spec().expert_width).map(|index| (index as f32 * 0.7).sin()).collect()
+}
+
+/// The ids of all gradients that went into any step.
+#[derive(Default)]
+pub struct Applied(pub Mutex<Vec<CallId>>);
+
+impl Recorder for Applied {
+    fn record(&self, event: Event<'_>) {
+        if let Event::Step { gradients, .. } = event {
+            self.0.lock().extend(gradients.iter().map(|(id, _)| *id));
+        }
+    }
+}
+
+pub struct Member {
+    pub machine: Machine,
+    pub host: Arc<Host>,
+    pub client: Client,
+}
+
+impl Member {
+    pub async fn own(&self, part: PartId, version: Version, from: Option<Snapshot>) {
+        self.machine.run(self.host.install(part, version, from)).await.unwrap().unwrap();
+        self.host.lease(part, self.client.world().now() + seconds(10_000));
+    }
+
+    pub async fn snapshot(&self, part: PartId) -> Snapshot {
+        self.machine.run(self.host.snapshot(part)).await.unwrap().unwrap()
+    }
+
+    pub async fn run<T>(&self, work: impl Future<Output = T>) -> T {
+        self.machine.run(work).await.unwrap()
+    }
+}
+
+pub struct Swarm {
+    pub members: Vec<Member>,
+    pub applied: Arc<Applied>,
+}
+
+impl Swarm {
+    /// The first `hosts` members own the parts in turn, so the first owns [`EXPERT`].
+    pub async fn start(bed: &Testbed, spec: ModelSpec, hosts: usize, others: usize) -> Self {
+        let (spec, applied) = (Arc::new(spec), Arc::<Applied>::default());
+        let mut members: Vec<Member> = Vec::new();
+        for _ in 0..hosts + others {
+            let machine = bed.machine();
+            let (world, socket) = machine.boot_with(applied.clone());
+            let config = NetConfig::new(Identity::generate(&mut world.rng()), [7; 32]);
+            let net = Net::start(world.clone(), socket, config).unwrap();
+            let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
+            if let Some(first) = members.first() {
+                let joined =
+                    machine.run(dht.join(&[first.machine.address()], world.now() + seconds(10))).await;
+                joined.unwrap().unwrap();
+            }
+            let host = Host::start(net.clone(), dht.clone(), spec.clone(), HostConfig::default());
+            members.push(Member { machine, host, client: Client::start(net, dht, spec.clone()) });
+        }
+        for part in 0..spec.parts() {
+            members[part as usize % hosts].own(PartId(part), epoch(1, 0), None).await;
+        }
+        bed.sleep(seconds(20)).await;
+        members[hosts..].iter().for_each(|member| member.client.watch_all());
+        bed.sleep(seconds(15)).await;
+        Self { members, applied }
+    }
+
+    pub fn times_applied(&self, id: CallId) -> usize {
+        self.applied.0.lock().iter().filter(|&&applied| applied == id).count()
+    }
+}

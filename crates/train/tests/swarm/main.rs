@@ -1,0 +1,8 @@
+//! Hosts, clients and trainers together on virtual time. The tests play custody's part by hand.
+#![allow(clippy::unwrap_used)]
+
+mod calls;
+mod gradients;
+mod harness;
+mod overload;
+mod training;

@@ -1,0 +1,57 @@
+//! Overloaded experts refuse rather than queue, and go on serving those who ask for little.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hivemesh_client::CallError;
+use hivemesh_protocol::CALL_DEADLINE;
+use parking_lot::Mutex;
+
+use crate::harness::*;
+
+#[derive(Clone, Default)]
+struct Outcomes(Arc<Mutex<BTreeMap<&'static str, usize>>>);
+
+impl Outcomes {
+    fn call(&self, caller: &Member, row_count: usize) {
+        let (client, outcomes) = (caller.client.clone(), self.clone());
+        caller.client.world().spawn(async move {
+            let began = client.world().now();
+            let result = client.forward(EXPERT, &rows(row_count)).await;
+            assert!(client.world().since(began) < CALL_DEADLINE);
+            *outcomes.0.lock().entry(result.as_ref().map_or_else(CallError::name, |_| "ok")).or_default() +=
+                1;
+        });
+    }
+
+    fn share(&self, outcome: &str) -> f64 {
+        let counts = self.0.lock();
+        counts.get(outcome).copied().unwrap_or(0) as f64 / counts.values().sum::<usize>() as f64
+    }
+}
+
+#[test]
+fn a_storm_is_refused_while_modest_callers_are_served() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 8).await;
+        swarm.members[0].machine.set_mbps(10.0, 50.0);
+        let (stormers, modest) = swarm.members[3..].split_at(3);
+        stormers.iter().for_each(|member| member.machine.set_mbps(50.0, 50.0));
+
+        // Together the storm asks for 26 Mbps of answers.
+        let (stormed, served) = (Outcomes::default(), Outcomes::default());
+        for tick in 0..2500 {
+            stormers.iter().for_each(|caller| stormed.call(caller, 512));
+            if tick % 20 == 0 {
+                modest.iter().for_each(|caller| served.call(caller, 16));
+            }
+            bed.sleep(seconds(16) / 1000).await;
+        }
+        bed.sleep(CALL_DEADLINE).await;
+
+        let report = format!("storm {:?}, modest {:?}", stormed.0.lock(), served.0.lock());
+        assert!(served.share("ok") > 0.9, "{report}");
+        assert!(stormed.share("ok") > 0.15, "{report}");
+        assert!(stormed.share("busy") > 0.8 * (1.0 - stormed.share("ok")), "{report}");
+    });
+}
