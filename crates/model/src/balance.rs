@@ -11,5 +11,5 @@ pub(crate) fn rebalanced(bias: f32, load: f32, elapsed: Duration) -> f32 {
         return bias;
     }
     let excess = ((load.max(0.0) + 0.25) / 1.25).ln().min(3.0);
-    (bias - knob("bias_gain", 0.01) * excess * elapsed.as_secs_f32().min(20.0)).clamp(-BIAS_MAX, BIAS_MAX)
+    (bias - knob("bias_gain", 0.04) * excess * elapsed.as_secs_f32().min(20.0)).clamp(-BIAS_MAX, BIAS_MAX)
 }

@@ -78,7 +78,7 @@ impl Weight {
             Self::Gate(_) => unit / (spec.grid.len() as f32).sqrt(),
             Self::Output(_) => knob("init_o", 0.1) * unit,
             Self::ExpertOutput => knob("init_e2", 0.05) * unit,
-            Self::Head => knob("init_head", 0.1) * unit,
+            Self::Head => knob("init_head", 0.5) * unit,
             Self::HeadBias | Self::Dense => 0.0,
         }
     }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use hivemesh_ids::{Fingerprint, PartId};
 use serde::{Deserialize, Serialize};
 
+use crate::experiment::knob;
 use crate::expert::Expert;
 use crate::limits::BIAS_MAX;
-use crate::matrix::{add_scaled, root_mean_square, scale};
+use crate::matrix::{add_scaled, blend, root_mean_square, scale};
 use crate::optimizer::{Optimizer, Pace};
 use crate::outliers::Outliers;
 use crate::{Bits, ModelSpec, Packed, UnpackError, balance};
@@ -24,6 +25,10 @@ pub struct Learner {
     weights: Vec<f32>,
     fingerprint: Fingerprint,
     master: Vec<f32>,
+    average: Vec<f32>,
+    velocity: Vec<f32>,
+    lag: f32,
+    turns: f32,
     optimizers: Vec<(usize, Optimizer)>,
     gradient: Vec<f32>,
     gradient_tokens: f32,
@@ -86,6 +91,10 @@ impl Learner {
             spec: spec.clone(),
             fingerprint: fingerprint(&saved.weights),
             master: weights.clone(),
+            average: weights.clone(),
+            velocity: vec![0.0; weights.len()],
+            lag: 0.0,
+            turns: 0.0,
             optimizers: spec
                 .blocks(saved.part)
                 .iter()
@@ -124,13 +133,15 @@ impl Learner {
         let size = |(x, dy)| root_mean_square(x).powi(2) * root_mean_square(dy);
         let trust: Vec<f32> =
             x.chunks(width).zip(dy.chunks(width)).map(|row| self.outliers.trust(size(row))).collect();
-        self.gradient_tokens += trust.iter().sum::<f32>();
+        self.gradient_tokens += trust.iter().filter(|&&trust| trust > 0.0).count() as f32;
         Expert::new(&self.spec, &self.weights).backward(x, dy, &trust, &mut self.gradient)
     }
 
     /// A shard's weights as trainers should use them.
     pub fn served(&self) -> Packed {
-        self.saved.weights.clone()
+        let mut ahead = self.master.clone();
+        add_scaled(&mut ahead, knob("ahead", 0.5), &self.velocity);
+        Packed::pack(&ahead, ahead.len(), Bits::Eight)
     }
 
     /// Keeps a shard's gradient, a sum over `tokens`, for the next step.
@@ -138,27 +149,47 @@ impl Learner {
         let gradient = gradient.unpack_row(self.weights.len())?;
         let trust = self.outliers.trust(root_mean_square(&gradient) / tokens as f32);
         add_scaled(&mut self.gradient, trust, &gradient);
-        self.gradient_tokens += trust * tokens as f32;
+        self.gradient_tokens += if trust > 0.0 { tokens as f32 } else { 0.0 };
         Ok(())
     }
 
     /// Applies the gradients kept since the last step. If all were zero, the weights don't move.
     pub fn step(&mut self, pace: Pace) {
-        self.saved.age_s += pace.elapsed.as_secs_f32().min(10.0);
         if self.gradient_tokens == 0.0 {
             return;
         }
+        let expert = self.spec.is_expert(self.saved.part);
+        let k = |name: &str, default: f32| {
+            knob(&format!("{}_{name}", if expert { "ex" } else { "tr" }), knob(name, default))
+        };
+        self.saved.age_s += pace.elapsed.as_secs_f32().min(10.0);
         scale(&mut self.gradient, std::mem::take(&mut self.gradient_tokens).recip());
+        self.lag += 0.3 * (pace.staleness.max(0.0).min(32.0) - self.lag);
+        let share =
+            if expert { 1.0 / k("steps", 2.0).max(1.0) } else { 1.0 / (1.0 + self.lag).max(k("steps", 4.0)) };
+        self.turns += share;
         let left =
             pace.planned.map_or(1.0, |planned| (1.0 - self.saved.age_s / planned.as_secs_f32()).max(0.05));
-        let mut start = 0;
+        let warm = (self.turns / k("warm", 1.0)).min(1.0);
+        let settle = (1.0 + self.turns / k("settle", 1e6)).powf(-k("settle_p", 0.5));
+        let rate = pace.rate_scale.max(0.0).min(crate::limits::RATE_SCALE_MAX) * left * warm * settle;
+        let mut velocity = Vec::new();
         for (len, optimizer) in &mut self.optimizers {
-            let rate = pace.rate_scale * left / pace.staleness.max(1.0);
-            optimizer.step(&mut self.master[start..][..*len], &self.gradient[start..][..*len], rate);
-            start += *len;
+            velocity.extend(optimizer.velocity(&self.gradient[velocity.len()..][..*len], share));
         }
+        scale(&mut velocity, -rate);
+        scale(&mut self.master, 1.0 - k("wd", 0.0) * rate * share);
+        add_scaled(&mut self.master, share, &velocity);
+        blend(&mut self.velocity, 1.0 - (-share / k("tv", 0.01)).exp(), &velocity);
+        blend(
+            &mut self.average,
+            1.0 - (-share / k("ta", if expert { 0.01 } else { 1.0 })).exp(),
+            &self.master,
+        );
         self.gradient.fill(0.0);
-        self.saved.weights = Packed::pack(&self.master, self.master.len(), Bits::Eight);
+        let mut named = self.average.clone();
+        add_scaled(&mut named, k("named_ahead", 0.0), &self.velocity);
+        self.saved.weights = Packed::pack(&named, named.len(), Bits::Eight);
         self.weights = self.saved.weights.values();
         self.fingerprint = fingerprint(&self.saved.weights);
     }
@@ -166,7 +197,11 @@ impl Learner {
     /// How long to gather gradients before each step, if they come back `turnaround` after the
     /// forward call or the pull that they belong to.
     pub fn step_interval(&self, turnaround: Duration) -> Duration {
-        if self.spec.is_expert(self.saved.part) { turnaround } else { turnaround / 4 }
+        if self.spec.is_expert(self.saved.part) {
+            turnaround.div_f32(knob("ex_steps", 2.0))
+        } else {
+            turnaround.div_f32(knob("tr_steps", 4.0))
+        }
     }
 
     /// What the gate should add to this expert's score when it chooses.

@@ -4,9 +4,12 @@
 /// and a shard's gradient sums at most a few hundred thousand tokens.
 pub const MAGNITUDE_MAX: f32 = 1e6;
 
-/// A gradient counts for at most this many times the usual one. A guess, which clips almost no
-/// honest gradient.
-pub const OUTLIER_RATIO_MAX: f32 = 8.0;
+/// A gradient counts in full up to this many times the usual one. A guess, with room for the rare
+/// token that surprises the model.
+pub const OUTLIER_RATIO_MAX: f32 = 16.0;
+
+/// The organiser's factor on the learning rates is held under this. Four already hurts.
+pub const RATE_SCALE_MAX: f32 = 100.0;
 
 /// Sixteen times the largest planned grid.
 pub const EXPERTS_MAX: usize = 1 << 16;

@@ -2,21 +2,29 @@
 
 use crate::limits::OUTLIER_RATIO_MAX;
 
-/// Follows the usual size of the gradients that reach one part.
-#[derive(Clone, Debug, Default)]
+/// Follows the upper quartile of the sizes of the gradients that reach one part. Unlike a mean, it
+/// can't be dragged up by a minority, however large their numbers.
+#[derive(Clone, Debug)]
 pub(crate) struct Outliers {
-    usual: Option<f32>,
+    usual: f32,
+}
+
+impl Default for Outliers {
+    /// Above any honest token's gradient, so that even the first caller can be found out.
+    fn default() -> Self {
+        Self { usual: 1.0 }
+    }
 }
 
 impl Outliers {
-    /// How much of a gradient of this size to count, from 0 to 1.
+    /// How much of a gradient of this size to count, from 0 to 1. The further out, the less it weighs.
     pub fn trust(&mut self, size: f32) -> f32 {
+        const FALL: f32 = 1.05;
         if !size.is_normal() {
             return 0.0;
         }
-        let usual = self.usual.unwrap_or(size);
-        let counted = size.min(usual * OUTLIER_RATIO_MAX);
-        self.usual = Some(usual + 0.05 * (counted - usual));
-        counted / size
+        let trust = (OUTLIER_RATIO_MAX * self.usual / size).min(1.0).powi(2);
+        self.usual *= if size > self.usual { FALL.powi(3) } else { FALL.recip() };
+        if trust < 1e-6 { 0.0 } else { trust }
     }
 }

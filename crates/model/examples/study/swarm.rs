@@ -1,0 +1,221 @@
+//! Trainers and owners, taking turns on a virtual clock.
+
+use std::sync::Arc;
+
+use hivemesh_ids::PartId;
+use hivemesh_model::{Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, Trunk, Visit};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::Timing;
+use crate::owner::{Owner, Ticket};
+
+const TICK_S: f64 = 0.05;
+/// From the end of a step until its push reaches the shards' owners.
+const PUSH_S: f64 = 0.3;
+
+pub struct Swarm<'a> {
+    spec: Arc<ModelSpec>,
+    timing: Timing,
+    text: &'a [u8],
+    rng: ChaCha8Rng,
+    now_s: f64,
+    owners: Vec<Owner>,
+    trainers: Vec<Trainer>,
+    /// Pushes on their way: when each arrives, and the shard, ticket, gradient and tokens.
+    pushes: Vec<(f64, PartId, Ticket, Packed, u32)>,
+    visits: Vec<usize>,
+}
+
+struct Trainer {
+    /// When its calls next reach the experts, or their replies come back.
+    due_s: f64,
+    stage: Stage,
+    trunk: Trunk,
+    routes: Routes,
+    shards: Vec<Shard>,
+    /// For each round that is yet to come back, its visits and the tickets of those that were answered.
+    rounds: Vec<Vec<(Visit, Option<Ticket>)>>,
+}
+
+#[derive(Default)]
+struct Shard {
+    ticket: Option<Ticket>,
+    feedback: Feedback,
+    exchange_due_s: f64,
+}
+
+enum Stage {
+    Idle,
+    Forward(Pass),
+    Backward(Pass),
+    Finish(Pass),
+}
+
+impl<'a> Swarm<'a> {
+    pub fn new(spec: ModelSpec, timing: Timing, text: &'a [u8]) -> Self {
+        let spec = Arc::new(spec);
+        let mut rng = ChaCha8Rng::seed_from_u64(spec.seed);
+        let (trunk, routes) = (Trunk::initial(&spec), Routes::full(&spec));
+        let owner = |part| Owner::new(Learner::initial(&spec, part), !spec.is_expert(part));
+        let trainer = |_| {
+            let shard =
+                |_| Shard { exchange_due_s: rng.random::<f64>() * timing.exchange_s, ..Shard::default() };
+            let shards = spec.shard_parts().map(shard).collect();
+            let due_s = rng.random::<f64>() * timing.round_s;
+            Trainer {
+                due_s,
+                stage: Stage::Idle,
+                trunk: trunk.clone(),
+                routes: routes.clone(),
+                shards,
+                rounds: Vec::new(),
+            }
+        };
+        let (owners, trainers) =
+            ((0..spec.parts()).map(PartId).map(owner).collect(), (0..timing.trainers).map(trainer).collect());
+        let visits = vec![0; spec.experts() as usize];
+        Self { spec, timing, text, rng, now_s: 0.0, owners, trainers, pushes: Vec::new(), visits }
+    }
+
+    pub fn run_until(&mut self, end_s: f64) {
+        let mut trainers = std::mem::take(&mut self.trainers);
+        while self.now_s < end_s {
+            self.now_s += TICK_S;
+            for trainer in &mut trainers {
+                while trainer.due_s <= self.now_s {
+                    self.advance(trainer);
+                }
+            }
+            for (_, part, ticket, gradient, tokens) in self.pushes.extract_if(.., |push| push.0 <= self.now_s)
+            {
+                let owner = &mut self.owners[part.0 as usize];
+                if owner.spend(ticket, self.now_s) {
+                    owner.learner.add_gradient(&gradient, tokens).expect("training has not diverged");
+                }
+            }
+            self.owners.iter_mut().for_each(|owner| owner.step_if_due(self.now_s, self.timing.planned_s));
+        }
+        self.trainers = trainers;
+    }
+
+    /// The model as it would be saved now.
+    pub fn model(&self) -> Model {
+        let mut model = Model::initial(&self.spec);
+        for (part, owner) in (0..).map(PartId).zip(&self.owners) {
+            model.load(part, &owner.learner.checkpoint()).expect("training has not diverged");
+        }
+        model
+    }
+
+    pub fn top5_call_share(&self) -> f64 {
+        let mut visits = self.visits.clone();
+        visits.sort_unstable_by(|a, b| b.cmp(a));
+        visits[..visits.len().div_ceil(20)].iter().sum::<usize>() as f64 / visits.iter().sum::<usize>() as f64
+    }
+
+    /// Experts are met halfway through each round.
+    fn advance(&mut self, trainer: &mut Trainer) {
+        let (stage, rounds) = match std::mem::replace(&mut trainer.stage, Stage::Idle) {
+            Stage::Idle => (Stage::Forward(self.begin(trainer)), 0.5),
+            Stage::Forward(mut pass) => {
+                self.forward(trainer, &mut pass);
+                if trainer.rounds.len() < self.spec.rounds {
+                    (Stage::Forward(pass), 1.0)
+                } else {
+                    pass.loss();
+                    (Stage::Backward(pass), 1.0)
+                }
+            }
+            Stage::Backward(mut pass) => {
+                self.backward(trainer, &mut pass);
+                if trainer.rounds.is_empty() {
+                    (Stage::Finish(pass), 0.5)
+                } else {
+                    (Stage::Backward(pass), 1.0)
+                }
+            }
+            Stage::Finish(pass) => {
+                self.finish(trainer, pass);
+                (Stage::Idle, 0.0)
+            }
+        };
+        trainer.stage = stage;
+        trainer.due_s += rounds * self.timing.round_s * self.rng.random_range(0.7..1.3);
+    }
+
+    fn begin(&mut self, trainer: &mut Trainer) -> Pass {
+        for (part, shard) in
+            self.spec.shard_parts().zip(&mut trainer.shards).filter(|(_, shard)| shard.ticket.is_none())
+        {
+            let age_s = self.timing.pull_s * self.rng.random_range(0.375..1.625);
+            let (ticket, weights) = self.owners[part.0 as usize].pulled(self.now_s - age_s);
+            trainer.trunk.load_shard(part, weights).expect("training has not diverged");
+            shard.ticket = Some(ticket);
+        }
+        let length = self.timing.length.unwrap_or(self.spec.context);
+        let starts =
+            (0..self.timing.tokens / length).map(|_| self.rng.random_range(0..self.text.len() - length));
+        let tokens = starts.flat_map(|start| &self.text[start..=start + length]).map(|&byte| byte.into());
+        Pass::begin(&trainer.trunk, Batch::new(tokens.collect(), length))
+    }
+
+    fn forward(&mut self, trainer: &mut Trainer, pass: &mut Pass) {
+        let (mut round, mut outputs) = (Vec::new(), Vec::new());
+        for mut visit in pass.dispatch(&trainer.routes) {
+            let rows = visit.rows.len() / self.spec.expert_width;
+            visit.rows = self.sent(&visit.rows);
+            self.visits[visit.part.0 as usize] += rows;
+            let owner = &mut self.owners[visit.part.0 as usize];
+            owner.rows += rows as f32;
+            // A bias rides on replies, so a trainer learns it only from experts that it calls.
+            trainer.routes.set(visit.part, Some(owner.learner.bias()));
+            let ticket = (!self.rng.random_bool(self.timing.lost / 2.0)).then(|| owner.ticket(self.now_s));
+            let output = ticket.map(|_| owner.learner.forward(&visit.rows));
+            outputs.push(output.map(|output| self.sent(&output)));
+            round.push((visit, ticket));
+        }
+        pass.combine(outputs);
+        trainer.rounds.push(round);
+    }
+
+    fn backward(&mut self, trainer: &mut Trainer, pass: &mut Pass) {
+        let round = trainer.rounds.pop().expect("a round is out");
+        let returned = round.into_iter().zip(pass.output_gradients()).map(|((visit, ticket), dy)| {
+            let dy = self.sent(&dy?);
+            let owner = &mut self.owners[visit.part.0 as usize];
+            let taken = !self.rng.random_bool(self.timing.lost / 2.0) && owner.spend(ticket?, self.now_s);
+            let dx = taken.then(|| owner.learner.backward(&visit.rows, &dy))?;
+            Some(self.sent(&dx))
+        });
+        pass.absorb(returned.collect());
+    }
+
+    fn finish(&mut self, trainer: &mut Trainer, pass: Pass) {
+        for ((part, shard), gradient) in self.spec.shard_parts().zip(&mut trainer.shards).zip(pass.finish()) {
+            shard.feedback.add(&gradient, self.timing.tokens as u32);
+            if shard.exchange_due_s <= self.now_s
+                && let (Some(ticket), Some((gradient, tokens))) = (shard.ticket.take(), shard.feedback.take())
+            {
+                shard.exchange_due_s += self.timing.exchange_s;
+                if !self.rng.random_bool(self.timing.lost) {
+                    self.pushes.push((self.now_s + PUSH_S, part, ticket, gradient, tokens));
+                }
+            }
+        }
+        for (expert, owner) in (0..self.spec.experts()).map(PartId).zip(&mut self.owners) {
+            let peers = self.spec.experts_in(self.spec.layer_of(expert)).len();
+            owner.fair_rows += (self.timing.tokens * self.spec.top_k) as f32 / peers as f32;
+            // The DHT brings the rest of the biases, about every 30 s.
+            if self.rng.random_bool((2.0 * self.timing.round_s / 30.0).min(1.0)) {
+                trainer.routes.set(expert, Some(owner.learner.bias()));
+            }
+        }
+    }
+
+    /// Rows as they come off the wire.
+    fn sent(&self, rows: &[f32]) -> Vec<f32> {
+        let width = self.spec.expert_width;
+        Packed::pack(rows, width, self.timing.bits).unpack(width).expect("training has not diverged")
+    }
+}

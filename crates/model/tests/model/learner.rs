@@ -1,0 +1,158 @@
+use std::time::Duration;
+
+use hivemesh_ids::PartId;
+use hivemesh_model::{Bits, CheckpointError, Feedback, Learner, Pace, Packed};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{PACE, dot, moved, noise, rng, small};
+
+const EXPERT: PartId = PartId(5);
+
+/// Steps an expert toward `y = -|x|`, and returns its squared error before the step.
+fn teach(expert: &mut Learner, rng: &mut ChaCha8Rng) -> f32 {
+    let x = noise(rng, 32 * small().expert_width);
+    let dy: Vec<f32> = expert.forward(&x).iter().zip(&x).map(|(y, x)| y + x.abs()).collect();
+    expert.backward(&x, &dy);
+    expert.step(PACE);
+    dot(&dy, &dy)
+}
+
+fn push(shard: &mut Learner, gradient: &[f32]) {
+    shard.add_gradient(&Packed::pack(gradient, gradient.len(), Bits::Full), 10).unwrap();
+}
+
+#[test]
+fn an_experts_input_gradient_matches_finite_differences() {
+    let (mut expert, mut rng) = (Learner::initial(&small(), EXPERT), rng(1));
+    (0..20).for_each(|_| _ = teach(&mut expert, &mut rng));
+    let [x, dy, direction] = [(); 3].map(|()| noise(&mut rng, 5 * small().expert_width));
+    let predicted = dot(&expert.backward(&x, &dy), &direction);
+    let at = |by| dot(&expert.forward(&moved(&x, by, &direction)), &dy);
+    assert!(((at(1e-3) - at(-1e-3)) / 2e-3 - predicted).abs() < 0.01 * predicted.abs());
+}
+
+#[test]
+fn a_restored_part_has_exactly_the_weights_that_were_named() {
+    let (spec, mut rng) = (small(), rng(2));
+    for part in (0..spec.parts()).map(PartId) {
+        let mut learner = Learner::initial(&spec, part);
+        let initial = learner.fingerprint();
+        for _ in 0..5 {
+            match spec.is_expert(part) {
+                true => _ = teach(&mut learner, &mut rng),
+                false => {
+                    push(&mut learner, &noise(&mut rng, spec.shard_len(part)));
+                    learner.step(PACE);
+                }
+            }
+        }
+        learner.balance(3.0, Duration::from_secs(2));
+        let checkpoint = learner.checkpoint();
+        let restored = Learner::restore(&spec, part, &checkpoint).unwrap();
+        assert_ne!(learner.fingerprint(), initial);
+        assert_eq!(
+            (restored.fingerprint(), restored.weights(), restored.bias()),
+            (learner.fingerprint(), learner.weights(), learner.bias())
+        );
+        assert_eq!(restored.checkpoint(), checkpoint);
+        assert!(checkpoint.len() <= spec.checkpoint_bytes(part));
+        assert_eq!(
+            Learner::restore(&spec, PartId(part.0 ^ 1), &checkpoint).err(),
+            Some(CheckpointError::OtherPart)
+        );
+    }
+}
+
+#[test]
+fn zero_gradients_change_nothing() {
+    let (mut rng, mut twin_rng) = (rng(3), rng(3));
+    let [mut probed, mut twin] = [(); 2].map(|()| Learner::initial(&small(), EXPERT));
+    for _ in 0..5 {
+        teach(&mut twin, &mut twin_rng);
+        probed.backward(&[1.0; 60], &[0.0; 60]);
+        teach(&mut probed, &mut rng);
+        assert_eq!(probed.fingerprint(), twin.fingerprint());
+    }
+    probed.backward(&[1.0; 60], &[0.0; 60]);
+    probed.step(PACE);
+    assert_eq!(probed.fingerprint(), twin.fingerprint());
+}
+
+#[test]
+fn an_expert_learns_through_a_callers_enormous_gradients() {
+    let error_after = |sabotage: bool| {
+        let (mut expert, mut rng, mut wild) = (Learner::initial(&small(), EXPERT), rng(4), rng(5));
+        let mut errors = (0..120).map(|step| {
+            if sabotage && step % 3 == 0 {
+                let [x, dy] = [(); 2].map(|()| moved(&[0.0; 12], 1e6, &noise(&mut wild, 12)));
+                expert.backward(&x, &dy);
+            }
+            teach(&mut expert, &mut rng)
+        });
+        (errors.next().unwrap(), errors.collect::<Vec<_>>()[99..].iter().sum::<f32>() / 20.0)
+    };
+    let ((first, calm), (_, sabotaged)) = (error_after(false), error_after(true));
+    assert!(
+        calm < 0.5 * first && sabotaged < 0.5 * first,
+        "{first} fell to {calm}, and to {sabotaged} with sabotage"
+    );
+}
+
+#[test]
+fn a_shard_follows_the_many_and_not_the_loudest() {
+    let spec = small();
+    let part = PartId(spec.experts() + 1);
+    let (mut shard, mut rng) = (Learner::initial(&spec, part), rng(6));
+    let goal = moved(shard.weights(), 0.2, &noise(&mut rng, spec.shard_len(part)));
+    let distance =
+        |shard: &Learner| dot(&moved(shard.weights(), -1.0, &goal), &moved(shard.weights(), -1.0, &goal));
+    let before = distance(&shard);
+    for _ in 0..400 {
+        let honest = moved(shard.weights(), -1.0, &goal);
+        push(&mut shard, &moved(&honest, 1e6, &noise(&mut rng, goal.len())));
+        (0..16).for_each(|_| push(&mut shard, &honest));
+        shard.step(PACE);
+    }
+    assert!(distance(&shard) < 0.1 * before, "{before} to {}", distance(&shard));
+}
+
+#[test]
+fn a_nonsensical_pace_never_reaches_the_weights() {
+    let (spec, mut rng) = (small(), rng(7));
+    let mut expert = Learner::initial(&spec, EXPERT);
+    for wild in [f32::NAN, f32::INFINITY, -1.0, 1e30] {
+        expert.backward(&noise(&mut rng, 12), &noise(&mut rng, 12));
+        expert.balance(wild, Duration::MAX);
+        expert.step(Pace {
+            elapsed: Duration::MAX,
+            planned: Some(Duration::ZERO),
+            rate_scale: wild,
+            staleness: wild,
+        });
+        assert!(Learner::restore(&spec, EXPERT, &expert.checkpoint()).is_ok(), "{wild}");
+    }
+}
+
+#[test]
+fn a_busy_expert_asks_for_less_and_an_idle_one_for_more() {
+    let bias_at = |load| {
+        let mut expert = Learner::initial(&small(), EXPERT);
+        expert.balance(load, Duration::from_secs(3));
+        expert.bias()
+    };
+    assert!(bias_at(8.0) < bias_at(2.0) && bias_at(2.0) < 0.0 && bias_at(1.0) == 0.0 && bias_at(0.0) > 0.0);
+}
+
+#[test]
+fn feedback_delivers_even_what_is_too_small_for_four_bits() {
+    let (mut feedback, mut delivered) = (Feedback::default(), vec![0.0; 2]);
+    feedback.add(&[f32::NAN, 0.0], 1);
+    assert!(feedback.take().is_none());
+    for _ in 0..100 {
+        feedback.add(&[1.0, 0.01], 3);
+        let (push, tokens) = feedback.take().unwrap();
+        assert_eq!((push.bits(), tokens), (Bits::Four, 3));
+        delivered = moved(&delivered, 1.0, &push.unpack_row(2).unwrap());
+    }
+    assert!((delivered[0] - 100.0).abs() < 0.1 && (delivered[1] - 1.0).abs() < 0.1, "{delivered:?}");
+}

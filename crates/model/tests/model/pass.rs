@@ -1,0 +1,189 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hivemesh_ids::PartId;
+use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Packed, Pass, Routes, Trunk, Visit};
+
+use crate::{dot, moved, noise, rng, small, tokens};
+
+/// A model with random weights throughout, so that no path's gradient is too small to matter.
+struct Bench {
+    spec: Arc<ModelSpec>,
+    shards: Vec<Vec<f32>>,
+    experts: Vec<Learner>,
+    routes: Routes,
+    failing: Option<PartId>,
+}
+
+impl Bench {
+    fn new(spec: ModelSpec) -> Self {
+        let (spec, mut rng) = (Arc::new(spec), rng(1));
+        let shards = spec
+            .shard_parts()
+            .map(|part| noise(&mut rng, spec.shard_len(part)).iter().map(|x| 0.4 * x).collect())
+            .collect();
+        let mut trained = |part| {
+            let mut expert = Learner::initial(&spec, PartId(part));
+            for _ in 0..30 {
+                expert.backward(
+                    &noise(&mut rng, 4 * spec.expert_width),
+                    &noise(&mut rng, 4 * spec.expert_width),
+                );
+                expert.step(hivemesh_model::Pace { rate_scale: 4.0, ..crate::PACE });
+            }
+            expert
+        };
+        let experts = (0..spec.experts()).map(&mut trained).collect();
+        Self { routes: Routes::full(&spec), spec, shards, experts, failing: None }
+    }
+
+    fn forward(&self, batch: &Batch) -> (Pass, Vec<Vec<Visit>>) {
+        let mut trunk = Trunk::initial(&self.spec);
+        for (part, weights) in self.spec.shard_parts().zip(&self.shards) {
+            trunk.load_shard(part, &Packed::pack(weights, weights.len(), Bits::Full)).unwrap();
+        }
+        let mut pass = Pass::begin(&trunk, batch.clone());
+        let answer = |visit: &Visit| {
+            (Some(visit.part) != self.failing)
+                .then(|| self.experts[visit.part.0 as usize].forward(&visit.rows))
+        };
+        let mut round = |_| {
+            let visits = pass.dispatch(&self.routes);
+            pass.combine(visits.iter().map(answer).collect());
+            visits
+        };
+        let rounds = (0..self.spec.rounds).map(&mut round).collect();
+        (pass, rounds)
+    }
+
+    fn nats(&self, batch: &Batch) -> f32 {
+        self.forward(batch).0.loss() * batch.tokens() as f32
+    }
+
+    fn gradients(&mut self, batch: &Batch) -> Vec<Vec<f32>> {
+        let (mut pass, rounds) = self.forward(batch);
+        pass.loss();
+        for visits in rounds.iter().rev() {
+            let returned = visits.iter().zip(pass.output_gradients());
+            pass.absorb(
+                returned
+                    .map(|(visit, dy)| Some(self.experts[visit.part.0 as usize].backward(&visit.rows, &dy?)))
+                    .collect(),
+            );
+        }
+        pass.finish()
+    }
+}
+
+#[test]
+fn every_shards_gradient_matches_finite_differences() {
+    for (rounds, expert_width, failing) in
+        [(1, 6, None), (2, 6, Some(PartId(1))), (3, 6, None), (2, 16, None)]
+    {
+        // Every token visits every expert, so that no nudge changes a choice and makes the loss jump.
+        let spec = ModelSpec { rounds, expert_width, top_k: 6, ..ModelSpec::clone(&small()) };
+        let (mut bench, mut rng) = (Bench { failing, ..Bench::new(spec) }, rng(2));
+        let batch = Batch::new(tokens(&mut rng, &bench.spec, 2 * 8), 7);
+        for (shard, gradient) in bench.gradients(&batch).iter().enumerate() {
+            // Partly along the gradient, which finds what it has wrong, and partly at random, which finds what it lacks.
+            let size = dot(gradient, gradient).sqrt();
+            let direction = moved(&noise(&mut rng, gradient.len()), 3.0 / size, gradient);
+            let (weights, nudge) = (bench.shards[shard].clone(), 2e-3);
+            let [up, down, _] = [nudge, -nudge, 0.0].map(|by| {
+                bench.shards[shard] = moved(&weights, by, &direction);
+                bench.nats(&batch)
+            });
+            let (measured, predicted) = ((up - down) / (2.0 * nudge), dot(gradient, &direction));
+            assert!(
+                (measured - predicted).abs() < 0.02 * size + 0.004,
+                "rounds {rounds}, shard {shard}: {measured} against {predicted}"
+            );
+        }
+    }
+}
+
+#[test]
+fn nothing_about_a_token_depends_on_later_tokens_or_other_sequences() {
+    for spec in [ModelSpec::clone(&small()), ModelSpec { grid: vec![4, 2, 2], ..ModelSpec::tiny() }] {
+        let (bench, mut rng) = (Bench::new(spec), rng(3));
+        let (width, length) = (bench.spec.expert_width, 12);
+        let text = tokens(&mut rng, &bench.spec, length + 1);
+        let asked = |batch: Batch| -> BTreeMap<PartId, Vec<f32>> {
+            bench.forward(&batch).1.into_iter().flatten().map(|visit| (visit.part, visit.rows)).collect()
+        };
+        let whole =
+            asked(Batch::new([text.clone(), tokens(&mut rng, &bench.spec, length + 1)].concat(), length));
+        for seen in 1..length {
+            // Rows are in token order, so a prefix of the text must send each expert a prefix of its rows.
+            let prefix = asked(Batch::new(text[..=seen].to_vec(), seen));
+            assert_eq!(prefix.values().map(Vec::len).sum::<usize>(), seen * bench.spec.layers * 2 * width);
+            for (part, rows) in prefix {
+                assert!(
+                    rows.iter().zip(&whole[&part][..rows.len()]).all(|(a, b)| (a - b).abs() < 1e-3),
+                    "{seen} tokens, {part:?}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_prediction_does_not_see_its_target() {
+    let (bench, mut rng) = (Bench::new(ModelSpec::clone(&small())), rng(4));
+    let (before, after) = (tokens(&mut rng, &bench.spec, 6), tokens(&mut rng, &bench.spec, 1));
+    // Whatever came next, the odds that were given to it must be one distribution's.
+    let odds = |next| {
+        let text = [before.as_slice(), &[next], &after].concat();
+        (bench.nats(&Batch::new(text[..6].to_vec(), 5)) - bench.nats(&Batch::new(text[..7].to_vec(), 6)))
+            .exp()
+    };
+    assert!(((0..bench.spec.vocab as u32).map(odds).sum::<f32>() - 1.0).abs() < 1e-3);
+}
+
+#[test]
+fn a_failed_expert_is_left_out_and_the_gate_renormalised() {
+    let mut bench = Bench::new(ModelSpec { top_k: 6, ..ModelSpec::clone(&small()) });
+    let batch = Batch::new(tokens(&mut rng(5), &bench.spec, 13), 12);
+    let healthy = bench.nats(&batch);
+    bench.failing = Some(PartId(2));
+    let failed = bench.nats(&batch);
+    bench.routes.set(PartId(2), None);
+    assert!((failed - bench.nats(&batch)).abs() < 1e-4);
+    assert!((failed - healthy).abs() > 1e-3);
+}
+
+#[test]
+fn a_pass_with_no_experts_at_all_still_has_gradients() {
+    let mut bench = Bench::new(ModelSpec::clone(&small()));
+    bench.routes = Routes::empty(&bench.spec);
+    let gradients = bench.gradients(&Batch::new(tokens(&mut rng(6), &bench.spec, 13), 12));
+    assert!(gradients.iter().flatten().all(|value| value.is_finite()));
+    assert!(dot(&gradients[0], &gradients[0]) > 0.0);
+}
+
+#[test]
+fn passes_over_one_trunk_run_on_several_threads_and_agree() {
+    let spec = small();
+    let (trunk, routes) = (Trunk::initial(&spec), Routes::full(&spec));
+    let batch = Batch::new(tokens(&mut rng(7), &spec, 26), 12);
+    let step = || {
+        let mut pass = Pass::begin(&trunk, batch.clone());
+        Pass::begin(&trunk, batch.clone()).dispatch(&routes); // abandoned
+        for _ in 0..spec.rounds {
+            let visits = pass.dispatch(&routes);
+            pass.combine(visits.into_iter().map(|visit| Some(visit.rows)).collect());
+        }
+        pass.loss();
+        for _ in 0..spec.rounds {
+            let dys = pass.output_gradients();
+            pass.absorb(dys);
+        }
+        pass.finish()
+    };
+    let alone = step();
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| (0..20).for_each(|_| assert_eq!(step(), alone)));
+        }
+    });
+}

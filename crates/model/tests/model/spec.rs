@@ -1,0 +1,58 @@
+use hivemesh_ids::PartId;
+use hivemesh_model::limits::SHARD_PARAMS_MAX;
+use hivemesh_model::{ModelSpec, SpecError};
+
+#[test]
+fn presets_have_their_fixed_sizes() {
+    let (tiny, loom) = (ModelSpec::tiny(), ModelSpec::loom());
+    assert_eq!(
+        (tiny.width, tiny.layers, tiny.context, tiny.top_k, tiny.expert_params()),
+        (64, 4, 64, 2, 8192)
+    );
+    assert_eq!(
+        (loom.width, loom.layers, loom.context, loom.vocab, loom.experts()),
+        (1024, 16, 1024, 32_768, 4096)
+    );
+    assert_eq!(loom.expert_params(), 2 * 512 * 2816);
+    assert!(ModelSpec { grid: vec![16, 16, 16], ..tiny }.trunk_params() <= 130_000);
+    assert!(loom.trunk_params() <= 150_000_000);
+    assert!(loom.shard_parts().all(|shard| loom.shard_len(shard) <= SHARD_PARAMS_MAX));
+}
+
+#[test]
+fn every_grid_names_its_parts_and_divides_them_among_the_layers() {
+    for grid in [vec![4, 5, 6], vec![7, 3], vec![9], vec![5, 1, 2, 3]] {
+        let spec = ModelSpec { grid, ..ModelSpec::tiny() };
+        spec.validate().unwrap();
+        for part in (0..spec.parts()).map(PartId) {
+            assert_eq!(spec.parse_part(&spec.part_name(part)), Some(part));
+        }
+        let by_layer =
+            (0..spec.layers).flat_map(|layer| spec.experts_in(layer).map(move |expert| (expert, layer)));
+        assert!(by_layer.eq((0..spec.experts()).map(|expert| (expert, spec.layer_of(PartId(expert))))));
+        assert!((0..spec.layers).all(|layer| !spec.experts_in(layer).is_empty()));
+        assert_eq!(spec.shard_parts().map(|shard| spec.shard_len(shard)).sum::<usize>(), spec.trunk_params());
+    }
+}
+
+#[test]
+fn names_outside_the_model_are_no_parts() {
+    let spec = ModelSpec::tiny();
+    for name in ["", "8.0.0", "0.0", "0.0.0.0", "-1.0.0", "trunk.", "trunk.9999"] {
+        assert_eq!(spec.parse_part(name), None, "{name}");
+    }
+}
+
+#[test]
+fn a_grid_too_short_for_the_layers_is_refused() {
+    let spec = ModelSpec { grid: vec![2, 2, 4], ..ModelSpec::loom() };
+    assert_eq!(spec.validate(), Err(SpecError::FirstAxisTooShort { axis: 2, layers: 16 }));
+    assert_eq!(spec.with_layers(2).validate(), Ok(()));
+}
+
+#[test]
+fn dense_parameters_replace_the_trunk() {
+    let spec = ModelSpec { dense_params: Some(100_001), ..ModelSpec::tiny() };
+    assert_eq!(spec.shard_parts().map(|shard| spec.shard_len(shard)).sum::<usize>(), 100_001);
+    assert_eq!(ModelSpec { dense_params: Some(0), ..spec }.shards(), 0);
+}
