@@ -9,6 +9,8 @@
 
 mod announcement;
 mod doors;
+#[cfg(test)]
+mod hostile_tests;
 mod key;
 mod limits;
 mod lookup;

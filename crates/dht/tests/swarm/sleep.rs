@@ -1,0 +1,91 @@
+//! A node that wakes holds leases that look young by its own clock, and must not serve them.
+
+use std::time::Duration;
+
+use hivemesh_dht::Key;
+use hivemesh_testbed::{Testbed, run};
+
+use crate::harness::{Node, Swarm, seconds, writers};
+
+/// So small a swarm that every other node keeps the key that the last one writes.
+async fn small_swarm(bed: &Testbed) -> (Swarm, Key) {
+    let mut swarm = Swarm::found(bed, 4, seconds(1)).await;
+    let key = Key::of(b"doomed");
+    swarm.nodes[3].announce([(key, "alive".into())].into());
+    bed.sleep(seconds(30)).await;
+    assert!(swarm.nodes.iter().all(|node| node.lists(key, &swarm.nodes[3])));
+    (swarm, key)
+}
+
+async fn assert_never_told_of(dead: &Node, key: Key, reader: &Node, bed: &Testbed) {
+    let mut answers = 0;
+    let end = bed.now() + seconds(10);
+    while bed.now() < end {
+        if let Ok(records) = reader.get(key, seconds(4)).await {
+            assert!(!writers(&records).contains(&dead.id()));
+            answers += 1;
+        }
+        assert!(!reader.lists(key, dead));
+        bed.sleep(Duration::from_millis(50)).await;
+    }
+    assert!(answers > 0);
+}
+
+/// The first thing that the keeper sees on waking is a question from somebody it has never met.
+#[test]
+fn a_keeper_that_wakes_from_sleep_serves_no_old_record_even_to_a_stranger() {
+    for seed in 0..40 {
+        run(seed, |bed| async move {
+            let (swarm, key) = small_swarm(&bed).await;
+            let (keeper, writer) = (&swarm.nodes[1], &swarm.nodes[3]);
+            keeper.machine.pause(seed % 4 != 0);
+            // Renewals wait in the sleeper's socket.
+            bed.sleep(seconds(seed % 8)).await;
+            writer.machine.kill();
+            bed.sleep(seconds(30)).await;
+
+            let stranger = swarm.stranger(false);
+            keeper.machine.resume();
+            stranger.join(&[keeper.machine.address()]).await;
+            assert_never_told_of(writer, key, &stranger, &bed).await;
+        });
+    }
+}
+
+/// The record is still good when the keeper wakes, but for less long than it seems to be.
+#[test]
+fn a_short_sleep_does_not_lengthen_a_lease() {
+    for seed in 0..20 {
+        run(seed, |bed| async move {
+            let (swarm, key) = small_swarm(&bed).await;
+            let (keeper, writer) = (&swarm.nodes[1], &swarm.nodes[3]);
+            swarm.nodes[0].dht.watch(key);
+            writer.machine.kill();
+            let promised = bed.now() + seconds(30);
+            keeper.machine.pause(true);
+            bed.sleep(seconds(1 + seed)).await;
+            keeper.machine.resume();
+            bed.sleep_until(promised).await;
+            assert!(swarm.live().all(|node| !node.lists(key, writer)));
+        });
+    }
+}
+
+#[test]
+fn a_watcher_that_wakes_drops_the_dead_on_first_hearing_a_peer_and_soon_has_the_living_again() {
+    run(21, |bed| async move {
+        let swarm = Swarm::found(&bed, 30, seconds(5)).await;
+        let (watcher, dead) = (&swarm.nodes[1], &swarm.nodes[29..]);
+        swarm.watch_all(&swarm.nodes[1..2]);
+        bed.sleep(seconds(30)).await;
+        assert_ne!(watcher.cached_of(dead).0, 0);
+        watcher.machine.pause(true);
+        dead[0].machine.kill();
+        bed.sleep(seconds(60)).await;
+
+        watcher.machine.resume();
+        assert!(swarm.time_until(seconds(3), || watcher.cached_of(dead).0 == 0).await.is_some());
+        bed.sleep(seconds(12)).await;
+        assert_eq!(swarm.flickers(seconds(30), &swarm.nodes[1..2], &swarm.nodes[..29]).await, 0);
+    });
+}
