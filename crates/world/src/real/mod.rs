@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod folder;
+mod no_disk;
 mod runtime;
 mod udp;
 
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 
 pub use folder::Folder;
+pub use no_disk::NoDisk;
 pub use runtime::TokioRuntime;
 pub use udp::Udp;
 
