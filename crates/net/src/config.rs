@@ -1,4 +1,4 @@
-use crate::Identity;
+use crate::{Identity, limits};
 
 #[derive(Clone)]
 pub struct NetConfig {
@@ -13,6 +13,6 @@ pub struct NetConfig {
 
 impl NetConfig {
     pub fn new(identity: Identity, secret: [u8; 32]) -> Self {
-        Self { identity, secret, listens: true, connections_max: 4608 }
+        Self { identity, secret, listens: true, connections_max: limits::CONNECTIONS }
     }
 }

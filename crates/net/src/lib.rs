@@ -1,12 +1,22 @@
-//! Identity, calls with deadlines, pacing and NAT traversal.
-#![allow(unused, clippy::todo)]
+//! Calls between members of one run: identity, deadlines, pacing and NAT traversal, over QUIC.
+//!
+//! [`Net`] is the whole interface. Behind it, one task (`driver`) feeds packets and time to one state
+//! machine (`engine`), which owns every connection. So a single pacer (`pace`) sees all of the node's
+//! traffic, an idle connection costs no task, and a run on virtual time replays exactly.
 
 mod config;
 mod contact;
+mod driver;
+mod engine;
 mod error;
 mod identity;
+mod limits;
 mod net;
+mod pace;
+mod quic;
 mod rpc;
+mod touch;
+mod wire;
 
 pub use config::NetConfig;
 pub use contact::{Contact, Reachability};
@@ -14,3 +24,4 @@ pub use error::{CallError, DialError, StartError};
 pub use identity::{Identity, Signature, verify};
 pub use net::Net;
 pub use rpc::{Class, Purpose, Rpc};
+pub use wire::envelope::PROTOCOL_VERSION;

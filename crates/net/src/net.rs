@@ -1,28 +1,51 @@
+//! The handle through which the rest of a node uses the network.
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::channel::oneshot;
 use hivemesh_ids::PeerId;
-use hivemesh_world::{Socket, World};
+use hivemesh_world::{Socket, Task, World};
+use parking_lot::Mutex;
 
-use crate::*;
+use crate::driver::{Shared, drive};
+use crate::engine::{Call, CallNumber, Engine, Handler};
+use crate::rpc::Kind;
+use crate::{CallError, Class, Contact, DialError, Identity, NetConfig, Reachability, Rpc, StartError};
 
+/// Cheap to clone. The node goes off the network when the last clone is dropped.
 #[derive(Clone)]
-pub struct Net(World, Identity);
+pub struct Net(Arc<Handle>);
+
+struct Handle {
+    shared: Arc<Shared>,
+    identity: Identity,
+    _driver: Task,
+}
 
 impl Net {
     pub fn start(world: World, socket: Arc<dyn Socket>, config: NetConfig) -> Result<Self, StartError> {
-        Ok(Self(world, config.identity))
+        let identity = config.identity.clone();
+        let engine = Mutex::new(Engine::new(world.clone(), socket.clone(), config)?);
+        let shared = Arc::new(Shared { world, engine });
+        let _driver = shared.world.spawn_owned(drive(shared.clone(), socket));
+        Ok(Self(Arc::new(Handle { shared, identity, _driver })))
     }
-    /// Calling oneself works, and skips the network.
+
+    /// Connects if need be, and never outlives `deadline`. Calling oneself skips the network.
     pub async fn call<R: Rpc>(
         &self,
         peer: PeerId,
         request: &R,
         deadline: Instant,
     ) -> Result<R::Reply, CallError> {
-        todo!()
+        self.call_expecting(peer, request, 0, deadline).await
     }
+
+    /// Like [`Net::call`], but holds the request back until the downlink will have room for the reply.
     pub async fn call_expecting<R: Rpc>(
         &self,
         peer: PeerId,
@@ -30,77 +53,170 @@ impl Net {
         reply_bytes: usize,
         deadline: Instant,
     ) -> Result<R::Reply, CallError> {
-        todo!()
+        let body = postcard::to_stdvec(request).map_err(|_| CallError::Malformed)?;
+        let reply = self.exchange(peer, Kind::of::<R>(), body.into(), reply_bytes, deadline).await?;
+        postcard::from_bytes(&reply).map_err(|_| CallError::Malformed)
     }
+
+    async fn exchange(
+        &self,
+        peer: PeerId,
+        kind: Kind,
+        body: Bytes,
+        reply_bytes: usize,
+        deadline: Instant,
+    ) -> Result<Bytes, CallError> {
+        if body.len() > kind.bytes_max {
+            return Err(CallError::TooLarge);
+        }
+        let (caller, reply) = oneshot::channel();
+        let _pending = if peer == self.id() {
+            let handler = self.0.shared.engine().handler(kind.method)?;
+            self.world().spawn(async move {
+                let _ = caller.send(handler(peer, body).await.ok_or(CallError::Malformed));
+            });
+            None
+        } else {
+            let call = Call::new(peer, kind, body, deadline, caller);
+            Some(Pending(&self.0.shared, self.0.shared.change(|engine| engine.call(call, reply_bytes))?))
+        };
+        self.world().before(deadline, reply).await.ok_or(CallError::Timeout)?.or(Err(CallError::Closed))?
+    }
+
+    /// Each request gets a task, which runs to its end even if the caller gives up.
     pub fn serve<R, H, F>(&self, handler: H)
     where
         R: Rpc,
         H: Fn(PeerId, R) -> F + Send + Sync + 'static,
         F: Future<Output = R::Reply> + Send + 'static,
     {
+        let handler: Handler = Arc::new(move |from, body| {
+            let reply = postcard::from_bytes(&body).ok().map(|request| handler(from, request));
+            async move { postcard::to_stdvec(&reply?.await).ok().map(Bytes::from) }.boxed()
+        });
+        let replaced = self.0.shared.engine().serve(Kind::of::<R>(), handler);
+        drop(replaced);
     }
+
+    /// Connects to whichever member is at `address`.
     pub async fn dial(&self, address: SocketAddr, deadline: Instant) -> Result<PeerId, DialError> {
-        todo!()
+        loop {
+            let (caller, outcome) = oneshot::channel();
+            self.0.shared.change(|engine| engine.dial_address(address, caller))?;
+            match self.world().before(deadline, outcome).await.ok_or(DialError::NoAnswer)? {
+                Ok(Err(DialError::NoAnswer)) => {}
+                outcome => return outcome.or(Err(DialError::Closed))?,
+            }
+        }
     }
+
     pub fn id(&self) -> PeerId {
-        self.1.id()
+        self.0.identity.id()
     }
+
     pub fn identity(&self) -> &Identity {
-        &self.1
+        &self.0.identity
     }
+
     pub fn world(&self) -> &World {
-        &self.0
+        &self.0.shared.world
     }
+
+    /// How others can reach this node. It changes with the node's address and relays.
     pub fn contact(&self) -> Contact {
-        todo!()
+        self.0.shared.engine().contact().clone()
     }
-    /// Returns false for a forgery.
+
+    /// Keeps `contact` if it is news, and is cheap if not. Returns false only for forged news.
     pub fn learn(&self, contact: Contact) -> bool {
-        todo!()
+        let is_news = self.0.shared.engine().is_news(&contact);
+        !is_news || self.0.shared.change(|engine| engine.learn(contact))
     }
+
+    /// Known for every peer whose request is being served.
     pub fn contact_of(&self, peer: PeerId) -> Option<Contact> {
-        todo!()
+        self.0.shared.engine().contact_of(peer).cloned()
     }
+
+    /// Those connected now.
     pub fn peers(&self) -> Vec<PeerId> {
-        todo!()
+        self.0.shared.engine().connected_peers()
     }
+
+    /// Connects ahead of need, when the link has room, and keeps the connection for some minutes.
     pub fn warm(&self, peer: PeerId) {
-        todo!()
+        self.0.shared.change(|engine| engine.warm(peer));
     }
+
     pub fn is_connected(&self, peer: PeerId) -> bool {
-        todo!()
+        self.0.shared.engine().connection_to(peer).is_some()
     }
+
+    /// Whether packets to a connected peer pass through a relay.
+    pub fn is_relayed(&self, peer: PeerId) -> bool {
+        self.0.shared.engine().connection_to(peer).is_some_and(|connection| connection.is_relayed())
+    }
+
     pub fn round_trip(&self, peer: PeerId) -> Option<Duration> {
-        todo!()
+        self.0.shared.engine().round_trip(peer)
     }
+
+    /// Whether we have asked and heard nothing for several of its round trips. Any packet clears it.
     pub fn is_silent(&self, peer: PeerId) -> bool {
-        todo!()
+        self.0.shared.engine().is_silent(peer)
     }
+
+    /// How long a byte of this class would wait if it were queued now, up or down.
     pub fn backlog(&self, class: Class) -> Duration {
-        todo!()
+        self.0.shared.engine().backlog(class)
     }
+
+    /// What the link is known to carry, within the upload limit. It rises only under demand.
     pub fn uplink_bytes_per_s(&self) -> u64 {
-        todo!()
+        self.0.shared.engine().link_rates().0 as u64
     }
+
     pub fn downlink_bytes_per_s(&self) -> u64 {
-        todo!()
+        self.0.shared.engine().link_rates().1 as u64
     }
+
     pub fn set_upload_limit(&self, bytes_per_s: Option<u64>) {
-        todo!()
+        self.0.shared.change(|engine| engine.set_upload_limit(bytes_per_s));
     }
+
     pub fn reachability(&self) -> Reachability {
-        todo!()
+        self.0.shared.engine().reachability()
     }
+
+    /// Drops the peer's connections and refuses new ones, for the rest of this life.
     pub fn ban(&self, peer: PeerId) {
-        todo!()
+        self.0.shared.change(|engine| engine.ban(peer));
     }
+
     pub fn is_banned(&self, peer: PeerId) -> bool {
-        todo!()
+        self.0.shared.engine().is_banned(peer)
     }
+
+    /// Tells every peer goodbye, and fails every call.
     pub fn close(&self) {
-        todo!()
+        self.0.shared.change(Engine::close);
     }
+
+    /// Since when this node has been awake and in touch; trust no record or lease from before then.
+    /// `None` after a sleep or a cut, until a peer has answered again.
+    ///
+    /// A sleep in which this machine's clocks stood still is noticed from the first message of any
+    /// peer that we knew before, and before that message is handed over.
     pub fn in_touch_since(&self) -> Option<Instant> {
-        todo!()
+        self.0.shared.engine().in_touch_since()
+    }
+}
+
+/// Withdraws a call whose caller has stopped waiting.
+struct Pending<'a>(&'a Shared, CallNumber);
+
+impl Drop for Pending<'_> {
+    fn drop(&mut self) {
+        self.0.engine().withdraw(self.1);
     }
 }

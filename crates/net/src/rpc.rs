@@ -5,8 +5,8 @@ use serde::de::DeserializeOwned;
 
 /// A request, and through it the reply.
 ///
-/// A request is served at most once by each life of the peer: if the peer turns out to have
-/// restarted, the request is sent again to its new life.
+/// If the peer turns out to have forgotten the connection, as after a restart, the request is sent
+/// once more on a new one. So, rarely, a request is served twice.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
 
@@ -53,6 +53,28 @@ impl Purpose {
             Self::Dht => "dht",
             Self::Custody => "custody",
             Self::Relay => "relay",
+        }
+    }
+}
+
+/// An [`Rpc`]'s constants, without its types.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kind {
+    pub method: u8,
+    pub class: Class,
+    pub purpose: Purpose,
+    pub bytes_max: usize,
+    pub reply_bytes_max: usize,
+}
+
+impl Kind {
+    pub fn of<R: Rpc>() -> Self {
+        Self {
+            method: R::METHOD,
+            class: R::CLASS,
+            purpose: R::PURPOSE,
+            bytes_max: R::BYTES_MAX,
+            reply_bytes_max: R::REPLY_BYTES_MAX,
         }
     }
 }

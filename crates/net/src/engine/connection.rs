@@ -1,0 +1,138 @@
+//! One QUIC connection, and what the engine knows about it.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use hivemesh_ids::PeerId;
+use quinn_proto::{ConnectionHandle, StreamId};
+
+use super::CallNumber;
+use super::dial::Dial;
+use crate::pace::{RoundTrip, Shaper};
+use crate::wire::envelope::Route;
+use crate::{Purpose, limits};
+
+/// Never reused within a life.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ConnectionNumber(pub u64);
+
+pub struct Connection {
+    pub quic: quinn_proto::Connection,
+    pub handle: ConnectionHandle,
+    /// Known once the handshake is done.
+    pub peer: Option<PeerId>,
+    /// Present while our own handshake is not.
+    pub dial: Option<Box<Dial>>,
+    /// Handshake packets are sent twice, because a call is waiting.
+    pub hurried: bool,
+    /// The peer's contact has arrived; no request is served before.
+    pub greeted: bool,
+    pub opened: Instant,
+    pub used: Instant,
+    /// That of its latest message, under which its packets are counted.
+    pub purpose: Purpose,
+
+    pub route: Route,
+    /// When the next direct path is tried, and how many have been.
+    pub punch: Option<(Instant, usize)>,
+    /// Where we last told the peer that it is.
+    pub told: Option<SocketAddr>,
+    pub knocked: Option<Instant>,
+    pub round_trip: RoundTrip,
+    pub heard: Option<Instant>,
+    pub spoke: Instant,
+    /// When we first sent something, since we last heard, that should have been answered.
+    pub asked: Option<Instant>,
+    pub repair: Repair,
+
+    /// Packets received since we last sent, and when they must be acknowledged.
+    pub unacknowledged: u8,
+    pub ack_due: Option<Instant>,
+    /// The next packets get parity.
+    pub guarded: bool,
+    pub dirty: bool,
+    pub timer: Option<Instant>,
+
+    pub exchanges: usize,
+    /// Calls that wait for the peer to allow another stream.
+    pub waiting: VecDeque<CallNumber>,
+    /// The part of each note that has arrived so far.
+    pub notes: Vec<(StreamId, Vec<u8>)>,
+    pub window_bytes: u32,
+    /// Bytes a second for long messages: what the peer grants us, and what we last granted it.
+    pub grant: f64,
+    pub granted: f64,
+    pub shaper: Shaper,
+}
+
+/// QUIC takes two round trips or more to mend the loss of a message's last packets, since no later
+/// acknowledgement shows the gap. Sending them again, unchanged, takes one.
+#[derive(Default)]
+pub struct Repair {
+    pub tail: Vec<Vec<u8>>,
+    pub due: Option<Instant>,
+}
+
+impl Connection {
+    pub fn new(handle: ConnectionHandle, quic: quinn_proto::Connection, route: Route, now: Instant) -> Self {
+        Self {
+            quic,
+            handle,
+            peer: None,
+            dial: None,
+            hurried: false,
+            greeted: false,
+            opened: now,
+            used: now,
+            purpose: Purpose::Dht,
+            route,
+            punch: None,
+            told: None,
+            knocked: None,
+            round_trip: RoundTrip::new(now),
+            heard: None,
+            spoke: now,
+            asked: None,
+            repair: Repair::default(),
+            unacknowledged: 0,
+            ack_due: None,
+            guarded: false,
+            dirty: false,
+            timer: None,
+            exchanges: 0,
+            waiting: VecDeque::new(),
+            notes: Vec::new(),
+            window_bytes: limits::WINDOW_FIRST_BYTES,
+            grant: limits::RATE_GUESS * limits::RATE_USED,
+            granted: 0.0,
+            shaper: Shaper::new(now),
+        }
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        matches!(self.route, Route::Relayed(_))
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.exchanges == 0 && self.waiting.is_empty()
+    }
+
+    /// How long an acknowledgement may take before we suspect a loss.
+    pub fn patience(&self) -> Duration {
+        if self.heard.is_none() {
+            return limits::REDIAL_PERIOD;
+        }
+        self.round_trip.usual() * 17 / 16 + limits::ACK_DELAY * 3
+    }
+
+    /// A packet and its repetition have both gone unanswered.
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.asked.is_some_and(|asked| now - asked > self.patience() * 2 + limits::QUEUE_PROBING * 2)
+    }
+
+    pub fn next_due(&mut self) -> Option<Instant> {
+        let punch = self.punch.map(|(due, _)| due);
+        [self.quic.poll_timeout(), self.ack_due, self.repair.due, punch].into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,133 @@
+//! Starting connections, at a pace that the uplink can bear.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use futures::channel::oneshot;
+use hivemesh_ids::PeerId;
+
+use super::Engine;
+use super::connection::{Connection, ConnectionNumber};
+use super::lifecycle::Ending;
+use crate::quic::ANYWHERE;
+use crate::wire::envelope::{PROTOCOL_VERSION, Route, Seal};
+use crate::{CallError, DialError, limits};
+
+pub type Dialler = oneshot::Sender<Result<PeerId, DialError>>;
+
+pub struct Dial {
+    pub target: Target,
+    /// Of the first packet, which a refusal has to quote.
+    pub seal: Option<Seal>,
+}
+
+pub enum Target {
+    Peer(PeerId),
+    Address(Dialler),
+}
+
+/// Peers that wait for their turn to be dialled.
+pub struct Dials {
+    called: BTreeSet<PeerId>,
+    warmed: BTreeSet<PeerId>,
+    warm_due: Instant,
+    /// Unfinished handshakes that others have begun.
+    pub arrivals: usize,
+}
+
+impl Dials {
+    pub fn new(now: Instant) -> Self {
+        Self { called: BTreeSet::new(), warmed: BTreeSet::new(), warm_due: now, arrivals: 0 }
+    }
+}
+
+impl Engine {
+    pub fn dial_address(&mut self, address: SocketAddr, dialler: Dialler) -> Result<(), DialError> {
+        if self.closed {
+            return Err(DialError::Closed);
+        }
+        let route = Route::Direct(address);
+        let mut known = self.connections.values().filter(|connection| connection.route == route);
+        let lately = |heard: Instant| self.now - heard < limits::CROSSING_TIME;
+        match known.find_map(|connection| connection.peer.filter(|_| connection.heard.is_some_and(lately))) {
+            Some(peer) => drop(dialler.send(Ok(peer))),
+            None => drop(self.connect(route, Target::Address(dialler), true).ok_or(DialError::NoAnswer)?),
+        }
+        Ok(())
+    }
+
+    pub fn warm(&mut self, id: PeerId) {
+        let Some(peer) = self.peers.get_mut(&id).filter(|_| !self.banned.contains(&id)) else { return };
+        peer.warmed = true;
+        match peer.connection.and_then(|number| self.connections.get_mut(&number)) {
+            Some(connection) => connection.used = self.now,
+            None => drop(self.dials.warmed.insert(id)),
+        }
+    }
+
+    /// A call is waiting for this peer.
+    pub(super) fn hurry(&mut self, id: PeerId) {
+        match self.peers.get(&id).and_then(|peer| self.connections.get_mut(&peer.dial?)) {
+            Some(connection) => connection.hurried = true,
+            None => drop(self.dials.called.insert(id)),
+        }
+    }
+
+    /// Returns when to come back.
+    pub(super) fn start_dials(&mut self) -> Option<Instant> {
+        while !self.dials.called.is_empty() || !self.dials.warmed.is_empty() {
+            let wait = self.link.up.wait(self.now);
+            if let Some(id) = self.dials.called.first().copied() {
+                // Dials may overtake a full link by a little, or a long transfer would starve them.
+                if wait > limits::QUEUE {
+                    return Some(self.now + wait - limits::QUEUE);
+                }
+                self.dials.called.remove(&id);
+                self.dial_peer(id, true);
+            } else if self.dials.warm_due > self.now || wait > limits::QUEUE {
+                return Some(self.dials.warm_due.max(self.now + wait.saturating_sub(limits::QUEUE)));
+            } else if self.dials.warmed.pop_first().is_some_and(|id| self.dial_peer(id, false)) {
+                self.dials.warm_due = self.now + limits::WARM_PERIOD;
+            }
+        }
+        None
+    }
+
+    fn dial_peer(&mut self, id: PeerId, hurried: bool) -> bool {
+        if self.peers.get(&id).is_none_or(|peer| peer.connection.or(peer.dial).is_some()) {
+            return false;
+        }
+        let route = self.routes_to(id).first().copied();
+        let dial = route.and_then(|route| self.connect(route, Target::Peer(id), hurried));
+        self.peer_entry(id).dial = dial;
+        if dial.is_none() {
+            self.fail_waiting(id, if route.is_some() { CallError::Busy } else { CallError::Unreachable });
+        }
+        dial.is_some()
+    }
+
+    fn connect(&mut self, route: Route, target: Target, hurried: bool) -> Option<ConnectionNumber> {
+        self.make_room().then_some(())?;
+        let (handle, quic) =
+            self.endpoint.connect(self.now, self.client_config.clone(), ANYWHERE, "peer").ok()?;
+        let mut connection = Connection::new(handle, quic, route, self.now);
+        connection.dial = Some(Box::new(Dial { target, seal: None }));
+        connection.hurried = hurried;
+        let number = self.adopt(connection);
+        self.flush(number);
+        Some(number)
+    }
+
+    /// A refusal is not authenticated, so it only ends a dial by address, whose caller wants to know why.
+    pub(super) fn refused(&mut self, version: u8, seal: Seal) {
+        let quoted = |dial: &Dial| dial.seal == Some(seal) && matches!(dial.target, Target::Address(_));
+        let why = match version {
+            PROTOCOL_VERSION => DialError::WrongRun,
+            theirs => DialError::WrongVersion { ours: PROTOCOL_VERSION, theirs },
+        };
+        for number in self.connections_where(|connection| connection.dial.as_deref().is_some_and(quoted)) {
+            self.end(number, Ending::Refused(why));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! The node's socket. Every byte in or out passes here, and is counted.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use hivemesh_world::{Meter, Socket};
+
+use crate::Purpose;
+use crate::limits::HEADER_BYTES;
+use crate::pace::{Downlink, Uplink};
+use crate::wire::envelope::{Envelope, Packet, Route};
+
+pub struct Link {
+    pub up: Uplink,
+    pub down: Downlink,
+    pub envelope: Envelope,
+    socket: Arc<dyn Socket>,
+    /// By purpose, since the meter was last told.
+    sent: [u64; Purpose::ALL.len()],
+    received: [u64; Purpose::ALL.len()],
+    inner: Vec<u8>,
+    outer: Vec<u8>,
+}
+
+impl Link {
+    pub fn new(socket: Arc<dyn Socket>, secret: &[u8; 32], now: Instant) -> Self {
+        Self {
+            up: Uplink::new(now),
+            down: Downlink::new(now),
+            envelope: Envelope::new(secret),
+            socket,
+            sent: Default::default(),
+            received: Default::default(),
+            inner: Vec::new(),
+            outer: Vec::new(),
+        }
+    }
+
+    pub fn send(&mut self, now: Instant, route: Route, packet: Packet<'_>, purpose: Purpose) {
+        self.inner.clear();
+        self.envelope.write(packet, &mut self.inner);
+        let (to, bytes) = match route {
+            Route::Direct(to) => (to, &self.inner),
+            Route::Relayed(detour) => {
+                self.outer.clear();
+                self.envelope.write(Packet::Forward { to: detour.far, inner: &self.inner }, &mut self.outer);
+                (detour.relay, &self.outer)
+            }
+        };
+        self.socket.send(to, bytes);
+        self.count_sent(now, bytes.len(), purpose);
+    }
+
+    pub fn knock(&mut self, now: Instant, to: SocketAddr, nonce: [u8; 8]) {
+        self.inner.clear();
+        self.envelope.write(Packet::Knock(nonce), &mut self.inner);
+        self.socket.send_aside(to, &self.inner);
+        self.count_sent(now, self.inner.len(), Purpose::Relay);
+    }
+
+    pub fn count_received(&mut self, now: Instant, bytes: usize, purpose: Purpose) {
+        self.down.arrived(now, bytes + HEADER_BYTES);
+        self.received[purpose as usize] += (bytes + HEADER_BYTES) as u64;
+    }
+
+    pub fn report(&mut self, meter: &Meter) {
+        for (name, totals) in [("bytes_sent", &mut self.sent), ("bytes_received", &mut self.received)] {
+            for (purpose, bytes) in Purpose::ALL.into_iter().zip(std::mem::take(totals)) {
+                if bytes > 0 {
+                    meter.count(name, purpose.name(), bytes);
+                }
+            }
+        }
+    }
+
+    fn count_sent(&mut self, now: Instant, bytes: usize, purpose: Purpose) {
+        self.up.sent(now, bytes + HEADER_BYTES);
+        self.sent[purpose as usize] += (bytes + HEADER_BYTES) as u64;
+    }
+}

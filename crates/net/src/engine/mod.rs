@@ -1,0 +1,177 @@
+//! The state machine behind [`crate::Net`]. Each file adds the methods for one of its jobs.
+
+mod address;
+mod budget;
+mod calls;
+mod connection;
+mod dial;
+mod exchange;
+mod lifecycle;
+mod link;
+mod notes;
+mod peers;
+mod read;
+mod receive;
+mod relay;
+mod routes;
+mod serve;
+mod transmit;
+mod upkeep;
+mod write;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Instant;
+
+use hivemesh_ids::PeerId;
+use hivemesh_world::{Rng, Socket, World};
+use quinn_proto::{ClientConfig, Endpoint};
+use rand::Rng as _;
+
+pub use calls::{Call, CallNumber};
+pub use serve::{Handler, Request};
+
+use crate::pace::Queue;
+use crate::quic::{self, Feedback, News};
+use crate::touch::Touch;
+use crate::wire::parity::Recent;
+use crate::{NetConfig, StartError, limits};
+use address::OwnAddress;
+use budget::Budget;
+use connection::{Connection, ConnectionNumber};
+use dial::Dials;
+use exchange::{Exchange, Key};
+use link::Link;
+use peers::Peer;
+use relay::Relays;
+use serve::Service;
+use transmit::Burst;
+
+pub struct Engine {
+    /// Complete requests, for the driver to start outside the lock.
+    pub requests: Vec<Request>,
+    pub driver: Option<Waker>,
+
+    world: World,
+    config: NetConfig,
+    rng: Rng,
+    now: Instant,
+    closed: bool,
+    /// The last number given to a call or a connection.
+    serial: u64,
+
+    link: Link,
+    endpoint: Endpoint,
+    client_config: ClientConfig,
+    feedback: Feedback,
+    recent: Recent,
+
+    connections: BTreeMap<ConnectionNumber, Box<Connection>>,
+    /// By quinn's handles, which are small and are reused.
+    numbers: Vec<ConnectionNumber>,
+    timers: BTreeSet<(Instant, ConnectionNumber)>,
+    /// Connections that may have packets to send.
+    dirty: Vec<ConnectionNumber>,
+    dials: Dials,
+    peers: BTreeMap<PeerId, Peer>,
+    banned: BTreeSet<PeerId>,
+
+    calls: BTreeMap<CallNumber, Call>,
+    services: BTreeMap<u8, Service>,
+    exchanges: BTreeMap<Key, Exchange>,
+    queue: Queue<Key>,
+    budget: Budget,
+    /// Exchanges in which a long message is arriving at the pace that we grant.
+    granted: BTreeSet<Key>,
+    grant_due: Instant,
+
+    address: OwnAddress,
+    relays: Relays,
+    touch: Touch,
+    tick_due: Instant,
+
+    // Buffers that are kept only to save allocating them.
+    news: News,
+    burst: Burst,
+}
+
+impl Engine {
+    pub fn new(world: World, socket: Arc<dyn Socket>, config: NetConfig) -> Result<Self, StartError> {
+        let (now, mut rng, feedback) = (world.now(), world.rng(), Feedback::default());
+        let (endpoint, client_config) = quic::endpoint(&config.identity, &feedback, &mut rng)
+            .map_err(|why| StartError(why.to_string()))?;
+        Ok(Self {
+            requests: Vec::new(),
+            driver: None,
+            now,
+            closed: false,
+            serial: 0,
+            address: OwnAddress::new(&config.identity, socket.local_addr(), now, world.wall()),
+            link: Link::new(socket, &config.secret, now),
+            endpoint,
+            client_config,
+            feedback,
+            recent: Recent::default(),
+            connections: BTreeMap::new(),
+            numbers: Vec::new(),
+            timers: BTreeSet::new(),
+            dirty: Vec::new(),
+            dials: Dials::new(now),
+            peers: BTreeMap::new(),
+            banned: BTreeSet::new(),
+            calls: BTreeMap::new(),
+            services: BTreeMap::new(),
+            exchanges: BTreeMap::new(),
+            queue: Queue::new(),
+            budget: Budget::default(),
+            granted: BTreeSet::new(),
+            grant_due: now,
+            relays: Relays::new(now),
+            touch: Touch::new(now, world.wall(), rng.random()),
+            tick_due: now + limits::TICK,
+            news: News::default(),
+            burst: Burst::default(),
+            world,
+            config,
+            rng,
+        })
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    /// Does all that is due, and returns when more will be.
+    pub fn advance(&mut self) -> Instant {
+        while let Some(&(_, number)) = self.timers.first().filter(|(due, _)| *due <= self.now) {
+            self.timers.pop_first();
+            self.ring(number);
+        }
+        let due = [self.send_grants(), self.start_dials(), self.write_queued()];
+        self.flush_dirty();
+        let timer = self.timers.first().map(|(due, _)| *due);
+        due.into_iter().chain([timer]).flatten().fold(self.tick_due, Instant::min)
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.closed
+    }
+
+    pub fn in_touch_since(&self) -> Option<Instant> {
+        self.touch.since(self.now, self.world.wall())
+    }
+
+    pub fn link_rates(&self) -> (f64, f64) {
+        (self.link.up.rate(), self.link.down.rate())
+    }
+
+    pub fn set_upload_limit(&mut self, bytes_per_s: Option<u64>) {
+        self.link.up.set_limit(bytes_per_s);
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}

@@ -1,0 +1,178 @@
+//! From a UDP packet to a connection's events.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use bytes::BytesMut;
+use quinn_proto::{ConnectionEvent, DatagramEvent, Dir, Event, StreamEvent};
+
+use super::Engine;
+use super::connection::{ConnectionNumber, Repair};
+use crate::contact::Detour;
+use crate::quic::{self, ANYWHERE};
+use crate::wire::envelope::{PROTOCOL_VERSION, Packet, Route, Unreadable};
+use crate::{Purpose, limits};
+
+/// QUIC pads a first packet to this. Answering nothing smaller keeps us from amplifying.
+const FIRST_PACKET_BYTES: usize = 1200;
+
+impl Engine {
+    pub fn receive(&mut self, from: SocketAddr, bytes: &[u8]) {
+        let purpose = match self.link.envelope.read(bytes) {
+            Ok(Packet::Forward { to, inner }) => {
+                self.forward(from, to, inner);
+                Some(Purpose::Relay)
+            }
+            Ok(Packet::Forwarded { from: far, inner }) => {
+                let route = Route::Relayed(Detour { relay: from, far });
+                self.receive_on(route, self.link.envelope.read(inner), inner.len())
+            }
+            packet => self.receive_on(Route::Direct(from), packet, bytes.len()),
+        };
+        self.link.count_received(self.now, bytes.len(), purpose.unwrap_or(Purpose::Calls));
+    }
+
+    /// Returns what the packet was for, if that is known.
+    fn receive_on(
+        &mut self,
+        route: Route,
+        packet: Result<Packet, Unreadable>,
+        bytes: usize,
+    ) -> Option<Purpose> {
+        match packet {
+            Ok(Packet::Quic(quic)) => {
+                self.recent.remember(quic);
+                return self.receive_quic(route, quic, false);
+            }
+            Ok(Packet::Handshake { hurried, quic }) => return self.receive_quic(route, quic, hurried),
+            Ok(Packet::Parity(parity)) => {
+                // Only what could have come bare, or parity would be a way round the seal.
+                let rebuilt = self.recent.rebuild(parity)?;
+                let Ok(Packet::Quic(quic)) = self.link.envelope.read(&rebuilt) else { return None };
+                return self.receive_quic(route, quic, false);
+            }
+            Ok(Packet::Refusal { version, seal }) => self.refused(version, seal),
+            Ok(Packet::Knock(nonce)) => self.knocked(nonce),
+            Err(Unreadable::Stranger(seal))
+                if bytes >= FIRST_PACKET_BYTES && self.has_room_for_strangers() =>
+            {
+                self.link.send(
+                    self.now,
+                    route,
+                    Packet::Refusal { version: PROTOCOL_VERSION, seal },
+                    Purpose::Dht,
+                );
+            }
+            Ok(Packet::KeepAlive | Packet::Forward { .. } | Packet::Forwarded { .. }) | Err(_) => {}
+        }
+        Some(Purpose::Relay)
+    }
+
+    /// Answers to unauthenticated packets must not push members' traffic aside.
+    fn has_room_for_strangers(&self) -> bool {
+        self.link.up.wait(self.now) <= limits::QUEUE_PROBING
+    }
+
+    fn receive_quic(&mut self, route: Route, packet: &[u8], hurried: bool) -> Option<Purpose> {
+        let mut answer = Vec::new();
+        match self.endpoint.handle(self.now, ANYWHERE, None, None, BytesMut::from(packet), &mut answer)? {
+            DatagramEvent::ConnectionEvent(handle, event) => {
+                return self.deliver(*self.numbers.get(handle.0)?, route, event);
+            }
+            DatagramEvent::NewConnection(incoming) => self.accept(incoming, route, hurried),
+            DatagramEvent::Response(_) if self.has_room_for_strangers() => {
+                self.link.send(self.now, route, Packet::Quic(&answer), Purpose::Dht);
+            }
+            DatagramEvent::Response(_) => {}
+        }
+        Some(Purpose::Dht)
+    }
+
+    fn deliver(&mut self, number: ConnectionNumber, route: Route, event: ConnectionEvent) -> Option<Purpose> {
+        let connection = self.connections.get_mut(&number)?;
+        let before = connection.quic.stats().frame_rx;
+        connection.quic.handle_event(event);
+        let after = connection.quic.stats().frame_rx;
+        // QUIC counts frames only from packets that are authentic and new.
+        let elicits = quic::eliciting(&after) > quic::eliciting(&before);
+        if elicits || after.acks > before.acks {
+            self.heard_on(number, route);
+        }
+        let lost = self.take_feedback(number);
+        self.handle_events(number);
+
+        let connection = self.connections.get_mut(&number)?;
+        let purpose = connection.purpose;
+        // A reply, or more of the same message, will probably follow and can share one acknowledgement.
+        connection.unacknowledged = connection.unacknowledged.saturating_add(elicits.into());
+        let may_wait = after.stream > before.stream && after.crypto == before.crypto && !lost;
+        if may_wait && connection.unacknowledged < limits::PACKETS_PER_ACK {
+            connection.ack_due.get_or_insert(self.now + limits::ACK_DELAY);
+            self.set_timer(number);
+        } else {
+            self.mark_dirty(number);
+        }
+        Some(purpose)
+    }
+
+    /// Learns from what the last packet acknowledged. Returns whether it revealed a loss.
+    pub(super) fn take_feedback(&mut self, number: ConnectionNumber) -> bool {
+        self.feedback.take(&mut self.news);
+        let Some(connection) = self.connections.get_mut(&number) else { return false };
+        if let Some(newest) = self.news.acked.iter().map(|(sent, _)| *sent).max() {
+            let round_trip = &mut connection.round_trip;
+            round_trip.sample(self.now, self.now - newest);
+            let queued = |sent: Instant| (self.now - sent).saturating_sub(round_trip.floor());
+            for &(sent, bytes) in &self.news.acked {
+                self.link.up.acked(self.now, sent, bytes, round_trip.is_settled().then(|| queued(sent)));
+            }
+            self.link.down.acked(queued(newest));
+            self.touch.acknowledged(self.now, newest);
+        }
+        if self.news.all_acked {
+            connection.repair = Repair::default();
+        }
+        self.news.lost
+    }
+
+    pub(super) fn handle_events(&mut self, number: ConnectionNumber) {
+        while let Some(connection) = self.connections.get_mut(&number) {
+            if let Some(event) = connection.quic.poll_endpoint_events() {
+                // `end` tells the endpoint that itself.
+                if !event.is_drained()
+                    && let Some(answer) = self.endpoint.handle_event(connection.handle, event)
+                {
+                    connection.quic.handle_event(answer);
+                }
+                continue;
+            }
+            match connection.quic.poll() {
+                None => return,
+                Some(Event::Connected) => self.established(number),
+                Some(Event::ConnectionLost { reason }) => {
+                    tracing::debug!(peer = ?connection.peer, %reason, "connection lost");
+                    self.flush(number);
+                    self.end(number, reason.into());
+                }
+                Some(Event::Stream(event)) => self.handle_stream_event(number, event),
+                Some(_) => {}
+            }
+        }
+    }
+
+    fn handle_stream_event(&mut self, number: ConnectionNumber, event: StreamEvent) {
+        match event {
+            StreamEvent::Opened { dir: Dir::Uni } => self.read_notes(number),
+            StreamEvent::Readable { id } if id.dir() == Dir::Uni => self.read_notes(number),
+            StreamEvent::Opened { dir: Dir::Bi } => {
+                self.read_notes(number);
+                self.accept_requests(number);
+            }
+            StreamEvent::Readable { id } => self.read((number, id)),
+            StreamEvent::Writable { id } => self.enqueue((number, id), self.now),
+            StreamEvent::Stopped { id, .. } => self.stopped((number, id)),
+            StreamEvent::Available { dir: Dir::Bi } => self.open_waiting(number),
+            StreamEvent::Available { dir: Dir::Uni } | StreamEvent::Finished { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Which way a connection's packets go.
+//!
+//! A connection answers wherever its peer's last authentic packet came from, and prefers a direct
+//! path. So punching through routers, falling back on a relay and following a change of address all
+//! come down to sending a ping by another way.
+
+use hivemesh_ids::PeerId;
+
+use super::Engine;
+use super::connection::ConnectionNumber;
+use super::dial::Target;
+use crate::limits;
+use crate::wire::envelope::Route;
+use crate::wire::message::Note;
+
+impl Engine {
+    /// Every way that the peer's contact offers, direct first.
+    pub(super) fn routes_to(&self, id: PeerId) -> Vec<Route> {
+        let Some(contact) = self.contact_of(id) else { return Vec::new() };
+        let own = self.contact().address();
+        let relayed = contact.whereabouts().relays.into_iter().flatten().map(|detour| {
+            // A relay reaches its own lodger directly.
+            if Some(detour.relay) == own { Route::Direct(detour.far) } else { Route::Relayed(detour) }
+        });
+        contact.address().map(Route::Direct).into_iter().chain(relayed).collect()
+    }
+
+    /// A dial goes every way at once: the direct copy opens our router, and the relayed one reaches
+    /// the peer. Its answer comes directly as well, so most connections never need the relay again.
+    pub(super) fn handshake_routes(&self, number: ConnectionNumber) -> Vec<Route> {
+        let Some(connection) = self.connections.get(&number) else { return Vec::new() };
+        match (connection.dial.as_ref().map(|dial| &dial.target), connection.route) {
+            (Some(Target::Peer(id)), _) if connection.heard.is_none() => self.routes_to(*id),
+            (_, Route::Relayed(detour)) => vec![Route::Direct(detour.far), connection.route],
+            (_, direct) => vec![direct],
+        }
+    }
+
+    /// An authentic, new packet has come by `route`.
+    pub(super) fn heard_on(&mut self, number: ConnectionNumber, route: Route) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        self.touch.heard(self.now);
+        connection.asked = None;
+        let straggler = matches!((connection.route, route), (Route::Direct(_), Route::Relayed(_)))
+            && connection.heard.is_some_and(|heard| self.now - heard < limits::STRAGGLER_TIME);
+        if straggler {
+            return;
+        }
+        connection.heard = Some(self.now);
+        if std::mem::replace(&mut connection.route, route) != route && connection.peer.is_some() {
+            connection.round_trip.forget();
+            self.route_changed(number);
+        }
+    }
+
+    pub(super) fn route_changed(&mut self, number: ConnectionNumber) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        match connection.route {
+            Route::Relayed(_) => drop(connection.punch.get_or_insert((self.now, 0))),
+            Route::Direct(address) => {
+                connection.punch = None;
+                if connection.told.replace(address) != Some(address) {
+                    self.send_note(number, &Note::Seen(address));
+                }
+            }
+        }
+    }
+
+    /// Both sides do this at about the same time, so each opens its router for the other.
+    pub(super) fn punch(&mut self, number: ConnectionNumber, tries: usize) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        let Route::Relayed(detour) = connection.route else { return };
+        let wait = limits::PUNCH_WAITS[tries.min(limits::PUNCH_WAITS.len() - 1)];
+        connection.punch = Some((self.now + wait, tries + 1));
+        let published = connection.peer.and_then(|id| self.contact_of(id)?.address());
+        let others = published.filter(|address| *address != detour.far);
+        let routes: Vec<_> = [detour.far].into_iter().chain(others).map(Route::Direct).collect();
+        self.ping_over(number, &routes);
+    }
+
+    /// For a peer that may have moved or lost its relay, or after we have moved ourselves.
+    pub(super) fn try_every_route(&mut self, number: ConnectionNumber) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        let Some(id) = connection.peer else { return self.repeat_tail(number) };
+        connection.asked.get_or_insert(self.now);
+        let again = self.now + connection.patience();
+        connection.repair.due.get_or_insert(again);
+        let current = connection.route;
+        let others = self.routes_to(id).into_iter().filter(|route| *route != current);
+        self.ping_over(number, &[current].into_iter().chain(others).collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,139 @@
+//! Every limit and period of this crate, with where it came from.
+
+use std::time::Duration;
+
+const fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+const fn s(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+// Packets.
+
+/// Leaves room for a parity header inside a relay's envelope, and fits PPPoE and WireGuard links.
+pub const QUIC_PACKET_BYTES: usize = 1372;
+/// IPv4 and UDP headers, which count against a link.
+pub const HEADER_BYTES: usize = 28;
+/// Packets that one parity packet covers, so it costs a long message 6%.
+pub const PARITY_GROUP: usize = 16;
+/// Packets kept for rebuilding a lost one: 40 ms of a 50 Mbps link, twice a group's time at 10.
+pub const PARITY_MEMORY: usize = 192;
+/// From this many packets on, a message always gets parity (journal/tail-loss.md).
+pub const PARITY_PACKETS_MIN: usize = 3;
+/// Last packets that are repeated if they go unacknowledged. Bursts of loss average three.
+pub const TAIL_PACKETS: usize = 3;
+/// QUIC's default, which the peer allows for.
+pub const ACK_DELAY: Duration = ms(25);
+pub const PACKETS_PER_ACK: u8 = 16;
+/// Packets read before timers and other tasks get a turn.
+pub const PACKETS_PER_TURN: usize = 64;
+
+const _: () = assert!(QUIC_PACKET_BYTES + 4 + 4 * PARITY_GROUP + 25 <= hivemesh_world::PACKET_BYTES_MAX);
+
+// Connections.
+
+/// Room for the 4,000 hosts that a trainer may call, at about 30 KB each.
+pub const CONNECTIONS: usize = 4608;
+/// Contacts remembered: a full swarm, and its departed, several times over.
+pub const PEERS: usize = 16_384;
+/// Unfinished handshakes that others have begun. A crowd of 100 a second at 1 s round trips fits.
+pub const ARRIVALS: usize = 512;
+/// A guess until the first sample; home links average 550 ms.
+pub const ROUND_TRIP_GUESS: Duration = ms(500);
+pub const HANDSHAKE_TIME: Duration = s(10);
+/// How often a dial that somebody waits for is repeated; just over the longest usual round trip.
+pub const REDIAL_PERIOD: Duration = ms(1100);
+/// Connecting ahead at this pace takes 4% of a core and a quarter of the slowest uplink.
+pub const WARM_PERIOD: Duration = ms(10);
+/// Two dials this close are a crossing, not a restart.
+pub const CROSSING_TIME: Duration = s(5);
+/// A connection that hears nothing for this long, though it asks, is given up.
+pub const SILENCE_MAX: Duration = s(20);
+/// How long a peer that we gave up on counts as silent, unless news of it comes.
+pub const SILENCE_MEMORY: Duration = s(60);
+/// Idle time before a connection is closed: made for one errand, or worth keeping warm.
+pub const IDLE_ERRAND: Duration = s(60);
+pub const IDLE_WARM: Duration = s(300);
+pub const TICK: Duration = s(1);
+
+// Calls.
+
+/// Calls in flight on a connection. Each allowed one costs memory, so the limit grows with demand.
+pub const STREAMS_FIRST: u32 = 56;
+pub const STREAMS: u32 = 1024;
+pub const NOTE_STREAMS: u32 = 24;
+/// Twice the largest note, a greeting with IPv6 relays.
+pub const NOTE_BYTES: usize = 512;
+/// What a peer may send before we have agreed to any of it.
+pub const WINDOW_FIRST_BYTES: u32 = 1 << 20;
+/// Two and a half round trips of 1 s at 50 Mbps.
+pub const WINDOW_BYTES: u32 = 16 << 20;
+/// Requests being read or served, and replies waiting to leave. A full expert with Adam is 35 MB.
+pub const HELD_BYTES_PER_PEER: usize = 48 << 20;
+pub const HELD_BYTES: usize = 192 << 20;
+/// Added to each request's size, so that the limits on bytes also bound the number of handlers.
+pub const HANDLER_BYTES: usize = 16 << 10;
+/// This node's own calls: eight rounds to 4,000 hosts.
+pub const CALLS: usize = 32_768;
+/// No exchange is kept for longer, whatever time its caller claims to have.
+pub const CALL_TIME: Duration = s(600);
+/// Replies this short, such as refusals, overtake their class.
+pub const SHORT_REPLY_BYTES: usize = 160;
+
+// Pacing (journal/pacer.md).
+
+/// The slowest link that we plan for, in bytes a second. Estimates start here.
+pub const RATE_GUESS: f64 = 1_250_000.0;
+pub const RATE_MIN: f64 = 16_000.0;
+/// Of the estimate, so that a small error drains rather than builds a queue.
+pub const RATE_USED: f64 = 0.96;
+/// How much may stand in the link's queue, usually and while probing. Routers hold 200 ms or more.
+pub const QUEUE: Duration = ms(20);
+pub const QUEUE_PROBING: Duration = ms(110);
+pub const PROBE_TIME: Duration = ms(160);
+pub const PROBE_PERIOD: Duration = ms(640);
+/// Replies are spread out by their different round trips, so more may be due at once than would fit.
+pub const BOOKING_SLACK: Duration = ms(250);
+/// Shares of a full link for control, calls and bulk.
+pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 1.0];
+/// What one message may send in a turn: one parity group.
+pub const TURN_BYTES: usize = (PARITY_GROUP - 1) * (QUIC_PACKET_BYTES - 32);
+/// What a message of each class may send before it has to keep to the pace that its receiver grants.
+pub const UNSCHEDULED_BYTES: [usize; 3] = [256 << 10, 256 << 10, 40 << 10];
+pub const GRANT_PERIOD: Duration = ms(250);
+/// Of a downlink, what long transfers get however many calls there are.
+pub const GRANT_SHARE_MIN: f64 = 0.15;
+
+// Routers (journal/nat.md).
+
+/// Routers forget a path after as little as 30 s, and one keep-alive may be lost.
+pub const KEEP_ALIVE_PERIOD: Duration = s(12);
+/// The waits between tries at a direct path. The last repeats.
+pub const PUNCH_WAITS: [Duration; 5] = [ms(300), ms(700), ms(1500), s(4), s(60)];
+/// A relayed packet this soon after a direct one is a straggler, not a change of route.
+pub const STRAGGLER_TIME: Duration = s(1);
+/// Bursts of loss average three packets.
+pub const KNOCKS: usize = 6;
+/// A node that seems unreachable tests again, soon at first.
+pub const RETEST_FIRST: Duration = s(3);
+pub const RETEST_LAST: Duration = s(120);
+/// How often a node asks its relays to go on, which is also how it learns that one has died.
+pub const LODGING_PERIOD: Duration = s(4);
+pub const LODGING_TIME: Duration = s(40);
+/// With one node in ten reachable, a relay has 18 lodgers.
+pub const LODGERS: usize = 64;
+/// Of its uplink, the most that a relay gives to others, and for how long a burst may exceed that.
+pub const RELAY_SHARE: f64 = 0.4;
+pub const RELAY_BURST: Duration = ms(250);
+
+// Sleep.
+
+/// A shorter gap can't be told from a retransmission at a 1 s round trip.
+pub const SLEEP_MIN: Duration = s(3);
+/// How often one peer's word is taken that we slept, within [`ALARM_MEMORY`].
+pub const ALARMS_PER_PEER: u8 = 4;
+pub const ALARM_MEMORY: Duration = s(300);
+/// Hearing nobody for this long, with several peers silent, means that we are the one cut off.
+pub const CUT_OFF_TIME: Duration = s(8);

@@ -1,0 +1,121 @@
+//! Learns the downlink's rate from how fast packets arrive, and shares it out: replies are booked
+//! before their requests leave, and long transfers are granted what is left.
+
+use std::time::{Duration, Instant};
+
+use super::Shaper;
+use super::estimate::Estimate;
+use crate::limits::{BOOKING_SLACK, GRANT_SHARE_MIN, RATE_USED};
+
+const SLOT: Duration = Duration::from_millis(32);
+const SLOTS: usize = 16;
+const SHORT_WINDOW: usize = 4;
+/// Added to every window, for jitter.
+const MARGIN: Duration = Duration::from_millis(16);
+/// Acknowledgements that are all this late have stood in a queue, perhaps ours.
+const CONGESTED: Duration = Duration::from_millis(100);
+
+pub struct Downlink {
+    estimate: Estimate,
+    bookings: Shaper,
+    /// Bytes that arrived, newest slot first: in all, and as part of granted transfers.
+    arrived: [usize; SLOTS],
+    granted: [usize; SLOTS],
+    slot_ends: Instant,
+    second: Second,
+}
+
+/// Since the last tick.
+#[derive(Default)]
+struct Second {
+    bytes: usize,
+    best_rate: f64,
+    pressed: bool,
+    acks: u32,
+    late_acks: u32,
+}
+
+impl Downlink {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            estimate: Estimate::default(),
+            bookings: Shaper::new(now),
+            arrived: [0; SLOTS],
+            granted: [0; SLOTS],
+            slot_ends: now + SLOT,
+            second: Second::default(),
+        }
+    }
+
+    pub fn rate(&self) -> f64 {
+        self.estimate.rate() * RATE_USED
+    }
+
+    pub fn arrived(&mut self, now: Instant, bytes: usize) {
+        self.advance(now);
+        self.arrived[0] += bytes;
+        self.second.bytes += bytes;
+    }
+
+    /// Says that `bytes` of what just arrived were sent at a granted pace.
+    pub fn count_granted(&mut self, bytes: usize) {
+        self.granted[0] += bytes;
+    }
+
+    pub fn acked(&mut self, queued: Duration) {
+        self.second.acks += 1;
+        self.second.late_acks += u32::from(queued > CONGESTED);
+    }
+
+    /// How long a request has to wait for its reply to find room.
+    pub fn wait(&self, now: Instant) -> Duration {
+        self.bookings.queue(now).saturating_sub(BOOKING_SLACK)
+    }
+
+    pub fn book(&mut self, now: Instant, bytes: usize) {
+        self.second.pressed |= !self.wait(now).is_zero();
+        self.bookings.charge(now, bytes, self.rate());
+    }
+
+    /// Bytes a second for each of so many senders of long messages.
+    pub fn grant(&mut self, now: Instant, senders: usize) -> f64 {
+        self.advance(now);
+        self.second.pressed = true;
+        let others = self.arrived.iter().sum::<usize>().saturating_sub(self.granted.iter().sum());
+        let left = self.rate() - others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
+        left.max(self.rate() * GRANT_SHARE_MIN) / senders.max(1) as f64
+    }
+
+    /// Call it once a second. A full link shows as a steady rate with a standing queue.
+    pub fn tick(&mut self) {
+        let Second { bytes, best_rate, pressed, acks, late_acks } = std::mem::take(&mut self.second);
+        if pressed && late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate {
+            self.estimate.trial(best_rate);
+        }
+    }
+
+    fn advance(&mut self, now: Instant) {
+        if now < self.slot_ends {
+            return;
+        }
+        let rate = f64::max(rate_over(&self.arrived[..SHORT_WINDOW]), rate_over(&self.arrived));
+        self.estimate.sample(rate);
+        self.second.best_rate = self.second.best_rate.max(rate);
+
+        let passed = ((now - self.slot_ends).as_micros() / SLOT.as_micros()) as usize + 1;
+        self.slot_ends = if passed < SLOTS { self.slot_ends + SLOT * passed as u32 } else { now + SLOT };
+        for slots in [&mut self.arrived, &mut self.granted] {
+            slots.rotate_right(passed.min(SLOTS));
+            slots[..passed.min(SLOTS)].fill(0);
+        }
+    }
+}
+
+/// A process that was kept from its socket reads a backlog in one slot, so the fullest slot is
+/// counted as no fuller than the next.
+fn rate_over(slots: &[usize]) -> f64 {
+    let (most, next) =
+        slots.iter().fold((0, 0), |(most, next), &bytes| (bytes.max(most), bytes.min(most).max(next)));
+    let bytes = slots.iter().sum::<usize>() - most + next;
+    bytes as f64 / (SLOT * slots.len() as u32 + MARGIN).as_secs_f64()
+}

@@ -1,0 +1,168 @@
+//! Learns the uplink's rate from acknowledgements on all connections together.
+//!
+//! A packet acknowledged at time `t` had left our link by `t` less its connection's shortest round
+//! trip, and so had everything sent before it, to anyone. Bytes over that time are a lower bound on
+//! the rate. A slow peer only loosens its own bounds; whenever our own link had a queue, the bound
+//! through the best peer is exact.
+
+use std::time::{Duration, Instant};
+
+use super::estimate::Estimate;
+use super::{Shaper, time_for};
+use crate::limits::{HEADER_BYTES, RATE_MIN, RATE_USED};
+
+const SLOT: Duration = Duration::from_millis(16);
+/// Four seconds, by when every acknowledgement that will come has come.
+const SLOTS: u64 = 256;
+const SLOTS_A_SECOND: u64 = 64;
+/// Short windows catch a probe; long ones are exact in spite of jitter.
+const WINDOWS: [u64; 3] = [6, 16, 48];
+/// Added to every window, for the error in a shortest round trip.
+const MARGIN: Duration = Duration::from_millis(12);
+/// How often the bounds are worked out while the link is in demand.
+const REVIEW_SLOTS: u64 = 4;
+
+pub struct Uplink {
+    estimate: Estimate,
+    limit: Option<f64>,
+    shaper: Shaper,
+    origin: Instant,
+    slots: Vec<Slot>,
+    pressed: Option<u64>,
+    reviewed: u64,
+}
+
+/// What was sent in one [`SLOT`] of time.
+#[derive(Clone, Copy, Default)]
+struct Slot {
+    number: u64,
+    sent: usize,
+    /// Of `sent`, the bytes for which an acknowledgement is due.
+    tracked: usize,
+    acked: usize,
+    /// By when the link had finished with all earlier slots.
+    reached: Option<Instant>,
+    /// More was waiting than the estimate allowed.
+    pressed: bool,
+}
+
+impl Uplink {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            estimate: Estimate::default(),
+            limit: None,
+            shaper: Shaper::new(now),
+            origin: now,
+            slots: vec![Slot::default(); SLOTS as usize],
+            pressed: None,
+            reviewed: 0,
+        }
+    }
+
+    /// Bytes a second at which the node sends.
+    pub fn rate(&self) -> f64 {
+        (self.estimate.rate() * RATE_USED).min(self.limit.unwrap_or(f64::MAX))
+    }
+
+    pub fn set_limit(&mut self, bytes_per_s: Option<u64>) {
+        self.limit = bytes_per_s.map(|limit| (limit as f64).max(RATE_MIN / 4.0));
+    }
+
+    pub fn wait(&self, now: Instant) -> Duration {
+        self.shaper.wait(now)
+    }
+
+    /// How long `bytes` more would take to leave, behind what has been sent.
+    pub fn delay(&self, now: Instant, bytes: usize) -> Duration {
+        self.shaper.queue(now) + time_for(bytes, self.rate())
+    }
+
+    pub fn sent(&mut self, now: Instant, bytes: usize) {
+        self.shaper.charge(now, bytes, self.rate());
+        self.slot_at(self.number(now)).sent += bytes;
+    }
+
+    pub fn expect_ack(&mut self, now: Instant, quic_bytes: usize) {
+        self.slot_at(self.number(now)).tracked += quic_bytes + HEADER_BYTES;
+    }
+
+    /// Says that something has to wait until `until`.
+    pub fn press(&mut self, now: Instant, until: Instant) {
+        if self.limit.is_none_or(|limit| limit > self.rate()) {
+            let first = self.number(now);
+            self.pressed = Some(first);
+            (first..=self.number(until).min(first + 8))
+                .for_each(|number| self.slot_at(number).pressed = true);
+        }
+    }
+
+    /// `queued` is how much longer than its connection's shortest round trip the packet took.
+    pub fn acked(&mut self, now: Instant, sent: Instant, quic_bytes: usize, queued: Option<Duration>) {
+        let (number, current) = (self.number(sent), self.number(now));
+        let slot = &mut self.slots[(number % SLOTS) as usize];
+        if slot.number == number {
+            slot.acked += quic_bytes + HEADER_BYTES;
+            slot.reached = [slot.reached, queued.map(|queued| sent + queued)].into_iter().flatten().min();
+        }
+        let in_demand = self.pressed.is_some_and(|pressed| current < pressed + SLOTS);
+        if in_demand && current >= self.reviewed + REVIEW_SLOTS {
+            self.reviewed = current;
+            self.estimate.sample(self.best_bound(current.saturating_sub(2 * SLOTS_A_SECOND), current));
+        }
+    }
+
+    /// Call it once a second. It judges the second that ended two seconds ago.
+    pub fn tick(&mut self, now: Instant) {
+        let Some(first) = self.number(now).checked_sub(3 * SLOTS_A_SECOND) else { return };
+        let second = || (first..first + SLOTS_A_SECOND).map(|number| self.slot(number));
+        if (second().filter(|slot| slot.pressed).count() as u64) < SLOTS_A_SECOND * 3 / 4 {
+            return;
+        }
+        let (tracked, acked) = second().fold((0, 0), |sum, slot| (sum.0 + slot.tracked, sum.1 + slot.acked));
+        let bound = self.best_bound(first, self.number(now));
+        match acked * 100 / tracked.max(1) {
+            // Cut off, which says nothing about the link's rate.
+            0..3 => {}
+            3..80 => self.estimate.overflow(bound),
+            _ => self.estimate.trial(bound),
+        }
+    }
+
+    /// The best lower bound from windows that end in these slots.
+    fn best_bound(&self, first: u64, last: u64) -> f64 {
+        let start = first.saturating_sub(WINDOWS[WINDOWS.len() - 1]);
+        let mut delivered_before = vec![0.0];
+        let mut best = 0.0;
+        for number in start..=last {
+            let slot = self.slot(number);
+            let total = delivered_before[(number - start) as usize];
+            if let Some(reached) = slot.reached.filter(|_| number >= first) {
+                for begin in WINDOWS.iter().filter_map(|window| number.checked_sub(*window)) {
+                    let bytes = total - delivered_before[(begin - start) as usize];
+                    let began = self.origin + Duration::from_micros(SLOT.as_micros() as u64 * begin);
+                    best = f64::max(best, bytes / (reached - began + MARGIN).as_secs_f64());
+                }
+            }
+            // Acknowledgements, parity and relayed packets are taken to fare as the others did.
+            let share = if slot.tracked == 0 { 1.0 } else { slot.acked as f64 / slot.tracked as f64 };
+            delivered_before.push(total + slot.sent as f64 * share.min(1.0));
+        }
+        best
+    }
+
+    fn number(&self, time: Instant) -> u64 {
+        ((time - self.origin).as_micros() / SLOT.as_micros()) as u64
+    }
+
+    fn slot(&self, number: u64) -> Slot {
+        Some(self.slots[(number % SLOTS) as usize]).filter(|slot| slot.number == number).unwrap_or_default()
+    }
+
+    fn slot_at(&mut self, number: u64) -> &mut Slot {
+        let slot = &mut self.slots[(number % SLOTS) as usize];
+        if slot.number != number {
+            *slot = Slot { number, ..Slot::default() };
+        }
+        slot
+    }
+}

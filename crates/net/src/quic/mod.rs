@@ -1,0 +1,104 @@
+//! quinn's state machines, set up for long, lossy links and thousands of mostly idle connections.
+
+mod feedback;
+mod tls;
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_world::Rng;
+use parking_lot::Mutex;
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    ClientConfig, ConnectionId, ConnectionIdGenerator, Endpoint, EndpointConfig, FrameStats, NoneTokenStore,
+    ServerConfig, TransportConfig,
+};
+use rand::{Rng as _, SeedableRng};
+use ring::hmac;
+
+pub use feedback::{Feedback, News};
+pub use tls::peer_of;
+
+use crate::{Identity, limits};
+
+/// The address that QUIC is told every peer has. It finds connections by their ids, which leaves
+/// the engine free to move one between addresses and relays without QUIC starting over.
+pub const ANYWHERE: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1)), 1);
+
+pub fn endpoint(
+    identity: &Identity,
+    feedback: &Feedback,
+    rng: &mut Rng,
+) -> Result<(Endpoint, ClientConfig), Box<dyn std::error::Error>> {
+    let (client_tls, server_tls) = tls::configs(identity)?;
+    let transport = Arc::new(transport(feedback));
+
+    let mut server = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(server_tls)?));
+    server.transport_config(transport.clone()).migration(false).validation_token.sent(0);
+
+    let first_ids = Mutex::new(Rng::from_rng(rng));
+    let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(client_tls)?));
+    client
+        .transport_config(transport)
+        .token_store(Arc::new(NoneTokenStore))
+        .initial_dst_cid_provider(Arc::new(move || ConnectionId::new(&first_ids.lock().random::<[u8; 8]>())));
+
+    // The same in every life, so that after a restart we can tell old peers to reconnect at once.
+    let reset_key = blake3::derive_key("hivemesh stateless reset", &identity.seed());
+    let mut config = EndpointConfig::new(Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &reset_key)));
+    let ids = ShortIds(Rng::from_rng(rng));
+    config
+        .cid_generator(move || Box::new(ids.clone()))
+        .grease_quic_bit(false)
+        .min_reset_interval(Duration::ZERO);
+    Ok((Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, Some(rng.random())), client))
+}
+
+fn transport(feedback: &Feedback) -> TransportConfig {
+    let mut config = TransportConfig::default();
+    config
+        .congestion_controller_factory(Arc::new(feedback.clone()))
+        .initial_rtt(limits::ROUND_TRIP_GUESS)
+        .initial_mtu(limits::QUIC_PACKET_BYTES as u16)
+        .min_mtu(limits::QUIC_PACKET_BYTES as u16)
+        .mtu_discovery_config(None)
+        .max_idle_timeout(None)
+        .max_concurrent_bidi_streams(limits::STREAMS_FIRST.into())
+        .max_concurrent_uni_streams(limits::NOTE_STREAMS.into())
+        .receive_window(limits::WINDOW_FIRST_BYTES.into())
+        .stream_receive_window(limits::WINDOW_BYTES.into())
+        .send_window(limits::WINDOW_BYTES.into())
+        .send_fairness(false)
+        .datagram_receive_buffer_size(None)
+        .allow_spin(false);
+    config
+}
+
+/// How many of these frames call for an acknowledgement, of the kinds that we wait for.
+pub fn eliciting(frames: &FrameStats) -> u64 {
+    frames.stream
+        + frames.crypto
+        + frames.ping
+        + frames.immediate_ack
+        + frames.reset_stream
+        + frames.stop_sending
+}
+
+/// Four bytes on every packet, drawn from the node's seed.
+#[derive(Clone)]
+struct ShortIds(Rng);
+
+impl ConnectionIdGenerator for ShortIds {
+    fn generate_cid(&mut self) -> ConnectionId {
+        ConnectionId::new(&self.0.random::<[u8; 4]>())
+    }
+
+    fn cid_len(&self) -> usize {
+        4
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}

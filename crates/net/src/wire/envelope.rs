@@ -1,0 +1,196 @@
+//! What a UDP packet is, by its first byte.
+//!
+//! Nearly all are bare QUIC. Handshakes are sealed with the run's secret: the seal covers each
+//! side's fresh key share, so it proves membership with no extra round trip, and a replay is useless
+//! to anyone but the holder of that share. Strangers are turned away before any costly cryptography.
+
+use std::net::SocketAddr;
+
+use crate::contact::Detour;
+
+/// Raised whenever nodes of the old and the new code could misunderstand each other.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+// `HANDSHAKE` and `REFUSAL` must keep their first fields in every version.
+const HANDSHAKE: u8 = 1;
+const REFUSAL: u8 = 2;
+const PARITY: u8 = 3;
+const FORWARD: u8 = 4;
+const FORWARDED: u8 = 5;
+const KNOCK: u8 = 6;
+const KEEP_ALIVE: u8 = 7;
+
+pub type Seal = [u8; 16];
+
+/// Where a peer's packets come from and go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    Direct(SocketAddr),
+    Relayed(Detour),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Packet<'a> {
+    /// QUIC on an established connection.
+    Quic(&'a [u8]),
+    /// QUIC's handshake. `hurried` says that a call is waiting for it.
+    Handshake {
+        hurried: bool,
+        quic: &'a [u8],
+    },
+    /// Answers the [`Unreadable::Stranger`] that had this seal.
+    Refusal {
+        version: u8,
+        seal: Seal,
+    },
+    Parity(&'a [u8]),
+    /// Asks a relay to pass `inner` on.
+    Forward {
+        to: SocketAddr,
+        inner: &'a [u8],
+    },
+    Forwarded {
+        from: SocketAddr,
+        inner: &'a [u8],
+    },
+    /// Sent from a port that the receiver never wrote to, to see if its router lets it in.
+    Knock([u8; 8]),
+    KeepAlive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unreadable {
+    /// A handshake from another run or version.
+    Stranger(Seal),
+    Noise,
+}
+
+/// Reads and writes one run's packets.
+pub struct Envelope {
+    key: [u8; 32],
+}
+
+impl Envelope {
+    pub fn new(secret: &[u8; 32]) -> Self {
+        Self { key: blake3::derive_key("hivemesh envelope", secret) }
+    }
+
+    pub fn write(&self, packet: Packet<'_>, out: &mut Vec<u8>) {
+        let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
+        match packet {
+            Packet::Quic(quic) => put(&[quic]),
+            Packet::Handshake { hurried, quic } => {
+                put(&[&[HANDSHAKE, PROTOCOL_VERSION], &self.seal::<16>(quic), &[hurried.into()], quic]);
+            }
+            Packet::Refusal { version, seal } => put(&[&[REFUSAL, version], &seal]),
+            Packet::Parity(parity) => put(&[&[PARITY], parity]),
+            Packet::Forward { to, inner } => self.write_relayed(FORWARD, to, inner, out),
+            Packet::Forwarded { from, inner } => self.write_relayed(FORWARDED, from, inner, out),
+            Packet::Knock(nonce) => put(&[&[KNOCK], &nonce]),
+            Packet::KeepAlive => put(&[&[KEEP_ALIVE]]),
+        }
+    }
+
+    pub fn read<'a>(&self, bytes: &'a [u8]) -> Result<Packet<'a>, Unreadable> {
+        let packet = match bytes {
+            [0x40..0x80, ..] => Some(Packet::Quic(bytes)),
+            [HANDSHAKE, version, rest @ ..] => return self.read_handshake(*version, rest),
+            [REFUSAL, version, seal @ ..] => {
+                seal.try_into().ok().map(|seal| Packet::Refusal { version: *version, seal })
+            }
+            [PARITY, parity @ ..] => Some(Packet::Parity(parity)),
+            [FORWARD, rest @ ..] => self.read_relayed(rest).map(|(to, inner)| Packet::Forward { to, inner }),
+            [FORWARDED, rest @ ..] => {
+                self.read_relayed(rest).map(|(from, inner)| Packet::Forwarded { from, inner })
+            }
+            [KNOCK, nonce @ ..] => nonce.try_into().ok().map(Packet::Knock),
+            [KEEP_ALIVE] => Some(Packet::KeepAlive),
+            _ => None,
+        };
+        packet.ok_or(Unreadable::Noise)
+    }
+
+    pub fn seal<const BYTES: usize>(&self, bytes: &[u8]) -> [u8; BYTES] {
+        let hash = blake3::keyed_hash(&self.key, bytes);
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    fn read_handshake<'a>(&self, version: u8, rest: &'a [u8]) -> Result<Packet<'a>, Unreadable> {
+        let Some((&seal, [hurried, quic @ ..])) = rest.split_first_chunk() else {
+            return Err(Unreadable::Noise);
+        };
+        // Compared as one number, in constant time.
+        if version != PROTOCOL_VERSION || u128::from_le_bytes(seal) != u128::from_le_bytes(self.seal(quic)) {
+            return Err(Unreadable::Stranger(seal));
+        }
+        Ok(Packet::Handshake { hurried: *hurried != 0, quic })
+    }
+
+    fn write_relayed(&self, tag: u8, far: SocketAddr, inner: &[u8], out: &mut Vec<u8>) {
+        out.extend([tag, 0, 0, 0, 0]);
+        let start = out.len();
+        postcard::to_io(&far, &mut *out).expect("an address always encodes");
+        out.extend_from_slice(inner);
+        let seal = self.relay_seal(&out[start..]);
+        out[start - 4..start].copy_from_slice(&seal);
+    }
+
+    fn read_relayed<'a>(&self, bytes: &'a [u8]) -> Option<(SocketAddr, &'a [u8])> {
+        let (seal, rest) = bytes.split_first_chunk()?;
+        (*seal == self.relay_seal(rest)).then(|| postcard::take_from_bytes(rest).ok())?
+    }
+
+    /// Only keeps strangers from spending a relay's budget, so one block of hashing is enough.
+    fn relay_seal(&self, bytes: &[u8]) -> [u8; 4] {
+        self.seal(&bytes[..bytes.len().min(64)])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn written(envelope: &Envelope, packet: Packet<'_>) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        envelope.write(packet, &mut bytes);
+        bytes
+    }
+
+    proptest! {
+        #[test]
+        fn packets_read_back(inner: Vec<u8>, ip: std::net::IpAddr, port: u16, seal: Seal, nonce: [u8; 8]) {
+            let (envelope, address, inner) = (Envelope::new(&[1; 32]), (ip, port).into(), &inner[..]);
+            for packet in [
+                Packet::Handshake { hurried: true, quic: inner },
+                Packet::Refusal { version: 9, seal },
+                Packet::Parity(inner),
+                Packet::Forward { to: address, inner },
+                Packet::Forwarded { from: address, inner },
+                Packet::Knock(nonce),
+                Packet::KeepAlive,
+            ] {
+                let bytes = written(&envelope, packet);
+                prop_assert_eq!(envelope.read(&bytes), Ok(packet));
+            }
+        }
+
+        #[test]
+        fn nothing_made_without_the_secret_passes_for_a_member(tag in 0..9u8, rest: Vec<u8>) {
+            let (ours, theirs) = (Envelope::new(&[1; 32]), Envelope::new(&[2; 32]));
+            let to = ([10, 0, 0, 1], 1).into();
+            for bytes in [
+                [&[tag, PROTOCOL_VERSION], &rest[..]].concat(),
+                written(&theirs, Packet::Handshake { hurried: false, quic: &rest }),
+                written(&theirs, Packet::Forward { to, inner: &rest }),
+            ] {
+                let sealed = matches!(
+                    ours.read(&bytes),
+                    Ok(Packet::Handshake { .. } | Packet::Forward { .. } | Packet::Forwarded { .. })
+                );
+                prop_assert!(!sealed);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What QUIC's streams carry. A call is one two-way stream, with a head and a body each way.
+//! A note, which is this crate's own business, is one one-way stream.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::contact::Contact;
+use crate::touch::Stamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub subject: Subject,
+    pub stamp: Stamp,
+    pub body_bytes: u32,
+}
+
+/// Above any head's encoding.
+pub const HEAD_BYTES_MAX: usize = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    Request { method: u8, time_left_ms: u32 },
+    Reply,
+    Refused(Refusal),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    Busy,
+    Unserved,
+    TooLarge,
+    Malformed,
+    /// The request was served, but its reply could not have arrived in time.
+    TooLate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// The sender's contact: first on every connection, and again when it changes.
+    Hello(Box<Contact>),
+    /// A contact from the receiver's earlier life, which outranks the one that it just sent.
+    Outranked(Box<Contact>),
+    /// Where the receiver's packets come from.
+    Seen(SocketAddr),
+    /// Bytes a second at which to send long messages.
+    Grant(u32),
+    /// Please send this from another port.
+    Knock([u8; 8]),
+    /// Please relay for me, or go on doing so.
+    Lodge,
+    /// The address for which the sender now relays, or none if it won't.
+    Lodged(Option<SocketAddr>),
+}
+
+/// Why a connection is closed, as QUIC's application error code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Farewell {
+    /// Nothing is wrong; connect again when need be.
+    Idle = 0,
+    Leaving = 1,
+    Banned = 2,
+    Misbehaved = 3,
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("this crate's own messages always encode")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn heads_fit_their_bound_and_read_back(method: u8, time_left_ms: u32, body_bytes: u32) {
+            let subject = Subject::Request { method, time_left_ms };
+            let head = Head { subject, stamp: Stamp::default(), body_bytes };
+            let bytes = encode(&head);
+            prop_assert!(bytes.len() <= HEAD_BYTES_MAX);
+            prop_assert_eq!(postcard::from_bytes(&bytes), Ok(head));
+        }
+
+        #[test]
+        fn noise_never_makes_an_authentic_contact(tag in 0..8u8, rest in prop::collection::vec(0..2u8, 0..300)) {
+            if let Ok(Note::Hello(contact)) = postcard::from_bytes(&[&[tag], &rest[..]].concat()) {
+                prop_assert!(!contact.is_authentic());
+            }
+        }
+    }
+}

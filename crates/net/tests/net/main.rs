@@ -1,0 +1,4 @@
+//! The network layer from outside, on virtual time.
+
+mod calls;
+mod support;
