@@ -1,0 +1,200 @@
+//! One group of parts' share of a history, in a compact form that doesn't depend on the order of its lines.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use hivemesh_ids::Version;
+use indexmap::IndexSet;
+use memchr::memmem::Finder;
+
+use crate::WitnessError;
+use crate::outages::{FaultLine, Outages};
+use crate::record::line::{Join, Line, Op, version};
+use crate::record::store::Volume;
+
+/// Stands for a string from the history; [`Facts::text`] gives it back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name(u32);
+
+pub struct Ask {
+    pub call: (Name, Op),
+    pub node: Name,
+    pub t: f64,
+}
+
+pub struct Call {
+    pub call: (Name, Op),
+    pub client: Name,
+    pub node: Name,
+    pub t0: f64,
+    pub t1: f64,
+    pub outcome: Name,
+    pub version: Option<Version>,
+}
+
+/// A step, or a new owner: the two ways in which a version comes to be.
+pub struct Birth {
+    pub node: Name,
+    pub t: f64,
+    pub parent: Option<Version>,
+    pub version: Version,
+    pub weights: Name,
+    pub gradients: Vec<(Name, Version)>,
+}
+
+pub struct Saved {
+    pub t: f64,
+    pub version: Version,
+    pub weights: Name,
+    pub holders: Vec<Name>,
+}
+
+#[derive(Default)]
+pub struct Part {
+    pub asks: Vec<Ask>,
+    pub calls: Vec<Call>,
+    pub steps: Vec<Birth>,
+    pub owns: Vec<Birth>,
+    /// By version and weights: who synced them, and when.
+    pub stored: BTreeMap<(Version, Name), Vec<(Name, f64)>>,
+    pub saves: Vec<Saved>,
+    pub reported_lost: Vec<Version>,
+    /// Every hash that any line gave to each version.
+    pub hashes: BTreeMap<Version, Vec<Name>>,
+    pub joins: Vec<Join>,
+}
+
+pub struct Lookup {
+    pub t0: f64,
+    pub t1: f64,
+    pub hosts: Vec<Name>,
+}
+
+#[derive(Default)]
+pub struct Facts {
+    names: IndexSet<String>,
+    pub parts: BTreeMap<String, Part>,
+    /// This group's share of all parts' gradients, by id: each with its step's part, version and time.
+    pub applied: Vec<(Name, Name, Version, f64)>,
+    pub lookups: Vec<Lookup>,
+    pub outages: Outages,
+}
+
+/// One of `count` shares of the parts, and of the gradients' ids. The first also takes the lookups.
+#[derive(Clone, Copy)]
+pub struct Group {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl Group {
+    fn has(self, name: &[u8]) -> bool {
+        self.count == 1
+            || BuildHasherDefault::<DefaultHasher>::new().hash_one(name) % self.count == self.index
+    }
+
+    fn part(self, parts: &mut BTreeMap<String, Part>, name: String) -> Option<&mut Part> {
+        self.has(name.as_bytes()).then(|| parts.entry(name).or_default())
+    }
+}
+
+impl Facts {
+    pub fn read(volumes: &[Volume], group: Group) -> Result<Self, WitnessError> {
+        // Most lines are calls to other groups' parts, and finding that out is far cheaper than parsing them.
+        let (part, gradients) = (Finder::new(r#""part":""#), Finder::new(r#""gradients""#));
+        let wanted = |line: &[u8]| {
+            let name =
+                part.find(line).and_then(|at| line[at + part.needle().len()..].split(|&b| b == b'"').next());
+            name.is_none_or(|name| group.has(name)) || gradients.find(line).is_some()
+        };
+        let (mut facts, mut faults) = (Self::default(), Vec::new());
+        for volume in volumes {
+            volume.read(0, wanted, |line| _ = facts.take(line, group, &mut faults))?;
+        }
+        facts.outages = Outages::new(faults);
+        for part in facts.parts.values_mut() {
+            part.calls.sort_by(|a, b| a.t1.total_cmp(&b.t1));
+            part.owns.sort_by_key(|own| own.version);
+            part.saves.sort_by(|a, b| a.version.cmp(&b.version).then(a.t.total_cmp(&b.t)));
+        }
+        Ok(facts)
+    }
+
+    pub fn text(&self, name: Name) -> &str {
+        &self.names[name.0 as usize]
+    }
+
+    /// `None` if the line is about another group's part.
+    fn take(&mut self, line: Line, group: Group, faults: &mut Vec<FaultLine>) -> Option<()> {
+        let Self { names, parts, applied, lookups, .. } = self;
+        let mut name = |text: String| Name(names.insert_full(text).0 as u32);
+        match line {
+            Line::Ask { node, part, op, id, t, .. } => {
+                group.part(parts, part)?.asks.push(Ask { call: (name(id), op), node: name(node), t });
+            }
+            Line::Call { client, node, part, op, id, t0, t1, outcome, version: shown, weights } => {
+                let (part, version) = (group.part(parts, part)?, shown.map(version));
+                if let Some((version, weights)) = version.zip(weights) {
+                    part.hashed(version, name(weights));
+                }
+                let (client, node, outcome) = (name(client), name(node), name(outcome));
+                part.calls.push(Call { call: (name(id), op), client, node, t0, t1, outcome, version });
+            }
+            Line::Step { node, part, t, parent, version: made, weights, gradients, .. } => {
+                let (made, gradients) = (version(made), gradients.unwrap_or_default());
+                for (id, _) in gradients.iter().filter(|(id, _)| group.has(id.as_bytes())) {
+                    applied.push((name(id.clone()), name(part.clone()), made, t));
+                }
+                let part = group.part(parts, part)?;
+                let gradients = gradients.into_iter().map(|(id, at)| (name(id), version(at))).collect();
+                let (parent, weights) = (Some(version(parent)), part.hashed(made, name(weights)));
+                part.steps.push(Birth { node: name(node), t, parent, version: made, weights, gradients });
+            }
+            Line::Own { node, part, t, parent, version: made, weights } => {
+                let (part, parent, version) = (group.part(parts, part)?, parent.map(version), version(made));
+                let weights = part.hashed(version, name(weights));
+                part.owns.push(Birth {
+                    node: name(node),
+                    t,
+                    parent,
+                    version,
+                    weights,
+                    gradients: Vec::new(),
+                });
+            }
+            Line::Stored { node, part, t, version: stamp, weights } => {
+                let part = group.part(parts, part)?;
+                let weights = part.hashed(version(stamp), name(weights));
+                part.stored.entry((version(stamp), weights)).or_default().push((name(node), t));
+            }
+            Line::Saved { part, t, version: stamp, weights, holders } => {
+                let (part, version) = (group.part(parts, part)?, version(stamp));
+                let weights = part.hashed(version, name(weights));
+                part.saves.push(Saved {
+                    t,
+                    version,
+                    weights,
+                    holders: holders.into_iter().map(name).collect(),
+                });
+            }
+            Line::Lost { part, lost, .. } => group.part(parts, part)?.reported_lost.push(version(lost)),
+            Line::Join(join) => group.part(parts, join.part.clone())?.joins.push(join),
+            Line::Lookup { t0, t1, hosts, .. } if group.index == 0 => {
+                lookups.push(Lookup { t0, t1, hosts: hosts.into_iter().map(name).collect() });
+            }
+            Line::Fault { node, t, kind, until } => faults.push((node, t, kind, until)),
+            Line::Lookup { .. } | Line::Unknown => {}
+        }
+        Some(())
+    }
+}
+
+impl Part {
+    fn hashed(&mut self, version: Version, weights: Name) -> Name {
+        let hashes = self.hashes.entry(version).or_default();
+        if !hashes.contains(&weights) {
+            hashes.push(weights);
+        }
+        weights
+    }
+}

@@ -1,0 +1,74 @@
+//! Promise 5: a newcomer reaches any live expert within 10 s, and lookups forget a crashed host within 30 s.
+
+use super::facts::{Facts, Part};
+use super::verdict::Verdict;
+use crate::Fault;
+use crate::limits::{DEAD_RECORD_S, JOIN_DEADLINE_S};
+use crate::record::line::{Join, JoinOutcome};
+
+/// A wrong clock or a troubled disk is no reason for a node not to answer.
+const NO_EXCUSE: [&str; 6] = ["clock", "disk", "disk_lost", "disk_stale", "disk_corrupt", "bad_gradients"];
+
+pub fn check_joins(facts: &Facts, name: &str, part: &Part, verdict: &mut Verdict) {
+    for join in &part.joins {
+        let took_s = join.t1 - join.t0;
+        if join.outcome == JoinOutcome::Ok && took_s <= JOIN_DEADLINE_S {
+            verdict.promises.join.judge(join.t0, name, None);
+            continue;
+        }
+        let why = join
+            .why
+            .clone()
+            .filter(|_| join.outcome == JoinOutcome::Excused)
+            .or_else(|| excuse(facts, part, join));
+        let missed = || {
+            format!("a newcomer that began at {:.8} had no answer in time ({took_s:.1} s)", join.bootstrap)
+        };
+        verdict.promises.join.judge(join.t0, name, why.is_none().then(missed));
+        verdict.exercised.joins_excused += u64::from(why.is_some());
+        let outcome = if why.is_some() { JoinOutcome::Excused } else { JoinOutcome::Failed };
+        verdict.missed_joins.push(Join { outcome, why, ..join.clone() });
+    }
+}
+
+fn excuse(facts: &Facts, part: &Part, join: &Join) -> Option<String> {
+    let (from, until) = (join.t0, join.t0 + JOIN_DEADLINE_S);
+    let acting = |who: &str, node: &str| {
+        let fault = facts
+            .outages
+            .during(node, from, until)
+            .find(|fault| !NO_EXCUSE.contains(&fault.kind.as_str()))?;
+        Some(format!("a fault ({}) was acting on {who}", fault.kind))
+    };
+    let first_owner = part.owns.iter().rfind(|own| own.t <= from);
+    // A restarted node owns nothing until it says so again.
+    let ownerless = match first_owner {
+        Some(own) => {
+            facts.outages.during(facts.text(own.node), own.t, from).any(|fault| fault.is(Fault::Down))
+        }
+        // Without any `own` line, the part is just not recorded.
+        None => !part.owns.is_empty(),
+    };
+    let mut owners =
+        first_owner.into_iter().chain(part.owns.iter().filter(|own| (from..=until).contains(&own.t)));
+    ownerless
+        .then(|| "the expert had no running owner".into())
+        .or_else(|| acting("the bootstrap node", &join.bootstrap))
+        .or_else(|| owners.find_map(|own| acting("the owner", facts.text(own.node))))
+        .or_else(|| acting("the probe", join.node.as_ref()?))
+}
+
+pub fn check_dead_records(facts: &Facts, verdict: &mut Verdict) {
+    let crashes: Vec<_> = facts.outages.all().filter(|(_, outage)| outage.is(Fault::Down)).collect();
+    for lookup in &facts.lookups {
+        let mut long_dead = crashes
+            .iter()
+            .filter(|(_, crash)| crash.from + DEAD_RECORD_S <= lookup.t0 && crash.until > lookup.t1);
+        verdict.exercised.lookups_with_a_host_long_dead += u64::from(long_dead.clone().next().is_some());
+        let returned = long_dead.find(|(dead, _)| lookup.hosts.iter().any(|&host| facts.text(host) == *dead));
+        let broken = returned.map(|(dead, crash)| {
+            format!("{dead:.8} was found {:.1} s after it crashed", lookup.t0 - crash.from)
+        });
+        verdict.promises.dead_records.judge(lookup.t0, "lookup", broken);
+    }
+}

@@ -1,0 +1,106 @@
+//! Promise 1: three peers have synced a version before it is called saved, and no later owner loses it.
+
+use std::collections::BTreeSet;
+
+use super::ancestry::Ancestry;
+use super::facts::{Birth, Facts, Name, Part, Saved};
+use super::verdict::{Loss, Verdict};
+use crate::limits::{COPIES_MIN, HOLDER_GONE_S};
+
+pub fn check(facts: &Facts, name: &str, part: &Part, ancestry: &Ancestry, verdict: &mut Verdict) {
+    for reports in part.saves.chunk_by(|a, b| a.version == b.version) {
+        for (index, save) in reports.iter().enumerate() {
+            verdict.promises.saved.judge(save.t, name, unsynced(facts, part, save, index == 0));
+        }
+    }
+    let mut written_off = BTreeSet::new();
+    for own in &part.owns {
+        let inherited: BTreeSet<_> = own
+            .parent
+            .into_iter()
+            .flat_map(|parent| ancestry.from(parent))
+            .map(|(version, _)| version)
+            .collect();
+        let dropped = |save: &&Saved| {
+            is_later(part, own, save)
+                && !inherited.contains(&save.version)
+                && !written_off.contains(&save.version)
+        };
+        let dropped: Vec<_> = part.saves.iter().filter(dropped).collect();
+        written_off.extend(dropped.iter().map(|save| save.version));
+        // Older saves were superseded and deleted, so the newest decides, with its holders as last reported.
+        let newest = dropped.last().map(|&newest| {
+            let before_the_owner = |save: &&&Saved| save.version == newest.version && save.t <= own.t;
+            dropped.iter().rfind(before_the_owner).map_or(newest, |&save| save)
+        });
+        let broken = newest.and_then(|save| unexcused(facts, part, own, save));
+        if let Some(save) = newest.filter(|_| broken.is_none()) {
+            let resumed = own.parent.map(|parent| parent.to_string());
+            verdict.losses.push(Loss {
+                part: name.into(),
+                t: own.t,
+                lost: save.version.to_string(),
+                resumed,
+            });
+        }
+        verdict.promises.saved.judge(own.t, name, broken.or_else(|| misrestored(facts, part, own)));
+    }
+}
+
+fn unsynced(facts: &Facts, part: &Part, save: &Saved, first_report: bool) -> Option<String> {
+    let stored = part.stored.get(&(save.version, save.weights)).into_iter().flatten();
+    let synced: BTreeSet<Name> = stored.filter(|(_, t)| *t <= save.t).map(|(node, _)| *node).collect();
+    let named = save.holders.iter().collect::<BTreeSet<_>>().len();
+    let version = save.version;
+    if synced.len() < COPIES_MIN {
+        Some(format!("{version} was reported saved when {} peers had synced it", synced.len()))
+    } else if first_report && named < COPIES_MIN {
+        Some(format!("{version} was reported saved on {named} distinct holders"))
+    } else {
+        let absent = save.holders.iter().find(|holder| !synced.contains(holder))?;
+        Some(format!("{version} names a holder, {:.8}, that had not synced it", facts.text(*absent)))
+    }
+}
+
+/// Within a generation, later means a higher epoch, whenever the lines were written: that is what catches a
+/// deposed owner's save. An owner that began after the save with a lower epoch was deposed while it was still
+/// starting, and counts if it ever served.
+fn is_later(part: &Part, own: &Birth, save: &Saved) -> bool {
+    let served = || {
+        let shown = part.calls.iter().filter_map(|call| call.version);
+        shown.chain(part.steps.iter().map(|step| step.version)).any(|version| version.same_epoch(own.version))
+    };
+    if own.version.same_epoch(save.version) {
+        own.version > save.version
+    } else if own.version > save.version {
+        own.version.generation == save.version.generation || own.t > save.t
+    } else {
+        own.t > save.t && served()
+    }
+}
+
+fn unexcused(facts: &Facts, part: &Part, own: &Birth, save: &Saved) -> Option<String> {
+    let still_has_it = |&&holder: &&Name| {
+        let stored = part.stored.get(&(save.version, save.weights)).into_iter().flatten();
+        let stored_t =
+            stored.filter(|(node, t)| *node == holder && *t <= own.t).map(|(_, t)| *t).reduce(f64::max);
+        let (outages, holder) = (&facts.outages, facts.text(holder));
+        let mut now = outages.during(holder, own.t, own.t);
+        !now.any(|outage| outage.stops_the_node() && own.t - outage.from >= HOLDER_GONE_S)
+            && !outages.lost_file(holder, stored_t.unwrap_or(save.t), own.t)
+    };
+    let why = match save.holders.iter().find(still_has_it) {
+        Some(holder) => format!("{:.8} still held it", facts.text(*holder)),
+        None if part.reported_lost.contains(&save.version) => return None,
+        None => "nobody reported the loss".into(),
+    };
+    let start = own.parent.map_or("initial weights".into(), |parent| parent.to_string());
+    let (owner, version) = (facts.text(own.node), own.version);
+    Some(format!("{owner:.8} began {version} from {start}, without the saved {}, and {why}", save.version))
+}
+
+fn misrestored(facts: &Facts, part: &Part, own: &Birth) -> Option<String> {
+    let parent = own.parent?;
+    let known = part.hashes.get(&parent).is_some_and(|hashes| hashes.contains(&own.weights));
+    (!known).then(|| format!("{:.8} restored {parent} with weights that it never had", facts.text(own.node)))
+}

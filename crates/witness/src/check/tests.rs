@@ -1,0 +1,287 @@
+//! Each test plants a violation in a history and sees it caught, beside the nearest history that is clean.
+
+use proptest::prelude::*;
+use serde_json::{Value, json};
+
+use super::*;
+
+#[derive(Clone, Default)]
+struct History(Vec<Value>);
+
+/// Epoch and step.
+type At = (u32, u64);
+
+fn version((epoch, step): At) -> Value {
+    json!([0, epoch, step])
+}
+
+/// The same in every epoch, as a restored version's weights must be.
+fn weights((_, step): At) -> String {
+    format!("w{step}")
+}
+
+impl History {
+    /// Node `a` owns the part from its initial weights, and has stepped it 40 times by time 40.
+    fn trained() -> Self {
+        (1..=40)
+            .fold(Self::default().own(0.0, "a", None, (1, 0)), |history, step| history.step((1, step), &[]))
+    }
+
+    /// As above, with step 10 saved on three holders.
+    fn saved_once() -> Self {
+        Self::trained().stored(11.0, &["a", "b", "c"], (1, 10)).saved(12.0, &["a", "b", "c"], (1, 10))
+    }
+
+    fn with(mut self, mut line: Value) -> Self {
+        line.as_object_mut().unwrap().entry("part").or_insert("3.0.15".into());
+        self.0.push(line);
+        self
+    }
+
+    /// Changes the last line.
+    fn but(mut self, key: &str, value: impl Into<Value>) -> Self {
+        self.0.last_mut().unwrap()[key] = value.into();
+        self
+    }
+
+    fn own(self, t: f64, node: &str, parent: Option<At>, at: At) -> Self {
+        let (parent, version, weights) = (parent.map(version), version(at), weights(at));
+        self.with(json!({"ev": "own", "node": node, "t": t, "parent": parent, "version": version, "weights": weights}))
+    }
+
+    fn step(self, at: At, gradients: &[(&str, At)]) -> Self {
+        let gradients: Vec<_> = gradients.iter().map(|&(id, at)| json!([id, version(at)])).collect();
+        self.with(json!({
+            "ev": "step", "node": "a", "t": at.1, "parent": version((at.0, at.1 - 1)),
+            "version": version(at), "weights": weights(at), "gradients": gradients,
+        }))
+    }
+
+    fn stored(self, t: f64, nodes: &[&str], at: At) -> Self {
+        nodes.iter().fold(self, |history, node| {
+            history.with(
+                json!({"ev": "stored", "node": node, "t": t, "version": version(at), "weights": weights(at)}),
+            )
+        })
+    }
+
+    fn saved(self, t: f64, holders: &[&str], at: At) -> Self {
+        self.with(json!({"ev": "saved", "t": t, "version": version(at), "weights": weights(at), "holders": holders}))
+    }
+
+    fn ask(self, t: f64, id: &str) -> Self {
+        self.with(json!({"ev": "ask", "client": "p1", "node": "p", "op": "forward", "id": id, "t": t}))
+    }
+
+    fn call(self, t0: f64, t1: f64, id: &str, at: At) -> Self {
+        self.ask(t0, id).with(json!({
+            "ev": "call", "client": "p1", "node": "p", "op": "forward", "id": id, "t0": t0, "t1": t1,
+            "outcome": "ok", "version": version(at), "weights": weights(at),
+        }))
+    }
+
+    fn join(self, t0: f64, t1: f64, outcome: &str) -> Self {
+        self.with(json!({"ev": "join", "t0": t0, "t1": t1, "bootstrap": "b", "outcome": outcome}))
+    }
+
+    fn lookup(mut self, t0: f64, hosts: &[&str]) -> Self {
+        self.0.push(json!({"ev": "lookup", "client": "p1", "t0": t0, "t1": t0 + 1.0, "hosts": hosts}));
+        self
+    }
+
+    fn fault(mut self, t: f64, nodes: &[&str], kind: &str) -> Self {
+        self.0.extend(nodes.iter().map(|node| json!({"ev": "fault", "node": node, "t": t, "kind": kind})));
+        self
+    }
+
+    fn text(&self) -> String {
+        self.0.iter().map(|line| format!("{line}\n")).collect()
+    }
+
+    /// Judged whole, and in several groups, which must agree.
+    fn verdict(&self) -> Verdict {
+        let volumes = store_of(self.text().as_bytes()).volumes(Book::History).unwrap();
+        let [whole, grouped] = [1, 7].map(|groups| judge_in_groups(&volumes, groups, 2).unwrap());
+        assert_eq!(whole.promises, grouped.promises);
+        whole
+    }
+
+    #[track_caller]
+    fn breaks(&self, promise: &str) {
+        let promises = self.verdict().promises;
+        let broken: Vec<_> = promises.each().into_iter().filter(|(_, tally)| tally.violations > 0).collect();
+        assert_eq!(broken.iter().map(|(name, _)| *name).collect::<Vec<_>>(), [promise], "{broken:#?}");
+    }
+
+    #[track_caller]
+    fn holds(&self) {
+        let promises = self.verdict().promises;
+        assert_eq!(promises.violations(), 0, "{promises:#?}");
+    }
+}
+
+fn store_of(text: &[u8]) -> Store {
+    let store = Store::Memory(Default::default());
+    store.create(Book::History, "planted").unwrap().append(text).unwrap();
+    store
+}
+
+#[test]
+fn a_save_needs_three_distinct_peers_that_synced_the_same_bytes_beforehand() {
+    let two = History::trained().stored(11.0, &["a", "b"], (1, 10));
+    let report = |history: History| history.saved(12.0, &["a", "b", "c"], (1, 10));
+    report(two.clone().stored(11.0, &["c"], (1, 10))).holds();
+    report(two.clone()).breaks("saved");
+    report(two.clone().stored(11.5, &["b"], (1, 10))).breaks("saved");
+    report(two.clone().stored(12.1, &["c"], (1, 10))).breaks("saved");
+    report(two.stored(11.0, &["c"], (1, 9))).breaks("saved");
+    History::saved_once().saved(20.0, &["a", "b", "d"], (1, 10)).breaks("saved");
+}
+
+#[test]
+fn a_later_owner_starts_from_the_save_or_a_descendant() {
+    History::saved_once().own(50.0, "b", Some((1, 10)), (2, 10)).holds();
+    History::saved_once().own(50.0, "b", Some((1, 40)), (2, 40)).holds();
+    History::saved_once().own(50.0, "b", Some((1, 9)), (2, 9)).breaks("saved");
+    History::saved_once().own(50.0, "b", None, (2, 0)).breaks("saved");
+    History::saved_once().own(50.0, "b", Some((1, 10)), (2, 10)).but("weights", "other").breaks("saved");
+}
+
+#[test]
+fn a_deposed_owners_save_is_caught_though_it_comes_after_its_successor_began() {
+    let deposed = History::saved_once().own(15.0, "b", Some((1, 10)), (2, 10));
+    deposed.stored(30.0, &["a", "b", "c"], (1, 20)).saved(31.0, &["a", "b", "c"], (1, 20)).breaks("saved");
+}
+
+#[test]
+fn a_loss_is_excused_only_when_every_holder_is_gone_and_it_is_reported() {
+    let restart = |history: History, t| history.own(t, "d", None, (2, 0));
+    let confess = |history: History| history.with(json!({"ev": "lost", "t": 60, "lost": version((1, 10))}));
+    let crashed = History::saved_once().fault(50.0, &["a", "b"], "disk_lost").fault(50.0, &["c"], "down");
+    restart(confess(crashed.clone()), 649.0).breaks("saved");
+    restart(crashed.clone(), 650.0).breaks("saved");
+    restart(confess(crashed.clone().fault(640.0, &["c"], "up")), 660.0).breaks("saved");
+
+    let verdict = restart(confess(crashed), 650.0).own(700.0, "e", Some((2, 0)), (3, 0)).verdict();
+    assert_eq!((verdict.promises.violations(), verdict.losses.len()), (0, 1));
+}
+
+#[test]
+fn a_stale_disk_excuses_only_what_it_could_have_lost() {
+    let loss = |crash_t| {
+        let holders = ["a", "b", "c"];
+        (History::saved_once().fault(crash_t, &holders, "down").fault(crash_t, &holders, "disk_stale"))
+            .with(json!({"ev": "lost", "t": 200, "lost": version((1, 10))}))
+            .own(200.0, "d", None, (2, 0))
+    };
+    loss(70.0).holds();
+    loss(72.0).breaks("saved");
+}
+
+#[test]
+fn versions_never_fall_in_the_order_in_which_one_clients_calls_return() {
+    let first = History::trained().call(20.0, 22.0, "x", (1, 21));
+    first.clone().call(20.5, 21.0, "y", (1, 20)).holds();
+    first.clone().call(20.5, 22.5, "y", (1, 20)).but("client", "p2").holds();
+    first.call(20.5, 22.5, "y", (1, 20)).breaks("versions");
+}
+
+#[test]
+fn one_version_has_one_hash_and_is_made_once() {
+    History::trained().call(20.0, 21.0, "x", (1, 20)).but("weights", "other").breaks("versions");
+    History::trained().stored(11.0, &["b"], (1, 10)).but("weights", "other").breaks("versions");
+    History::trained().step((1, 40), &[]).breaks("versions");
+}
+
+#[test]
+fn a_call_returns_within_three_seconds_unless_its_own_caller_was_stopped() {
+    History::trained().call(20.0, 23.0, "x", (1, 20)).holds();
+    let (late, lost) =
+        (History::trained().call(20.0, 23.01, "x", (1, 20)), History::trained().ask(20.0, "x"));
+    for history in [late, lost] {
+        history.breaks("deadline");
+        history.clone().fault(21.0, &["a"], "down").breaks("deadline");
+        history.clone().fault(23.005, &["p"], "down").breaks("deadline");
+        history.clone().fault(5.0, &["p"], "paused").fault(19.0, &["p"], "resumed").breaks("deadline");
+        history.clone().fault(22.0, &["p"], "paused").fault(23.0, &["p"], "resumed").holds();
+        history.fault(22.0, &["p"], "down").holds();
+    }
+    History::trained().call(20.0, 21.0, "x", (1, 20)).ask(25.0, "x").breaks("deadline");
+}
+
+#[test]
+fn no_gradient_is_in_two_steps() {
+    let once = History::trained().step((1, 41), &[("x", (1, 40))]);
+    once.holds();
+    once.clone().step((1, 42), &[("x", (1, 40))]).breaks("gradients");
+    once.clone().own(50.0, "b", Some((1, 40)), (2, 40)).step((2, 41), &[("x", (1, 40))]).breaks("gradients");
+    once.step((1, 1), &[("x", (1, 0))]).but("part", "trunk.7").breaks("gradients");
+    History::trained().step((1, 41), &[("x", (1, 40)), ("x", (1, 40))]).breaks("gradients");
+}
+
+#[test]
+fn a_gradient_may_be_32_steps_behind_the_steps_parent_but_not_33() {
+    History::trained().step((1, 41), &[("x", (1, 8))]).holds();
+    History::trained().step((1, 41), &[("x", (1, 7))]).breaks("gradients");
+    History::trained().call(7.0, 8.0, "x", (1, 7)).step((1, 41), &[("x", (1, 40))]).breaks("gradients");
+}
+
+#[test]
+fn a_gradient_from_a_version_that_was_rolled_back_has_no_ancestor() {
+    let failover = History::saved_once().own(50.0, "b", Some((1, 10)), (2, 10));
+    failover.clone().step((2, 11), &[("x", (1, 10))]).holds();
+    failover.step((2, 11), &[("x", (1, 11))]).breaks("gradients");
+}
+
+#[test]
+fn a_join_takes_ten_seconds_unless_a_fault_stood_in_its_way() {
+    History::trained().join(50.0, 60.0, "ok").holds();
+    History::trained().join(50.0, 60.1, "ok").breaks("join");
+    History::trained().join(50.0, 60.0, "excused").breaks("join");
+    History::default().join(50.0, 60.0, "failed").breaks("join");
+
+    let missed = History::trained().join(50.0, 60.0, "failed");
+    missed.breaks("join");
+    missed.clone().fault(55.0, &["z"], "down").fault(61.0, &["a"], "down").breaks("join");
+    missed.clone().fault(0.0, &["a"], "clock").but("until", 100).breaks("join");
+    missed.clone().fault(30.0, &["b"], "partition").but("until", 49).breaks("join");
+    missed.clone().fault(30.0, &["b"], "partition").but("until", 51).holds();
+    missed.clone().fault(55.0, &["a"], "paused").holds();
+    let restarted = missed.fault(41.0, &["a"], "down").fault(42.0, &["a"], "up");
+    restarted.holds();
+    restarted.own(45.0, "a", Some((1, 40)), (2, 40)).breaks("join");
+}
+
+#[test]
+fn no_lookup_begun_30_seconds_after_a_crash_returns_the_host_unless_it_is_back() {
+    let crashed = History::default().fault(10.0, &["a"], "down");
+    crashed.clone().lookup(39.9, &["a"]).lookup(40.0, &["b"]).holds();
+    crashed.clone().lookup(40.0, &["b", "a"]).breaks("dead_records");
+    crashed.fault(40.5, &["a"], "up").lookup(40.0, &["a"]).holds();
+}
+
+#[test]
+fn a_line_cut_short_by_a_kill_is_skipped_and_any_other_bad_line_is_refused() {
+    let torn = History::saved_once().text() + r#"{"ev":"call","cli"#;
+    assert_eq!(judge(&store_of(torn.as_bytes())).unwrap().promises.saved.checked, 2);
+    assert!(matches!(judge(&store_of((torn + "\n").as_bytes())), Err(WitnessError::BadLine { .. })));
+}
+
+proptest! {
+    #[test]
+    fn the_order_of_the_lines_makes_no_difference(
+        lines in Just(History::saved_once().own(50.0, "b", None, (2, 0)).call(20.0, 24.0, "x", (1, 21)).0).prop_shuffle()
+    ) {
+        let promises = History(lines).verdict().promises;
+        prop_assert_eq!((promises.saved.violations, promises.deadline.violations, promises.violations()), (1, 1, 2));
+    }
+
+    #[test]
+    fn a_damaged_history_never_causes_a_panic(damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..6)) {
+        let mut text = History::saved_once().call(20.0, 21.0, "x", (1, 20)).text().into_bytes();
+        for (at, byte) in damage {
+            *at.get_mut(&mut text) = b"0123456789-e.\"{\n"[usize::from(byte) % 16];
+        }
+        let _ = judge(&store_of(&text));
+    }
+}

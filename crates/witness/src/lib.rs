@@ -1,0 +1,30 @@
+//! Records what a swarm does, judges the five promises, scores the saved model and writes the report.
+//!
+//! A run's folder holds, in files that only ever grow:
+//!
+//! - `history/`: every line about the recorded parts, in the format that outside checkers rely on.
+//! - `ledger/`: steps, owners and saves of all parts, meter samples, and what the lab measured.
+//!
+//! Nodes write through a [`Scribe`], and the lab through a [`Log`]. A [`View`] follows a run in progress,
+//! and [`conclude`] judges one that is over. The witness never tells a node anything.
+
+mod check;
+mod error;
+mod limits;
+mod outages;
+mod record;
+mod report;
+mod scorer;
+mod setup;
+mod view;
+
+pub use check::{Exercised, Loss, Promises, Tally, Verdict, Violation};
+pub use error::WitnessError;
+pub use record::log::{Fault, Log};
+pub use record::note::{Member, Role, Usage};
+pub use record::scribe::Scribe;
+pub use record::witness::{Clock, Witness};
+pub use report::{Figures, Report, Spread, conclude};
+pub use scorer::{Gathered, Scorer};
+pub use setup::Setup;
+pub use view::{Save, View};

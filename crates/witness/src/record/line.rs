@@ -1,0 +1,148 @@
+//! One line of `history/*.jsonl`. Outside scripts rely on these names; see `docs/promises.md`.
+
+use hivemesh_ids::Version;
+use serde::{Deserialize, Serialize};
+
+/// A version as it is written: `[generation, epoch, step]`.
+pub type Stamp = (u32, u32, u64);
+
+pub fn stamp(version: Version) -> Stamp {
+    (version.generation, version.epoch, version.step)
+}
+
+pub fn version((generation, epoch, step): Stamp) -> Version {
+    Version { generation, epoch, step }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Op {
+    Forward,
+    Backward,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum JoinOutcome {
+    Ok,
+    Failed,
+    Excused,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(tag = "ev", rename_all = "snake_case")]
+pub enum Line {
+    Ask {
+        client: String,
+        node: String,
+        part: String,
+        op: Op,
+        id: String,
+        t: f64,
+    },
+    Call {
+        client: String,
+        node: String,
+        part: String,
+        op: Op,
+        id: String,
+        t0: f64,
+        t1: f64,
+        outcome: String,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        version: Option<Stamp>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        weights: Option<String>,
+    },
+    Step {
+        node: String,
+        part: String,
+        t: f64,
+        parent: Stamp,
+        version: Stamp,
+        weights: String,
+        /// Left out of the ledger.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        gradients: Option<Vec<(String, Stamp)>>,
+        #[serde(default)]
+        visits: u64,
+    },
+    Own {
+        node: String,
+        part: String,
+        t: f64,
+        parent: Option<Stamp>,
+        version: Stamp,
+        weights: String,
+    },
+    Stored {
+        node: String,
+        part: String,
+        t: f64,
+        version: Stamp,
+        weights: String,
+    },
+    Saved {
+        part: String,
+        t: f64,
+        version: Stamp,
+        weights: String,
+        holders: Vec<String>,
+    },
+    /// The swarm's own report that every copy of a saved version is gone.
+    Lost {
+        part: String,
+        t: f64,
+        lost: Stamp,
+        resumed: Option<Stamp>,
+    },
+    Lookup {
+        client: String,
+        t0: f64,
+        t1: f64,
+        hosts: Vec<String>,
+    },
+    Join(Join),
+    Fault {
+        node: String,
+        t: f64,
+        kind: String,
+        /// When a fault that has no closing line of its own ceases to act.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        until: Option<f64>,
+    },
+    #[serde(other)]
+    Unknown,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Join {
+    pub part: String,
+    pub t0: f64,
+    pub t1: f64,
+    pub bootstrap: String,
+    pub outcome: JoinOutcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub why: Option<String>,
+    /// The probe itself.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
+}
+
+impl Line {
+    pub fn retime(&mut self, change: impl Fn(f64) -> f64) {
+        match self {
+            Self::Call { t0, t1, .. } | Self::Lookup { t0, t1, .. } | Self::Join(Join { t0, t1, .. }) => {
+                (*t0, *t1) = (change(*t0), change(*t1));
+            }
+            Self::Fault { t, until, .. } => (*t, *until) = (change(*t), until.map(&change)),
+            Self::Ask { t, .. }
+            | Self::Step { t, .. }
+            | Self::Own { t, .. }
+            | Self::Stored { t, .. }
+            | Self::Saved { t, .. }
+            | Self::Lost { t, .. } => *t = change(*t),
+            Self::Unknown => {}
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Writes down what the lab does to the swarm, and what it measures from outside.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hivemesh_ids::PeerId;
+use parking_lot::Mutex;
+
+use super::line::Line;
+use super::note::{Member, Note};
+use super::pen::Pen;
+use super::witness::Witness;
+
+/// The faults that the checker and the report know by name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Down,
+    Up,
+    Paused,
+    Resumed,
+    DiskLost,
+    DiskStale,
+    DiskCorrupt,
+    /// Written beside `Down`.
+    PowerLoss,
+}
+
+impl Fault {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Down => "down",
+            Self::Up => "up",
+            Self::Paused => "paused",
+            Self::Resumed => "resumed",
+            Self::DiskLost => "disk_lost",
+            Self::DiskStale => "disk_stale",
+            Self::DiskCorrupt => "disk_corrupt",
+            Self::PowerLoss => "power_loss",
+        }
+    }
+}
+
+pub struct Log {
+    witness: Witness,
+    pen: Arc<Mutex<Pen>>,
+    running: Mutex<BTreeSet<PeerId>>,
+}
+
+impl Log {
+    pub(super) fn new(witness: Witness, pen: Arc<Mutex<Pen>>) -> Self {
+        Self { witness, pen, running: Mutex::default() }
+    }
+
+    /// Once for each node and probe, as it first starts.
+    pub fn member(&self, node: PeerId, member: Member) {
+        self.running.lock().insert(node);
+        self.note(Note::Member(node.to_string(), member));
+    }
+
+    pub fn fault(&self, node: PeerId, fault: Fault) {
+        match fault {
+            Fault::Up => self.running.lock().insert(node),
+            Fault::Down => self.running.lock().remove(&node),
+            _ => false,
+        };
+        self.write_fault(node, fault.name(), self.witness.clock(), None);
+    }
+
+    /// Any other fault, by its name in the scenario. A storm acts on the host that it hits.
+    pub fn fault_for(&self, node: PeerId, kind: &str, for_s: f64) {
+        let t = self.witness.clock();
+        self.write_fault(node, kind, t, Some(t + for_s.min(self.witness.setup().train_s)));
+    }
+
+    /// The node's machine, whose own log ends at the run's time `t`, has turned out to be gone.
+    pub fn lost(&self, node: PeerId, t: f64) {
+        let t = t + self.pen.lock().zero_s().unwrap_or_default();
+        [Fault::Down, Fault::DiskLost].iter().for_each(|fault| self.write_fault(node, fault.name(), t, None));
+    }
+
+    fn write_fault(&self, node: PeerId, kind: &str, t: f64, until: Option<f64>) {
+        let mut pen = self.pen.lock();
+        let line = Line::Fault { node: node.to_string(), t, kind: kind.into(), until };
+        pen.history(line.clone());
+        pen.event(line);
+    }
+
+    /// The loss of the checkpoints that were gathered by the run's time `t`.
+    pub fn score(&self, t: f64, bits_per_byte: f64) {
+        self.pen.lock().note_at_run_time(t, Note::SavedBpb(finite(bits_per_byte)));
+    }
+
+    /// Tokens just learned from with no swarm, and so with no steps in the ledger.
+    pub fn solo_tokens(&self, tokens: u64) {
+        self.note(Note::SoloTokens(tokens));
+    }
+
+    pub fn experts_reset(&self, bits_per_byte: f64) {
+        self.note(Note::ExpertsResetBpb(finite(bits_per_byte)));
+    }
+
+    /// The share of the experts that answered a call at the end.
+    pub fn callable(&self, share: f64) {
+        self.note(Note::CallableShare(share));
+    }
+
+    pub fn unplanned_exit(&self, node: PeerId, why: &str) {
+        self.fault(node, Fault::Down);
+        self.note(Note::UnplannedExit(node.to_string(), why.into()));
+    }
+
+    pub fn void(&self, why: &str) {
+        self.note(Note::Void(why.into()));
+    }
+
+    /// Call it just before stopping what still runs, whose calls in flight will never return.
+    pub fn end(&self) {
+        self.note(Note::End);
+        let running = std::mem::take(&mut *self.running.lock());
+        running.into_iter().for_each(|node| self.fault(node, Fault::Down));
+    }
+
+    fn note(&self, note: Note) {
+        self.pen.lock().note(self.witness.clock(), note);
+    }
+}
+
+/// JSON has no NaN, and a wrecked model must still show in the report as the worst of losses.
+fn finite(loss: f64) -> f64 {
+    loss.min(f32::MAX.into())
+}

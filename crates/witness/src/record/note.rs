@@ -1,0 +1,72 @@
+//! One line of `ledger/*.notes.jsonl`: what the report needs and the promises don't.
+
+use hivemesh_world::Readings;
+use serde::{Deserialize, Serialize};
+
+use super::line::Stamp;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A volunteer that hosts and trains.
+    Trainer,
+    /// A volunteer that only hosts.
+    Host,
+    Probe,
+    JoinProbe,
+    Storm,
+}
+
+impl Role {
+    pub fn is_volunteer(self) -> bool {
+        matches!(self, Self::Trainer | Self::Host)
+    }
+}
+
+/// What the lab knows about a node, and the node doesn't.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub role: Role,
+    pub behind_nat: bool,
+    pub up_mbps: f64,
+}
+
+/// A process's memory now, and its processor time since it started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub rss_mb: f64,
+    pub cpu_s: f64,
+}
+
+/// What one process did in the `over_s` seconds that end at the note's time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    pub node: String,
+    pub over_s: f64,
+    pub meter: Readings,
+    /// Its `cpu_s` is for these seconds alone.
+    pub usage: Option<Usage>,
+    /// The longest that any trunk shard has gone without this trainer's gradient.
+    pub trunk_gap_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Note {
+    Member(String, Member),
+    Sample(Sample),
+    /// One trainer's visits to each expert since its last such note.
+    Visits(Vec<u64>),
+    /// An owner's first answer of an epoch.
+    Answered(String, Stamp),
+    SoloTokens(u64),
+    SavedBpb(f64),
+    ExpertsResetBpb(f64),
+    CallableShare(f64),
+    UnplannedExit(String, String),
+    Void(String),
+    End,
+}
+
+/// A note and its time.
+pub type Dated = (f64, Note);

@@ -1,0 +1,83 @@
+//! One writer's three files, and the change from its clock to the run's.
+
+use std::sync::{Arc, OnceLock};
+
+use serde::Serialize;
+
+use super::line::Line;
+use super::note::Note;
+use super::store::{Book, Sink, Store};
+use crate::WitnessError;
+
+/// The ledger's time for whatever happens before time 0 is known.
+const BEFORE_THE_START: f64 = -1.0;
+
+pub struct Pen {
+    history: Sink,
+    events: Sink,
+    notes: Sink,
+    zero_s: Arc<OnceLock<f64>>,
+    /// History lines wait here until time 0 is known. No fault comes before it, so none is lost.
+    held: Vec<Line>,
+    buffer: Vec<u8>,
+}
+
+impl Pen {
+    pub fn new(store: &Store, writer: &str, zero_s: Arc<OnceLock<f64>>) -> Result<Self, WitnessError> {
+        Ok(Self {
+            history: store.create(Book::History, writer)?,
+            events: store.create(Book::Events, writer)?,
+            notes: store.create(Book::Notes, writer)?,
+            zero_s,
+            held: Vec::new(),
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Times in `line` are on the writer's clock.
+    pub fn history(&mut self, line: Line) {
+        self.held.push(line);
+        self.release();
+    }
+
+    pub fn release(&mut self) {
+        let Some(&zero_s) = self.zero_s.get() else { return };
+        for mut line in self.held.drain(..) {
+            line.retime(|t| run_time(Some(zero_s), t));
+            write(&mut self.history, &mut self.buffer, &line);
+        }
+    }
+
+    pub fn event(&mut self, mut line: Line) {
+        line.retime(|t| run_time(self.zero_s.get().copied(), t));
+        write(&mut self.events, &mut self.buffer, &line);
+    }
+
+    pub fn note(&mut self, t: f64, note: Note) {
+        self.note_at_run_time(run_time(self.zero_s.get().copied(), t), note);
+    }
+
+    pub fn note_at_run_time(&mut self, t: f64, note: Note) {
+        write(&mut self.notes, &mut self.buffer, &(t, note));
+    }
+
+    pub fn zero_s(&self) -> Option<f64> {
+        self.zero_s.get().copied()
+    }
+}
+
+/// To the microsecond, which keeps lines short.
+fn run_time(zero_s: Option<f64>, t: f64) -> f64 {
+    zero_s.map_or(BEFORE_THE_START, |zero_s| ((t - zero_s) * 1e6).round() / 1e6)
+}
+
+/// A history with holes could hide a broken promise, so a process that can't write its own stops.
+fn write(sink: &mut Sink, buffer: &mut Vec<u8>, value: &impl Serialize) {
+    buffer.clear();
+    serde_json::to_writer(&mut *buffer, value).expect("lines have no maps with odd keys");
+    buffer.push(b'\n');
+    if let Err(error) = sink.append(buffer) {
+        eprintln!("can't write the run's history: {error}");
+        std::process::abort();
+    }
+}

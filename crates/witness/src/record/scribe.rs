@@ -1,0 +1,203 @@
+//! Writes down what one life of one node does.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use hivemesh_ids::{CallId, PartId, PeerId};
+use hivemesh_world::Readings;
+use hivemesh_world::history::{self, Event, Recorder};
+use parking_lot::Mutex;
+
+use super::line::{Join, JoinOutcome, Line, Op, stamp};
+use super::note::{Note, Sample, Usage};
+use super::pen::Pen;
+use super::witness::Witness;
+use crate::limits::JOIN_DEADLINE_S;
+
+pub struct Scribe {
+    witness: Witness,
+    node: String,
+    pen: Arc<Mutex<Pen>>,
+    memory: Mutex<Memory>,
+}
+
+#[derive(Default)]
+struct Memory {
+    /// When each call in flight began. A resend may overlap the call that it repeats.
+    asked: BTreeMap<(CallId, Op), VecDeque<f64>>,
+    trunk_pushed: BTreeMap<PartId, f64>,
+    trunk_gap_s: f64,
+    sampled: (f64, Readings, Usage),
+    visits: Vec<u64>,
+}
+
+impl Scribe {
+    pub(super) fn new(witness: Witness, node: PeerId, pen: Arc<Mutex<Pen>>) -> Self {
+        let memory =
+            Memory { sampled: (witness.clock(), Readings::default(), Usage::default()), ..Memory::default() };
+        Self { witness, node: node.to_string(), pen, memory: Mutex::new(memory) }
+    }
+
+    /// Notes what has changed since the last sample. A killed process loses what came after its last.
+    pub fn sample(&self, readings: &Readings, usage: Option<Usage>) {
+        let (memory, now) = (&mut *self.memory.lock(), self.witness.clock());
+        let mut pen = self.pen.lock();
+        let (then, earlier, used) =
+            std::mem::replace(&mut memory.sampled, (now, readings.clone(), usage.unwrap_or_default()));
+        let oldest_push = memory.trunk_pushed.values().copied().fold(now, f64::min);
+        let mut meter = readings.since(&earlier);
+        // JSON can't hold them.
+        meter.gauges.retain(|_, value| value.is_finite());
+        let sample = Sample {
+            node: self.node.clone(),
+            over_s: now - then,
+            meter,
+            usage: usage.map(|usage| Usage { cpu_s: usage.cpu_s - used.cpu_s, ..usage }),
+            trunk_gap_s: memory.trunk_gap_s.max(now - oldest_push.max(pen.zero_s().unwrap_or(now))),
+        };
+        pen.note(now, Note::Sample(sample));
+    }
+
+    /// A trainer's visits to each part since it started.
+    pub fn visits(&self, by_part: &[u64]) {
+        let earlier = std::mem::replace(&mut self.memory.lock().visits, by_part.to_vec());
+        let earlier = earlier.into_iter().chain(std::iter::repeat(0));
+        let change: Vec<u64> =
+            by_part.iter().zip(earlier).map(|(now, then)| now.saturating_sub(then)).collect();
+        if change.iter().any(|&visits| visits > 0) {
+            self.pen.lock().note(self.witness.clock(), Note::Visits(change));
+        }
+    }
+
+    /// A join probe whose process started at `t0`, in the run's time, has its answer or has given up.
+    ///
+    /// Whether a miss is excused depends on every node's record, so it reaches the history when the run is judged.
+    pub fn join(&self, part: PartId, t0: f64, bootstrap: PeerId, answered: bool) {
+        let (mut pen, t1) = (self.pen.lock(), self.witness.clock());
+        let t0 = t0 + pen.zero_s().unwrap_or_default();
+        let in_time = answered && t1 - t0 <= JOIN_DEADLINE_S;
+        let line = Line::Join(Join {
+            part: self.witness.part_name(part),
+            t0,
+            t1,
+            bootstrap: bootstrap.to_string(),
+            outcome: if in_time { JoinOutcome::Ok } else { JoinOutcome::Failed },
+            why: None,
+            node: Some(self.node.clone()),
+        });
+        if in_time {
+            pen.history(line.clone());
+        }
+        pen.event(line);
+    }
+
+    fn note_trunk_exchange(&self, part: PartId, pushed: bool) {
+        let Some(zero_s) = self.pen.lock().zero_s() else { return };
+        let (memory, now) = (&mut *self.memory.lock(), self.witness.clock());
+        let last = memory.trunk_pushed.entry(part).or_insert(now);
+        if pushed {
+            memory.trunk_gap_s = memory.trunk_gap_s.max(now - last.max(zero_s));
+            *last = now;
+        }
+    }
+
+    fn call_began(&self, id: CallId, op: Op) -> Option<f64> {
+        let asked = &mut self.memory.lock().asked;
+        let mut times = asked.remove(&(id, op))?;
+        let began = times.pop_front();
+        asked.extend((!times.is_empty()).then_some(((id, op), times)));
+        began
+    }
+
+    fn line(&self, event: Event<'_>, t: f64) -> Line {
+        let (node, name) = (self.node.clone(), |part| self.witness.part_name(part));
+        let names = |peers: &[PeerId]| peers.iter().map(PeerId::to_string).collect();
+        let written = |op| if op == history::Op::Forward { Op::Forward } else { Op::Backward };
+        match event {
+            Event::Ask { part, op, id } => {
+                let op = written(op);
+                self.memory.lock().asked.entry((id, op)).or_default().push_back(t);
+                Line::Ask { client: id.client.to_string(), node, part: name(part), op, id: id.to_string(), t }
+            }
+            Event::Call { part, op, id, outcome, shown } => Line::Call {
+                client: id.client.to_string(),
+                node,
+                part: name(part),
+                op: written(op),
+                id: id.to_string(),
+                t0: self.call_began(id, written(op)).expect("a call returned that was never asked for"),
+                t1: t,
+                outcome: outcome.into(),
+                version: shown.map(|(version, _)| stamp(version)),
+                weights: shown.map(|(_, weights)| weights.to_string()),
+            },
+            Event::Step { part, parent, version, weights, gradients, visits } => {
+                let listed =
+                    || gradients.iter().map(|(id, version)| (id.to_string(), stamp(*version))).collect();
+                let gradients = self.witness.is_recorded(part).then(listed);
+                let (parent, version, weights) = (stamp(parent), stamp(version), weights.to_string());
+                Line::Step { node, part: name(part), t, parent, version, weights, gradients, visits }
+            }
+            Event::Own { part, parent, version, weights } => {
+                let (parent, version, weights) = (parent.map(stamp), stamp(version), weights.to_string());
+                Line::Own { node, part: name(part), t, parent, version, weights }
+            }
+            Event::Stored { part, version, weights } => Line::Stored {
+                node,
+                part: name(part),
+                t,
+                version: stamp(version),
+                weights: weights.to_string(),
+            },
+            Event::Saved { part, version, weights, holders } => {
+                let (version, weights) = (stamp(version), weights.to_string());
+                Line::Saved { part: name(part), t, version, weights, holders: names(holders) }
+            }
+            Event::Lost { part, lost, resumed } => {
+                Line::Lost { part: name(part), t, lost: stamp(lost), resumed: resumed.map(stamp) }
+            }
+            Event::Lookup { client, took, hosts } => Line::Lookup {
+                client: client.to_string(),
+                t0: t - took.as_secs_f64(),
+                t1: t,
+                hosts: names(hosts),
+            },
+            Event::Answered { .. } => Line::Unknown,
+        }
+    }
+}
+
+impl Recorder for Scribe {
+    fn record(&self, event: Event<'_>) {
+        if let Event::Call { part, op, outcome, .. } = event
+            && !self.witness.setup().spec.is_expert(part)
+        {
+            self.note_trunk_exchange(part, op == history::Op::Backward && outcome == "ok");
+        }
+        match event {
+            Event::Ask { part, .. } | Event::Call { part, .. } if !self.witness.is_recorded(part) => {}
+            Event::Ask { .. } | Event::Call { .. } | Event::Lookup { .. } => {
+                let line = self.line(event, self.witness.clock());
+                self.pen.lock().history(line);
+            }
+            Event::Answered { part, version } => {
+                let note = Note::Answered(self.witness.part_name(part), stamp(version));
+                self.pen.lock().note(self.witness.clock(), note);
+            }
+            Event::Step { part, .. }
+            | Event::Own { part, .. }
+            | Event::Stored { part, .. }
+            | Event::Saved { part, .. }
+            | Event::Lost { part, .. } => {
+                let (mut line, mut pen) = (self.line(event, self.witness.clock()), self.pen.lock());
+                if self.witness.is_recorded(part) {
+                    pen.history(line.clone());
+                }
+                if let Line::Step { gradients, .. } = &mut line {
+                    *gradients = None;
+                }
+                pen.event(line);
+            }
+        }
+    }
+}

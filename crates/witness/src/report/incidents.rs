@@ -1,0 +1,123 @@
+//! Before and after: mass crashes, power cuts and storms.
+
+use serde::Serialize;
+
+use super::learning::UsefulTokens;
+use super::ledger::{Ledger, Tick};
+use super::spread::{ratio, rounded};
+use crate::limits::{INCIDENT_GAP_S, INCIDENT_NODES_MIN, INCIDENT_WINDOW_S};
+use crate::outages::Outage;
+use crate::{Fault, Role};
+
+/// Several volunteers going down together.
+#[derive(Clone, Debug, Serialize)]
+pub struct Crash {
+    pub t: f64,
+    pub nodes: usize,
+    pub useful_tokens_per_s_before: f64,
+    pub useful_tokens_per_s_after: f64,
+    pub share_kept: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct PowerCut {
+    pub t: f64,
+    pub nodes: usize,
+    pub saved_bpb_before: Option<f64>,
+    /// The first sample once all of those nodes that came back were running.
+    pub saved_bpb_after: Option<f64>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Storm {
+    pub host: String,
+    pub t: f64,
+    pub until: f64,
+    pub answers_per_s_before: Option<f64>,
+    pub answers_per_s_during: Option<f64>,
+    /// Of the storm's calls that failed, those that were refused as `busy`.
+    pub refused_share_of_failures: Option<f64>,
+    pub rss_mb_before: Option<f64>,
+    pub rss_mb_during_max: Option<f64>,
+}
+
+/// The volunteers' faults of one kind, in groups that follow closely on one another.
+pub fn bursts<'a>(ledger: &'a Ledger, kind: &str) -> Vec<Vec<(&'a str, &'a Outage)>> {
+    let is_volunteer =
+        |node: &str| ledger.nodes.get(node).is_some_and(|node| node.member.role.is_volunteer());
+    let mut faults: Vec<_> = ledger.outages.all().collect();
+    faults
+        .retain(|(node, outage)| outage.kind == kind && ledger.during_run(outage.from) && is_volunteer(node));
+    faults.sort_by(|a, b| a.1.from.total_cmp(&b.1.from));
+    faults.chunk_by(|a, b| b.1.from - a.1.from <= INCIDENT_GAP_S).map(Vec::from).collect()
+}
+
+pub fn crashes(ledger: &Ledger, tokens: &UsefulTokens) -> Vec<Crash> {
+    let describe = |burst: Vec<(&str, &Outage)>| {
+        let t = burst[0].1.from;
+        let (before, after) =
+            (tokens.per_s(t - INCIDENT_WINDOW_S, t), tokens.per_s(t, t + INCIDENT_WINDOW_S));
+        Crash {
+            t: rounded(t),
+            nodes: burst.len(),
+            useful_tokens_per_s_before: rounded(before),
+            useful_tokens_per_s_after: rounded(after),
+            share_kept: ratio(after, before),
+        }
+    };
+    let bursts = bursts(ledger, Fault::Down.name()).into_iter();
+    bursts.filter(|burst| burst.len() >= INCIDENT_NODES_MIN).map(describe).collect()
+}
+
+pub fn power_cuts(ledger: &Ledger) -> Vec<PowerCut> {
+    let describe = |burst: Vec<(&str, &Outage)>| {
+        let t = burst[0].1.from;
+        let outages =
+            burst.iter().flat_map(|(node, cut)| ledger.outages.during(node, t, cut.from + INCIDENT_GAP_S));
+        let returns = outages.filter(|outage| outage.is(Fault::Down) && outage.until.is_finite());
+        let all_back = returns.map(|outage| outage.until).fold(t, f64::max);
+        let samples = || ledger.saved_bpb.iter().copied();
+        PowerCut {
+            t: rounded(t),
+            nodes: burst.len(),
+            saved_bpb_before: samples().rfind(|&(at, _)| at < t).map(|(_, bpb)| rounded(bpb)),
+            saved_bpb_after: samples()
+                .find(|&(at, _)| at > all_back + INCIDENT_GAP_S)
+                .map(|(_, bpb)| rounded(bpb)),
+        }
+    };
+    bursts(ledger, Fault::PowerLoss.name()).into_iter().map(describe).collect()
+}
+
+pub fn storms(ledger: &Ledger) -> Vec<Storm> {
+    let refused_share = ledger.meters.get(&Role::Storm).and_then(|meter| {
+        ratio(
+            meter.counter("calls", "busy") as f64,
+            (meter.total("calls") - meter.counter("calls", "ok")) as f64,
+        )
+    });
+    let describe = |(host, storm): (&str, &Outage)| {
+        let (t, until) = (storm.from, storm.until.min(ledger.train_s));
+        let ticks = |from: f64, until: f64| {
+            let within = move |tick: &&Tick| (from..until).contains(&((tick.from + tick.until) / 2.0));
+            ledger.nodes[host].ticks.iter().filter(within)
+        };
+        let rate = |from, until| {
+            let seconds = ticks(from, until).map(|tick| tick.until - tick.from).sum();
+            ratio(ticks(from, until).map(|tick| tick.answered as f64).sum(), seconds)
+        };
+        let rss_mb =
+            |from, until| ticks(from, until).filter_map(|tick| tick.rss_mb).reduce(f64::max).map(rounded);
+        Storm {
+            host: host.into(),
+            t: rounded(t),
+            until: rounded(until),
+            answers_per_s_before: rate(t - INCIDENT_WINDOW_S, t),
+            answers_per_s_during: rate(t, until),
+            refused_share_of_failures: refused_share,
+            rss_mb_before: rss_mb(t - INCIDENT_WINDOW_S, t),
+            rss_mb_during_max: rss_mb(t, until),
+        }
+    };
+    bursts(ledger, "storm").into_iter().flatten().map(describe).collect()
+}

@@ -1,0 +1,81 @@
+//! From a run's record to `report.json`, `report.html` and a summary for the terminal.
+
+mod figures;
+mod incidents;
+mod learning;
+mod ledger;
+mod page;
+mod plot;
+mod recovery;
+mod spread;
+mod summary;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+
+pub use figures::Figures;
+pub use spread::Spread;
+
+use crate::check::{self, Verdict};
+use crate::record::store::{Book, Store};
+use crate::{Setup, Witness, WitnessError};
+use ledger::Ledger;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// `None` for a folder that holds nothing but a history.
+    #[serde(flatten)]
+    pub figures: Option<Figures>,
+    #[serde(flatten)]
+    pub verdict: Verdict,
+    #[serde(skip)]
+    page: String,
+}
+
+/// Merges the slices in `dirs`, judges them, and writes the report into the first.
+pub fn conclude(dirs: &[PathBuf]) -> Result<Report, WitnessError> {
+    for dir in dirs {
+        if Store::Folders(vec![dir.clone()]).volumes(Book::History)?.is_empty() {
+            return Err(WitnessError::NoHistory(dir.clone()));
+        }
+    }
+    let first = dirs.first().ok_or_else(|| WitnessError::NoHistory(PathBuf::new()))?;
+    let report = Report::new(&Store::Folders(dirs.to_vec()), Setup::read(first)?.as_ref())?;
+    report.write(first)?;
+    Ok(report)
+}
+
+impl Report {
+    /// Judges the record as it stands.
+    pub fn of(witness: &Witness) -> Result<Self, WitnessError> {
+        Self::new(witness.store(), Some(witness.setup()))
+    }
+
+    fn new(store: &Store, setup: Option<&Setup>) -> Result<Self, WitnessError> {
+        let verdict = check::judge(store)?;
+        let ledger = setup.map(|setup| Ledger::read(store, setup)).transpose()?;
+        let figures = setup.zip(ledger.as_ref()).map(|(setup, ledger)| Figures::new(setup, ledger));
+        let page = page::render(figures.as_ref().zip(ledger.as_ref()), &verdict);
+        Ok(Self { figures, verdict, page })
+    }
+
+    pub fn write(&self, dir: &Path) -> Result<(), WitnessError> {
+        let (json, html) = (dir.join("report.json"), dir.join("report.html"));
+        let write_json = || fs::write(&json, serde_json::to_string_pretty(self)? + "\n");
+        write_json().map_err(WitnessError::at(&json))?;
+        fs::write(&html, &self.page).map_err(WitnessError::at(&html))
+    }
+
+    /// 0 if every promise held, 1 if one broke, and 3 if the run is void.
+    ///
+    /// A lab that fell behind can make calls late, but it is no excuse for a wrong answer.
+    pub fn exit_code(&self) -> u8 {
+        let promises = &self.verdict.promises;
+        let wrong_answers =
+            promises.saved.violations + promises.versions.violations + promises.gradients.violations;
+        let void = self.figures.as_ref().is_some_and(|figures| figures.void.is_some());
+        if void && wrong_answers == 0 { 3 } else { (promises.violations() > 0).into() }
+    }
+}

@@ -1,0 +1,112 @@
+//! The held-out loss of the model that is really on running nodes' disks.
+
+use std::thread;
+
+use bytes::Bytes;
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::{Model, ModelSpec};
+
+use crate::limits::{SCORED_BYTES, SCORED_STRETCH_BYTES};
+use crate::{View, Witness, WitnessError};
+
+/// For each part, the newest saved checkpoint that a running node had, if any did.
+pub struct Gathered {
+    /// The run's time by which all had been read.
+    pub t: f64,
+    pub checkpoints: Vec<Option<Bytes>>,
+}
+
+impl Gathered {
+    /// `read` gives the verified checkpoint from a holder's disk, or `None` if the holder isn't running.
+    pub async fn from_holders<F: Future<Output = Option<Bytes>>>(
+        witness: &Witness,
+        view: &mut View,
+        read: impl Fn(PeerId, PartId, Version) -> F,
+    ) -> Result<Self, WitnessError> {
+        let mut checkpoints = vec![None; witness.setup().spec.parts() as usize];
+        // A holder deletes a checkpoint once a newer one is saved, which may happen just as we come for it.
+        // By then the newer save is in the record, so a second look finds it.
+        for saves_tried in [1, usize::MAX] {
+            view.catch_up(witness)?;
+            let missing = (0..).map(PartId).zip(&mut checkpoints).filter(|(_, found)| found.is_none());
+            for (part, found) in missing {
+                let saves = view.saves(part).take(saves_tried);
+                let copies: Vec<_> = saves
+                    .flat_map(|save| save.holders.iter().map(|&holder| (holder, save.version)))
+                    .collect();
+                for (holder, version) in copies {
+                    *found = read(holder, part, version).await;
+                    if found.is_some() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(Self { t: witness.now_s().unwrap_or_default(), checkpoints })
+    }
+}
+
+pub struct Scorer {
+    initial: Model,
+    stretches: Vec<Vec<u32>>,
+    threads: usize,
+}
+
+impl Scorer {
+    pub fn new(spec: &ModelSpec, held_out: &[u8], threads: usize) -> Self {
+        // Each stretch is whole windows of context, and one more byte for the last to predict.
+        let scored =
+            SCORED_STRETCH_BYTES.next_multiple_of(spec.context).min(held_out.len().saturating_sub(1));
+        let count =
+            SCORED_BYTES.div_ceil(scored.max(1)).min(held_out.len().saturating_sub(1) / scored.max(1));
+        let stretch = |index| {
+            let start = index * (held_out.len() - 1) / count;
+            held_out[start..=start + scored].iter().map(|&byte| byte.into()).collect()
+        };
+        Self { initial: Model::initial(spec), stretches: (0..count).map(stretch).collect(), threads }
+    }
+
+    /// A part with no checkpoint, or with one that can't be read, counts at its initial weights.
+    pub fn assemble(&self, gathered: &Gathered) -> Model {
+        let mut model = self.initial.clone();
+        for (part, checkpoint) in (0..).map(PartId).zip(&gathered.checkpoints) {
+            if let Some(checkpoint) = checkpoint {
+                let _left_as_it_was = model.load(part, checkpoint);
+            }
+        }
+        model
+    }
+
+    /// Heavy: seconds of processor time.
+    pub fn bits_per_byte(&self, model: &Model) -> f64 {
+        let score =
+            |share: &[Vec<u32>]| share.iter().map(|stretch| model.bits_per_token(stretch)).sum::<f64>();
+        let total: f64 = thread::scope(|scope| {
+            let shares = self.stretches.chunks(self.stretches.len().div_ceil(self.threads.max(1)).max(1));
+            let workers: Vec<_> = shares.map(|share| scope.spawn(move || score(share))).collect();
+            workers.into_iter().map(|worker| worker.join().unwrap_or(f64::NAN)).sum()
+        });
+        total / self.stretches.len() as f64
+    }
+
+    /// The same, with every expert back at its initial weights.
+    pub fn experts_reset_bits_per_byte(&self, model: &Model) -> f64 {
+        let mut reset = model.clone();
+        reset.reset_experts();
+        self.bits_per_byte(&reset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sample_is_large_enough_and_spans_the_text() {
+        let text: Vec<u8> = (0..1_000_000).map(|at| (at / 4000) as u8).collect();
+        let stretches = Scorer::new(&ModelSpec::tiny(), &text, 1).stretches;
+        assert!(stretches.iter().map(|stretch| stretch.len() - 1).sum::<usize>() >= SCORED_BYTES);
+        assert_eq!((stretches[0][0], stretches[stretches.len() - 1][0]), (0, 249));
+        assert_eq!(Scorer::new(&ModelSpec::tiny(), b"abc", 1).stretches, [[97, 98, 99]]);
+    }
+}

@@ -1,0 +1,62 @@
+//! What the witness must know about a run before it starts.
+
+use std::fs;
+use std::path::Path;
+
+use hivemesh_model::ModelSpec;
+use hivemesh_world::Rng;
+use rand::SeedableRng;
+use rand::seq::index;
+use serde::{Deserialize, Serialize};
+
+use crate::WitnessError;
+use crate::limits::TRUNK_PAIRS_RECORDED_MAX;
+
+const FILE: &str = "setup.json";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Setup {
+    pub name: String,
+    pub seed: u64,
+    pub train_s: f64,
+    pub target_bpb: f64,
+    pub spec: ModelSpec,
+    /// The share of experts with a full history.
+    pub expert_share: f64,
+    pub trainers: usize,
+    pub slices: usize,
+}
+
+impl Setup {
+    pub fn write(&self, dir: &Path) -> Result<(), WitnessError> {
+        let path = dir.join(FILE);
+        let write = || fs::write(&path, serde_json::to_vec_pretty(self)?);
+        write().map_err(WitnessError::at(&path))
+    }
+
+    /// `None` if the folder has none, as when it holds nothing but a history.
+    pub fn read(dir: &Path) -> Result<Option<Self>, WitnessError> {
+        let path = dir.join(FILE);
+        let read = || Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        path.exists().then(read).transpose().map_err(WitnessError::at(&path))
+    }
+
+    /// For each part, whether it has a full history.
+    pub(crate) fn recorded_parts(&self) -> Vec<bool> {
+        let (experts, shards) = (self.spec.experts() as usize, self.spec.shards() as usize);
+        let experts_recorded = (self.expert_share * experts as f64).ceil() as usize;
+        let shards_recorded = (TRUNK_PAIRS_RECORDED_MAX / self.trainers.max(1)).max(1);
+        let mut rng = Rng::seed_from_u64(self.seed);
+        let mut recorded = vec![false; experts + shards];
+        for (first, count, chosen) in [(0, experts, experts_recorded), (experts, shards, shards_recorded)] {
+            index::sample(&mut rng, count, chosen.min(count))
+                .iter()
+                .for_each(|at| recorded[first + at] = true);
+        }
+        recorded
+    }
+
+    pub(crate) fn visits_per_token(&self) -> f64 {
+        self.spec.layers as f64 * self.spec.top_k as f64
+    }
+}
