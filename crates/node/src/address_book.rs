@@ -1,0 +1,44 @@
+//! The reachable peers that a node remembers, so that it finds the swarm after its invite has gone stale.
+
+use std::net::SocketAddr;
+
+use hivemesh_dht::Dht;
+use hivemesh_net::Net;
+use hivemesh_world::World;
+use rand::seq::SliceRandom;
+
+use crate::limits::{REMEMBER_EVERY, REMEMBERED_PEERS_MAX};
+use crate::notes;
+
+const FILE: &str = "peers";
+
+/// Where strangers can reach the other members that this node believes alive, in a random order.
+pub(crate) fn open_addresses(net: &Net, dht: &Dht) -> Vec<SocketAddr> {
+    let contacts = dht.peers().into_iter().filter_map(|peer| net.contact_of(peer));
+    let mut addresses: Vec<_> =
+        contacts.filter(|contact| contact.is_open()).filter_map(|open| open.address()).collect();
+    addresses.shuffle(&mut net.world().rng());
+    addresses
+}
+
+pub(crate) async fn recall(world: &World) -> Vec<SocketAddr> {
+    let mut remembered: Vec<SocketAddr> = notes::read(world, FILE).await.unwrap_or_default();
+    remembered.truncate(REMEMBERED_PEERS_MAX);
+    remembered
+}
+
+/// A missing peer is forgotten only to make room for a live one: it may be we who are cut off.
+pub(crate) async fn keep(net: Net, dht: Dht, mut remembered: Vec<SocketAddr>) {
+    loop {
+        net.world().sleep(REMEMBER_EVERY).await;
+        let live = open_addresses(&net, &dht);
+        let (mut book, missing): (Vec<_>, Vec<_>) = remembered.iter().partition(|known| live.contains(known));
+        book.extend(live.iter().filter(|address| !remembered.contains(address)));
+        book.extend(missing);
+        book.truncate(REMEMBERED_PEERS_MAX);
+        if book.iter().any(|address| !remembered.contains(address)) {
+            notes::write_or_warn(net.world(), FILE, &book).await;
+            remembered = book;
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Spreads the organiser's orders: at once to a few peers, and slowly to whoever missed them.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use hivemesh_dht::Dht;
+use hivemesh_ids::PeerId;
+use hivemesh_net::{Class, Net, Purpose, Rpc};
+use hivemesh_run::{OrderBook, SignedOrder};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+
+use crate::limits::{ASK_TIMEOUT, BOOK_BYTES_MAX, ORDER_FANOUT, ORDERS_COMPARE_EVERY};
+use crate::notes;
+
+const FILE: &str = "orders";
+
+/// The caller's digest. The reply is the peer's whole book, if it differs.
+#[derive(Serialize, Deserialize)]
+struct Compare([u8; 16]);
+
+impl Rpc for Compare {
+    type Reply = Option<Vec<SignedOrder>>;
+    const METHOD: u8 = 89;
+    const CLASS: Class = Class::Control;
+    const PURPOSE: Purpose = Purpose::Dht;
+    const BYTES_MAX: usize = 16;
+    const REPLY_BYTES_MAX: usize = BOOK_BYTES_MAX;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Tell(Vec<SignedOrder>);
+
+impl Rpc for Tell {
+    type Reply = ();
+    const METHOD: u8 = 90;
+    const CLASS: Class = Class::Control;
+    const PURPOSE: Purpose = Purpose::Dht;
+    const BYTES_MAX: usize = BOOK_BYTES_MAX;
+    const REPLY_BYTES_MAX: usize = 8;
+}
+
+pub(crate) struct Bulletin {
+    net: Net,
+    dht: Dht,
+    book: Mutex<OrderBook>,
+    news: Notify,
+}
+
+impl Bulletin {
+    pub fn new(net: Net, dht: Dht, organiser: PeerId) -> Arc<Self> {
+        Arc::new(Self { net, dht, book: Mutex::new(OrderBook::new(organiser)), news: Notify::new() })
+    }
+
+    pub fn read<T>(&self, reader: impl FnOnce(&OrderBook) -> T) -> T {
+        reader(&self.book.lock())
+    }
+
+    /// Bans take effect here, before anything else can happen.
+    pub fn post(&self, orders: Vec<SignedOrder>) {
+        let news = self.book.lock().merge(orders);
+        for order in &news {
+            if let hivemesh_run::Order::Ban(peer) = *order {
+                self.net.ban(peer);
+            }
+        }
+        if !news.is_empty() {
+            self.news.notify_one();
+        }
+    }
+
+    /// Takes up the orders of the node's last life, and answers peers from now on.
+    pub async fn open(self: &Arc<Self>) {
+        self.post(notes::read(self.net.world(), FILE).await.unwrap_or_default());
+        let bulletin = self.clone();
+        self.net.serve::<Compare, _, _>(move |_, Compare(theirs)| {
+            std::future::ready(bulletin.read(|book| (book.digest() != theirs).then(|| book.signed())))
+        });
+        let bulletin = self.clone();
+        self.net.serve::<Tell, _, _>(move |_, Tell(orders)| {
+            bulletin.post(orders);
+            std::future::ready(())
+        });
+    }
+
+    /// Calls `obey` whenever the book has changed.
+    pub async fn gossip(&self, obey: impl Fn()) {
+        let world = self.net.world();
+        let mut fanout = 1;
+        loop {
+            let exchange = async {
+                self.exchange(fanout).await;
+                world.sleep(ORDERS_COMPARE_EVERY).await;
+            };
+            fanout = tokio::select! {
+                biased;
+                () = self.news.notified() => ORDER_FANOUT,
+                () = exchange => 1,
+            };
+            if fanout == ORDER_FANOUT {
+                obey();
+                notes::write_or_warn(world, FILE, &self.read(OrderBook::signed)).await;
+            }
+        }
+    }
+
+    /// Evens out books with up to `count` members. Returns how many now have all that is here.
+    pub async fn exchange(&self, count: usize) -> usize {
+        let mut peers = self.dht.peers();
+        peers.shuffle(&mut self.net.world().rng());
+        peers.sort_by_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
+        let exchanges = peers.into_iter().take(count).map(|peer| self.exchange_with(peer));
+        join_all(exchanges).await.into_iter().flatten().count()
+    }
+
+    async fn exchange_with(&self, peer: PeerId) -> Option<()> {
+        let deadline = || self.net.world().now() + ASK_TIMEOUT;
+        let Some(theirs) =
+            self.net.call(peer, &Compare(self.read(OrderBook::digest)), deadline()).await.ok()?
+        else {
+            return Some(());
+        };
+        self.post(theirs);
+        self.net.call(peer, &Tell(self.read(OrderBook::signed)), deadline()).await.ok()
+    }
+}

@@ -1,0 +1,89 @@
+//! What a member says of itself when another's web page asks. Nobody checks that it is true.
+
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::{Class, Net, Purpose, Rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{ASK_TIMEOUT, CARD_NAME_CHARS_MAX, CARD_PARTS_MAX, CURVE_POINTS_MAX};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Card {
+    pub name: String,
+    /// Over all of the node's lives in this run.
+    pub tokens: u64,
+    pub answers: u64,
+    pub online_s: u64,
+    pub tokens_per_s: f32,
+    /// The parts that it runs, each with the share of its capacity that the part uses.
+    pub loads: Vec<(PartId, f32)>,
+    /// Its training loss, oldest first.
+    pub curve: Vec<LossPoint>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LossPoint {
+    /// An age, since two machines' calendars needn't agree.
+    pub age_s: f32,
+    pub bits_per_token: f32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskCard {
+    pub with_curve: bool,
+}
+
+impl Rpc for AskCard {
+    type Reply = Card;
+    const METHOD: u8 = 91;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Dht;
+    const BYTES_MAX: usize = 8;
+    const REPLY_BYTES_MAX: usize = 256 + CARD_PARTS_MAX * 9 + CURVE_POINTS_MAX * 8;
+}
+
+impl Card {
+    pub(crate) async fn ask(net: &Net, peer: PeerId, with_curve: bool) -> Option<Self> {
+        let card = net.call(peer, &AskCard { with_curve }, net.world().now() + ASK_TIMEOUT).await.ok()?;
+        Some(card.tidied())
+    }
+
+    /// Bounded, finite, and without characters that steer a terminal or turn text around.
+    pub(crate) fn tidied(mut self) -> Self {
+        let steers =
+            |c: char| c.is_control() || matches!(c, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
+        let sane = |number: f32| (0.0..1e12).contains(&number);
+        self.name = self.name.chars().filter(|&c| !steers(c)).take(CARD_NAME_CHARS_MAX).collect();
+        self.tokens_per_s = if sane(self.tokens_per_s) { self.tokens_per_s } else { 0.0 };
+        self.loads.retain(|&(_, load)| sane(load));
+        self.loads.truncate(CARD_PARTS_MAX);
+        self.curve.retain(|point| sane(point.age_s) && sane(point.bits_per_token));
+        self.curve.truncate(CURVE_POINTS_MAX);
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_strangers_card_is_made_harmless(name: String, bits: Vec<u32>) {
+            let numbers = || bits.iter().map(|&bits| f32::from_bits(bits)).chain([f32::NAN; 2]);
+            let card = Card {
+                name: format!("\x1b[2J{name}\u{202e}").repeat(9),
+                tokens_per_s: f32::INFINITY,
+                loads: numbers().map(|load| (PartId(0), load)).collect(),
+                curve: numbers().cycle().take(999).map(|x| LossPoint { age_s: x, bits_per_token: x }).collect(),
+                ..Card::default()
+            };
+            let card = card.tidied();
+            prop_assert!(!card.name.contains(['\x1b', '\u{202e}']));
+            prop_assert!(card.loads.iter().all(|(_, load)| load.is_finite()) && card.tokens_per_s == 0.0);
+            prop_assert!(card.curve.iter().all(|point| point.age_s.is_finite()));
+            prop_assert!(card.curve.len() <= CURVE_POINTS_MAX && card.name.chars().count() <= CARD_NAME_CHARS_MAX);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What a node is told when it starts.
+
+use std::sync::Arc;
+
+use hivemesh_corpus::{Batches, Mirror};
+use hivemesh_net::Identity;
+use hivemesh_run::{Invite, Organiser, RunFile};
+use hivemesh_world::Disk;
+
+use crate::limits::{CORPUS_DISK_BYTES, CORPUS_DISK_PERCENT, CPU_CORES};
+
+pub type MirrorMaker = fn(&[String]) -> Arc<dyn Mirror>;
+
+#[derive(Clone)]
+pub struct NodeConfig {
+    pub identity: Identity,
+    pub invite: Invite,
+    /// Founds the run, unless the disk shows that this node has been in it. For the founder's first life.
+    pub founding: Option<Founding>,
+    /// False for a node that only hosts.
+    pub train: bool,
+    /// Hosts at once, but trains only after [`crate::Node::set_training`].
+    pub start_paused: bool,
+    /// Text of the node's own. Without it the node shares the run's corpus with its peers.
+    pub batches: Option<Arc<dyn Batches>>,
+    /// The organiser's folder of corpus files, on the machine that has it.
+    pub corpus_originals: Option<Arc<dyn Disk>>,
+    /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
+    pub mirror: Option<MirrorMaker>,
+    pub allowance: Allowance,
+}
+
+impl NodeConfig {
+    /// A volunteer who trains at once, without limits.
+    pub fn new(identity: Identity, invite: Invite) -> Self {
+        Self {
+            identity,
+            invite,
+            founding: None,
+            train: true,
+            start_paused: false,
+            batches: None,
+            corpus_originals: None,
+            mirror: None,
+            allowance: Allowance::default(),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Founding {
+    pub organiser: Organiser,
+    pub run: RunFile,
+}
+
+/// How much of its machine a node may use.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Allowance {
+    pub upload_bytes_per_s: Option<u64>,
+    pub cpu_cores: Option<f32>,
+    pub disk_bytes: Option<u64>,
+    pub parts: Option<u32>,
+}
+
+impl Allowance {
+    /// For hosting and for training. Hosting never needs more than a core.
+    pub(crate) fn cores(&self, trains: bool) -> (f32, f32) {
+        let cores = self.cpu_cores.unwrap_or(CPU_CORES);
+        let hosting = if trains { cores / 2.0 } else { cores }.min(1.0);
+        (hosting, cores - hosting)
+    }
+
+    pub(crate) fn corpus_disk_bytes(&self) -> u64 {
+        self.disk_bytes.map_or(CORPUS_DISK_BYTES, |bytes| bytes / 100 * CORPUS_DISK_PERCENT)
+    }
+
+    pub(crate) fn saves_disk_bytes(&self, caches_corpus: bool) -> Option<u64> {
+        self.disk_bytes.map(|bytes| if caches_corpus { bytes - self.corpus_disk_bytes() } else { bytes })
+    }
+}

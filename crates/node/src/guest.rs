@@ -1,0 +1,70 @@
+//! A pure client: it hosts nothing, keeps nothing and needs no disk.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use hivemesh_client::Client;
+use hivemesh_custody::Archive;
+use hivemesh_dht::{Dht, DhtConfig};
+use hivemesh_net::{Identity, Net, NetConfig};
+use hivemesh_run::{Invite, Order, OrderBook, Organiser, RunFile};
+use hivemesh_world::{Socket, World};
+
+use crate::bulletin::Bulletin;
+use crate::limits::{CONNECT_TIMEOUT, ORDER_FANOUT};
+use crate::{JoinError, address_book, entry};
+
+pub struct Guest {
+    pub run: RunFile,
+    pub net: Net,
+    pub dht: Dht,
+    pub client: Client,
+    pub archive: Archive,
+    bulletin: Arc<Bulletin>,
+}
+
+/// Takes a handshake and one more round trip. Gives up after [`CONNECT_TIMEOUT`].
+pub async fn connect(
+    world: World,
+    socket: Arc<dyn Socket>,
+    identity: Identity,
+    invite: &Invite,
+) -> Result<Guest, JoinError> {
+    let deadline = world.now() + CONNECT_TIMEOUT;
+    let config = NetConfig { listens: false, ..NetConfig::new(identity, invite.net_secret()) };
+    let net = Net::start(world, socket, config)?;
+    let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
+    let entered = entry::enter(&net, &dht, invite.organiser(), invite.addresses(), Some(deadline)).await;
+    let (run, welcome) = entered.inspect_err(|_| net.close())?;
+    let bulletin = Bulletin::new(net.clone(), dht.clone(), invite.organiser());
+    bulletin.post(welcome.orders);
+    let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()));
+    let archive = Archive::new(net.clone(), dht.clone(), run.model.parts(), invite.organiser());
+    Ok(Guest { run, net, dht, client, archive, bulletin })
+}
+
+impl Guest {
+    /// As they stood when this guest came in, with those that it has given since.
+    pub fn orders(&self) -> OrderBook {
+        self.bulletin.read(OrderBook::clone)
+    }
+
+    /// Signs an order and hands it to a few members, who pass it on. Returns how many took it.
+    pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
+        let now = self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let stamp = self.bulletin.read(|book| book.next_stamp(now.as_millis() as u64));
+        self.bulletin.post(vec![organiser.order(order, stamp)]);
+        self.repeat_orders().await
+    }
+
+    /// Hands all the orders known here to a few members. Returns how many now have them.
+    pub async fn repeat_orders(&self) -> usize {
+        self.bulletin.exchange(ORDER_FANOUT).await
+    }
+
+    /// Where members can be reached now.
+    pub fn open_addresses(&self) -> Vec<SocketAddr> {
+        address_book::open_addresses(&self.net, &self.dht)
+    }
+}

@@ -1,0 +1,20 @@
+//! One member of a swarm, wired together from its parts.
+//!
+//! [`Node`] hosts, keeps saves and trains. [`connect`] gives a pure client, which only asks.
+
+mod address_book;
+mod bulletin;
+mod card;
+mod config;
+mod entry;
+mod guest;
+pub mod limits;
+mod node;
+mod notes;
+mod papers;
+
+pub use card::{Card, LossPoint};
+pub use config::{Allowance, Founding, MirrorMaker, NodeConfig};
+pub use entry::JoinError;
+pub use guest::{Guest, connect};
+pub use node::{Node, NodeStatus};

@@ -1,0 +1,272 @@
+//! A full member: it hosts parts, keeps saves, shares the corpus and trains.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hivemesh_client::Client;
+use hivemesh_corpus::{Batches, Library, LibraryConfig, LibraryStatus};
+use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, Tenant, Warrant};
+use hivemesh_dht::{Dht, DhtConfig};
+use hivemesh_host::{Host, HostConfig, HostStatus};
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::{Net, NetConfig, Reachability};
+use hivemesh_run::{Invite, OrderBook, RunFile};
+use hivemesh_train::{TrainConfig, TrainStatus, Trainer};
+use hivemesh_world::{Socket, World};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::bulletin::Bulletin;
+use crate::card::AskCard;
+use crate::papers::Papers;
+use crate::{Allowance, Card, JoinError, NodeConfig, address_book};
+
+/// Cheap to clone. It runs until its world ends.
+#[derive(Clone)]
+pub struct Node(Arc<Organs>);
+
+struct Organs {
+    run: RunFile,
+    invite: Invite,
+    net: Net,
+    dht: Dht,
+    bulletin: Arc<Bulletin>,
+    host: Arc<Host>,
+    custody: Custody,
+    client: Client,
+    library: Option<Arc<Library>>,
+    trainer: Option<Trainer>,
+    wants_to_train: Mutex<bool>,
+    card: Mutex<Card>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The other members that this node knows to be alive.
+    pub peers: usize,
+    pub reachability: Reachability,
+    pub address: Option<SocketAddr>,
+    pub uplink_bytes_per_s: u64,
+    pub downlink_bytes_per_s: u64,
+    pub run_paused: bool,
+    pub rate_scale: f32,
+    pub banned: bool,
+    pub host: HostStatus,
+    pub custody: CustodyStatus,
+    /// `None` on a node that only hosts.
+    pub train: Option<TrainStatus>,
+    pub corpus: Option<LibraryStatus>,
+}
+
+impl Node {
+    /// A newcomer waits here, for as long as it takes, until some member has given it the run file.
+    /// A node that has been in the run starts at once, and looks for its peers meanwhile.
+    pub async fn start(world: World, socket: Arc<dyn Socket>, config: NodeConfig) -> Result<Self, JoinError> {
+        let net =
+            Net::start(world, socket, NetConfig::new(config.identity.clone(), config.invite.net_secret()))?;
+        Self::start_on(net.clone(), config).await.inspect_err(|_| net.close())
+    }
+
+    async fn start_on(net: Net, config: NodeConfig) -> Result<Self, JoinError> {
+        let world = net.world();
+        net.set_upload_limit(config.allowance.upload_bytes_per_s);
+        let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
+        let bulletin = Bulletin::new(net.clone(), dht.clone(), config.invite.organiser());
+        bulletin.open().await;
+        let remembered = address_book::recall(world).await;
+        let papers = Papers::obtain(&net, &dht, &bulletin, &config, &remembered).await?;
+        let run = papers.run.clone();
+
+        let spec = Arc::new(run.model.clone());
+        let host = Host::start(net.clone(), dht.clone(), spec.clone(), HostConfig { planned: run.planned() });
+        let library = start_library(&net, &dht, &run, &config);
+        let custody = custody_config(&run, &config, papers.warrant.clone(), library.is_some());
+        let custody = Custody::start(net.clone(), dht.clone(), custody, host.clone()).await?;
+        papers.file_and_show(&net, bulletin.clone()).await?;
+
+        let client = Client::start(net.clone(), dht.clone(), spec.clone());
+        let batches = config.batches.or_else(|| Some(library.clone()? as Arc<dyn Batches>));
+        let trainer = batches
+            .filter(|_| config.train && spec.dense_params.is_none())
+            .map(|batches| Trainer::start(client.clone(), batches, TrainConfig::default()));
+
+        world.spawn(address_book::keep(net.clone(), dht.clone(), remembered));
+        let node = Self(Arc::new(Organs {
+            run,
+            invite: config.invite,
+            net,
+            dht,
+            bulletin,
+            host,
+            custody,
+            client,
+            library,
+            trainer,
+            wants_to_train: Mutex::new(!config.start_paused),
+            card: Mutex::default(),
+        }));
+        node.set_allowance(config.allowance);
+        node.follow_orders();
+        node.show_card();
+        Ok(node)
+    }
+
+    fn follow_orders(&self) {
+        self.obey();
+        let node = self.clone();
+        self.0.net.world().spawn(async move { node.0.bulletin.gossip(|| node.obey()).await });
+    }
+
+    fn obey(&self) {
+        let (paused, rate_scale) = self.0.bulletin.read(|book| (book.paused(), book.rate_scale()));
+        self.0.host.set_rate_scale(rate_scale);
+        if let Some(trainer) = &self.0.trainer {
+            trainer.set_running(*self.0.wants_to_train.lock() && !paused);
+        }
+    }
+
+    fn show_card(&self) {
+        let organs = Arc::downgrade(&self.0);
+        self.0.net.serve::<AskCard, _, _>(move |_, AskCard { with_curve }| {
+            let mut card = organs.upgrade().map(|organs| Self(organs).card()).unwrap_or_default();
+            if !with_curve {
+                card.curve.clear();
+            }
+            std::future::ready(card)
+        });
+    }
+
+    /// Hosting goes on either way. While the organiser has paused the run, nobody trains.
+    pub fn set_training(&self, train: bool) {
+        *self.0.wants_to_train.lock() = train;
+        self.obey();
+    }
+
+    pub fn set_allowance(&self, allowance: Allowance) {
+        let Organs { net, host, custody, library, trainer, .. } = &*self.0;
+        let (hosting_cores, training_cores) = allowance.cores(trainer.is_some());
+        net.set_upload_limit(allowance.upload_bytes_per_s);
+        host.set_cpu_share(hosting_cores);
+        custody.set_disk_limit(allowance.saves_disk_bytes(library.is_some()));
+        custody.set_parts_max(allowance.parts);
+        if let Some(library) = library {
+            library.set_disk_limit(allowance.corpus_disk_bytes());
+        }
+        if let Some(trainer) = trainer {
+            trainer.set_cpu_share(training_cores);
+        }
+    }
+
+    /// Saves, hands over this node's parts and seats, and says goodbye. Returns whether all was handed over.
+    pub async fn leave(&self) -> bool {
+        self.set_training(false);
+        let handed_over = self.0.custody.leave().await;
+        self.0.net.close();
+        handed_over
+    }
+
+    pub fn status(&self) -> NodeStatus {
+        let Organs { net, dht, bulletin, host, custody, library, trainer, .. } = &*self.0;
+        NodeStatus {
+            peers: dht.peers().len(),
+            reachability: net.reachability(),
+            address: net.contact().address(),
+            uplink_bytes_per_s: net.uplink_bytes_per_s(),
+            downlink_bytes_per_s: net.downlink_bytes_per_s(),
+            run_paused: bulletin.read(OrderBook::paused),
+            rate_scale: bulletin.read(OrderBook::rate_scale),
+            banned: bulletin.read(|book| book.bans(net.id())),
+            host: host.status(),
+            custody: custody.status(),
+            train: trainer.as_ref().map(Trainer::status),
+            corpus: library.as_deref().map(Library::status),
+        }
+    }
+
+    /// An invite through members that can be reached now, this one first if it can.
+    pub fn fresh_invite(&self) -> Invite {
+        let Organs { net, dht, invite, .. } = &*self.0;
+        let own = Some(net.contact()).filter(|contact| contact.is_open()).and_then(|open| open.address());
+        let fresh = invite.with_addresses(own.into_iter().chain(address_book::open_addresses(net, dht)));
+        if fresh.addresses().is_empty() { invite.clone() } else { fresh }
+    }
+
+    /// What this node tells others of itself, but for the loads, which it measures when asked.
+    pub fn set_card(&self, card: Card) {
+        *self.0.card.lock() = card;
+    }
+
+    pub fn card(&self) -> Card {
+        let host = &self.0.host;
+        let loads = host.status().parts.iter().map(|held| (held.part, host.load(held.part))).collect();
+        Card { loads, ..self.0.card.lock().clone() }.tidied()
+    }
+
+    pub async fn card_of(&self, peer: PeerId, with_curve: bool) -> Option<Card> {
+        Card::ask(&self.0.net, peer, with_curve).await
+    }
+
+    pub fn run(&self) -> &RunFile {
+        &self.0.run
+    }
+
+    pub fn net(&self) -> &Net {
+        &self.0.net
+    }
+
+    pub fn dht(&self) -> &Dht {
+        &self.0.dht
+    }
+
+    pub fn host(&self) -> &Arc<Host> {
+        &self.0.host
+    }
+
+    pub fn custody(&self) -> &Custody {
+        &self.0.custody
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.0.client
+    }
+
+    pub fn trainer(&self) -> Option<&Trainer> {
+        self.0.trainer.as_ref()
+    }
+
+    pub fn archive(&self) -> Archive {
+        let Organs { net, dht, run, invite, .. } = &*self.0;
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), invite.organiser())
+    }
+}
+
+fn start_library(net: &Net, dht: &Dht, run: &RunFile, config: &NodeConfig) -> Option<Arc<Library>> {
+    let data = run.data.as_ref().filter(|_| config.batches.is_none())?;
+    let library = LibraryConfig {
+        manifest: data.manifest,
+        originals: config.corpus_originals.clone(),
+        mirror: config.mirror.filter(|_| !data.urls.is_empty()).map(|mirror| mirror(&data.urls)),
+        disk_bytes_max: config.allowance.corpus_disk_bytes(),
+    };
+    Some(Arc::new(Library::start(net.clone(), dht.clone(), library)))
+}
+
+fn custody_config(
+    run: &RunFile,
+    config: &NodeConfig,
+    found: Option<Warrant>,
+    caches_corpus: bool,
+) -> CustodyConfig {
+    let spec = &run.model;
+    let largest_shard =
+        (spec.experts()..spec.parts()).map(|shard| spec.checkpoint_bytes(PartId(shard))).max();
+    CustodyConfig {
+        parts: spec.parts(),
+        vital_from: spec.experts(),
+        checkpoint_bytes: (spec.checkpoint_bytes(PartId(0)), largest_shard.unwrap_or_default()),
+        organiser: config.invite.organiser(),
+        found,
+        disk_bytes_max: config.allowance.saves_disk_bytes(caches_corpus),
+        parts_max: config.allowance.parts,
+    }
+}

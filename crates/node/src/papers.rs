@@ -1,0 +1,76 @@
+//! Where a node's run file comes from: its own disk, the organiser's key, or a member.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use hivemesh_custody::Warrant;
+use hivemesh_dht::Dht;
+use hivemesh_net::Net;
+use hivemesh_run::{Charter, OrderBook, RunFile};
+
+use crate::bulletin::Bulletin;
+use crate::entry::{self, AskWelcome, Welcome};
+use crate::limits::KNOCK_TIMEOUT;
+use crate::{JoinError, NodeConfig, notes};
+
+const FILE: &str = "charter";
+
+pub(crate) struct Papers {
+    pub run: RunFile,
+    /// Only while founding.
+    pub warrant: Option<Warrant>,
+    charter: Charter,
+    on_disk: bool,
+}
+
+impl Papers {
+    pub async fn obtain(
+        net: &Net,
+        dht: &Dht,
+        bulletin: &Bulletin,
+        config: &NodeConfig,
+        remembered: &[SocketAddr],
+    ) -> Result<Self, JoinError> {
+        let (world, organiser) = (net.world(), config.invite.organiser());
+        let mut doors = config.invite.addresses().to_vec();
+        doors.extend(remembered.iter().filter(|known| !config.invite.addresses().contains(known)));
+
+        if let Some(charter) = notes::read::<Charter>(world, FILE).await
+            && let Ok(run) = charter.open(organiser)
+        {
+            let (dht, deadline) = (dht.clone(), world.now() + KNOCK_TIMEOUT);
+            world.spawn(async move {
+                if let Err(error) = dht.join(&doors, deadline).await {
+                    tracing::debug!("no peer yet ({error}); the DHT goes on trying");
+                }
+            });
+            return Ok(Self { run, warrant: None, charter, on_disk: true });
+        }
+        if let Some(founding) = &config.founding {
+            // The founder reads the run file as everyone else will, from what was signed.
+            let charter = founding.organiser.charter(&founding.run);
+            let warrant = Some(Warrant::founding(founding.organiser.identity()));
+            return Ok(Self { run: charter.open(organiser)?, warrant, charter, on_disk: false });
+        }
+        let (run, welcome) = entry::enter(net, dht, organiser, &doors, None).await?;
+        bulletin.post(welcome.orders);
+        Ok(Self { run, warrant: None, charter: welcome.charter, on_disk: false })
+    }
+
+    /// Call it once custody has started. A founder that dies before then has let nobody in and founds
+    /// again; one that dies later finds the charter on its disk and doesn't.
+    pub async fn file_and_show(self, net: &Net, bulletin: Arc<Bulletin>) -> Result<(), JoinError> {
+        if self.warrant.is_some() {
+            notes::write(net.world(), FILE, &self.charter).await?;
+        } else if !self.on_disk {
+            notes::write_or_warn(net.world(), FILE, &self.charter).await;
+        }
+        net.serve::<AskWelcome, _, _>(move |_, _| {
+            std::future::ready(Welcome {
+                charter: self.charter.clone(),
+                orders: bulletin.read(OrderBook::signed),
+            })
+        });
+        Ok(())
+    }
+}
