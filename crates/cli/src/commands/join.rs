@@ -1,0 +1,166 @@
+//! `hivemesh join`: runs a node until it is told to leave.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use hivemesh_ids::PeerId;
+use hivemesh_node::{Founding, NodeConfig};
+use hivemesh_run::Invite;
+use hivemesh_world::real::Folder;
+
+use crate::home::{Home, Settings};
+use crate::limits::{DEFAULT_PORT, FOUNDING_KNOCK};
+use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder};
+use crate::volunteer::{self, LimitFlags, Plan, Volunteer};
+use crate::{files, guest, mirror, page};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// From any member of the run [default: the run that this node was in last time]
+    #[arg(env = "HIVEMESH_INVITE", hide_env_values = true)]
+    invite: Option<String>,
+    /// Your name on the board of contributors
+    #[arg(long, env = "HIVEMESH_NAME")]
+    name: Option<String>,
+    #[command(flatten)]
+    home: Home,
+    /// For the organiser: the folder that `init` made. The first join with it founds the run
+    #[arg(long, value_name = "DIR")]
+    key: Option<PathBuf>,
+    /// Host experts and keep saves, but don't train
+    #[arg(long)]
+    host_only: bool,
+    /// The UDP port for peers [default: last time's, or 7423, or any that is free]
+    #[arg(long)]
+    port: Option<u16>,
+    /// The local address for peers
+    #[arg(long, default_value_t = Ipv4Addr::UNSPECIFIED.into())]
+    bind: IpAddr,
+    /// The web page's port on 127.0.0.1 [default: 7423, or any that is free]
+    #[arg(long)]
+    page_port: Option<u16>,
+    /// Don't ask the router to forward a port (UPnP, NAT-PMP or PCP)
+    #[arg(long, env = "HIVEMESH_NO_PORT_MAPPING", value_parser = clap::builder::FalseyValueParser::new())]
+    no_port_mapping: bool,
+    #[command(flatten)]
+    limits: LimitFlags,
+}
+
+pub fn main(args: Args) -> Result<()> {
+    let given = args.invite.as_deref().map(str::parse::<Invite>).transpose()?;
+    let mut settings = args.home.settings()?;
+    let folder = organiser_folder(&args, &settings)?;
+    let invite = choose_invite(given, &settings, folder.as_ref(), &args.home)?;
+    settings.limits = args.limits.applied_to(settings.limits)?;
+    settings.name = args.name.clone().unwrap_or(settings.name);
+    settings.organiser_folder = folder.as_ref().map(|folder| folder.dir.clone());
+
+    let _lock = args.home.lock()?;
+    let identity = args.home.identity()?;
+    guest::block_on(async {
+        let (listener, control) = page::listen(args.page_port).await?;
+        let may_found = folder.as_ref().map_or(Ok(false), |folder| folder.may_found(identity.id()))?;
+        // Nobody can find a founder anywhere but where the invite says.
+        let promised = invite.addresses().first().filter(|_| may_found).map(SocketAddr::port);
+        let port = args.port.or(promised).filter(|&port| port != 0);
+        let wished = args.port.or(port).or(settings.port).unwrap_or(DEFAULT_PORT);
+        let mut config = NodeConfig::new(identity.clone(), invite.clone());
+        config.train = !args.host_only;
+        config.mirror = Some(mirror::on_the_web);
+        if let Some(folder) = &folder {
+            config.corpus_originals = originals(folder)?;
+            config.founding = if may_found { found(folder, &invite, identity.id()).await? } else { None };
+        }
+        let plan = Plan {
+            config,
+            address: SocketAddr::new(args.bind, wished),
+            any_port_will_do: port.is_none(),
+            map_port: !args.no_port_mapping,
+            folder,
+        };
+
+        files::write_json(&args.home.control(), &control)?;
+        let volunteer = Volunteer::new(args.home.clone(), settings, identity.id(), control.url());
+        println!("Watch it at {}. Ctrl-C hands its work over and stops it.", control.url());
+        tokio::select! {
+            biased;
+            outcome = volunteer::supervise(&volunteer, plan) => outcome,
+            outcome = page::serve(listener, control, volunteer.clone()) => outcome,
+            outcome = heed_signals(&volunteer) => outcome,
+            never = volunteer::show_progress(&volunteer) => never,
+        }
+    })
+}
+
+/// The one given, or the node's own folder if the key is there, or last time's if it still exists.
+fn organiser_folder(args: &Args, settings: &Settings) -> Result<Option<OrganiserFolder>> {
+    let known = [Some(&args.home.dir), settings.organiser_folder.as_ref()];
+    let known = known.into_iter().flatten().find(|dir| dir.join(KEY).exists());
+    args.key.as_ref().or(known).map(|path| OrganiserFolder::open(path)).transpose()
+}
+
+fn choose_invite(
+    given: Option<Invite>,
+    settings: &Settings,
+    folder: Option<&OrganiserFolder>,
+    home: &Home,
+) -> Result<Invite> {
+    let invite = given.or_else(|| folder?.invite()).or(settings.invite());
+    let invite =
+        invite.context("this node has never been in a run; give the invite: hivemesh join INVITE")?;
+    ensure!(
+        settings.invite().is_none_or(|known| known.organiser() == invite.organiser()),
+        "{} holds the saves of another run; give this one a folder of its own with --dir",
+        home.dir.display()
+    );
+    folder.map_or(Ok(()), |folder| folder.check(&invite))?;
+    Ok(invite)
+}
+
+fn originals(folder: &OrganiserFolder) -> Result<Option<Arc<dyn hivemesh_world::Disk>>> {
+    let corpus = folder.dir.join(CORPUS);
+    Ok(if corpus.is_dir() { Some(Arc::new(Folder::open(corpus)?)) } else { None })
+}
+
+/// The key's file says whether it has founded the run. But this may be a copy from before that, so
+/// the invite's addresses are asked too.
+async fn found(folder: &OrganiserFolder, invite: &Invite, node: PeerId) -> Result<Option<Founding>> {
+    let run = folder.run_file()?;
+    if let Ok(Ok(guest)) = tokio::time::timeout(FOUNDING_KNOCK, guest::connect(invite)).await {
+        guest.net.close();
+        println!("The run has been founded already; joining it.");
+        return folder.note_founded().map(|()| None);
+    }
+    Ok(folder.claim_founding(node)?.then(|| Founding { organiser: folder.organiser.clone(), run }))
+}
+
+/// Returns only if the volunteer insists.
+async fn heed_signals(volunteer: &Volunteer) -> Result<()> {
+    stop_signal().await?;
+    eprintln!("Leaving. Press Ctrl-C again to stop at once, and lose only what is not yet saved.");
+    volunteer.leave();
+    stop_signal().await
+}
+
+#[cfg(unix)]
+async fn stop_signal() -> Result<()> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        biased;
+        pressed = tokio::signal::ctrl_c() => Ok(pressed?),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
+#[cfg(windows)]
+async fn stop_signal() -> Result<()> {
+    let mut closed = tokio::signal::windows::ctrl_close()?;
+    tokio::select! {
+        biased;
+        pressed = tokio::signal::ctrl_c() => Ok(pressed?),
+        _ = closed.recv() => Ok(()),
+    }
+}

@@ -1,0 +1,117 @@
+//! The commands that talk to the local node.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::json;
+
+use crate::control::Control;
+use crate::home::Home;
+use crate::limits::TICK;
+use crate::page::Invites;
+use crate::status::{State, Status};
+use crate::volunteer::{LimitFlags, SwarmView};
+use crate::words;
+
+/// In a large swarm `members` prints what it has by then.
+const MEMBERS_PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub home: Home,
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(clap::Args)]
+pub struct LimitsArgs {
+    #[command(flatten)]
+    node: Args,
+    #[command(flatten)]
+    limits: LimitFlags,
+}
+
+impl Args {
+    pub fn print(&self, value: &impl Serialize, words: impl std::fmt::Display) -> Result<()> {
+        let text = if self.json { serde_json::to_string_pretty(value)? } else { words.to_string() };
+        // Not `println!`, which panics when a pipe's reader has had enough.
+        let _ =
+            std::io::Write::write_all(&mut std::io::stdout(), format!("{}\n", text.trim_end()).as_bytes());
+        Ok(())
+    }
+
+    fn say(&self, words: &str) {
+        if !self.json {
+            println!("{words}");
+        }
+    }
+}
+
+pub fn status(args: Args) -> Result<()> {
+    let status: Status = Control::find(&args.home)?.get("status")?;
+    args.print(&status, &status)
+}
+
+pub fn pause(args: Args) -> Result<()> {
+    let control = Control::find(&args.home)?;
+    let mut status: Status = control.post("pause", &())?;
+    args.say("Saving and handing over...");
+    while status.paused && status.state != State::Paused {
+        sleep(TICK);
+        status = control.get("status")?;
+    }
+    args.print(&status, &status.summary)
+}
+
+pub fn resume(args: Args) -> Result<()> {
+    let control = Control::find(&args.home)?;
+    let mut status: Status = control.post("resume", &())?;
+    while !status.paused && status.state == State::Paused {
+        sleep(TICK);
+        status = control.get("status")?;
+    }
+    args.print(&status, &status.summary)
+}
+
+pub fn leave(args: Args) -> Result<()> {
+    let _: Status = Control::find(&args.home)?.post("leave", &())?;
+    args.say("Saving and handing over...");
+    while args.home.is_locked() {
+        sleep(TICK);
+    }
+    args.print(&json!({ "state": "left" }), "The node has left. `hivemesh join` brings it back.")
+}
+
+pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()> {
+    let control = Control::find(&args.home)?;
+    let limits = flags.applied_to(control.get::<Status>("status")?.limits)?;
+    let Status { limits, .. } = control.post("limits", &limits)?;
+    args.print(&limits, limits)
+}
+
+pub fn invite(args: Args) -> Result<()> {
+    let Invites { invite, .. } = Control::find(&args.home)?.get("invite")?;
+    args.print(&json!({ "invite": invite }), &invite)
+}
+
+pub fn members(args: Args) -> Result<()> {
+    let (control, began) = (Control::find(&args.home)?, Instant::now());
+    let mut view: SwarmView = control.get("swarm")?;
+    while view.unheard > 0 && began.elapsed() < MEMBERS_PATIENCE {
+        sleep(TICK);
+        view = control.get("swarm")?;
+    }
+    let mut table = format!("{:<64}  {:>7} {:>8} {:>5}  name\n", "id", "tokens", "answers", "parts");
+    for member in &view.members {
+        let (tokens, answers) = (words::count(member.tokens as f64), words::count(member.answers as f64));
+        table += &format!("{}  {tokens:>7} {answers:>8} {:>5}  {}\n", member.id, member.parts, member.name);
+    }
+    if view.unheard > 0 {
+        table += &format!("{} more have not answered yet.", view.unheard);
+    }
+    args.print(&view.members, table)
+}

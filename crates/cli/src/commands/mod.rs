@@ -1,0 +1,9 @@
+//! What each command reads, does and prints.
+
+pub mod export;
+pub mod init;
+pub mod join;
+pub mod local;
+pub mod order;
+mod run_template;
+pub mod sample;

@@ -1,0 +1,92 @@
+//! `hivemesh order`: what only the organiser's key can do.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hivemesh_custody::Warrant;
+use hivemesh_ids::PeerId;
+use hivemesh_run::Order;
+use hivemesh_run::limits::RATE_SCALE_MAX;
+
+use crate::control::Control;
+use crate::guest::{self, Target};
+use crate::organiser_folder::OrganiserFolder;
+use crate::words;
+
+/// A guest knows only its first peer for a moment, and an order is safer with several.
+const TRIES: usize = 3;
+const TAKERS_WANTED: usize = 3;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `init` made
+    #[arg(long, value_name = "DIR", env = "HIVEMESH_KEY")]
+    key: PathBuf,
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    what: What,
+}
+
+#[derive(clap::Subcommand)]
+enum What {
+    /// Stop all training. Nodes go on keeping the model
+    Pause,
+    /// Train again
+    Resume,
+    /// Multiply the learning rate by this factor; 1 is the run's own
+    Rate { scale: f32 },
+    /// Shut a key out for good. `hivemesh members` lists the ids
+    Ban { peer: String },
+    /// Re-found, on the local node, a council that has lost its majority for good
+    Recover { council: u16 },
+}
+
+pub fn main(args: Args) -> Result<()> {
+    let folder = OrganiserFolder::open(&args.key)?;
+    let order = match args.what {
+        What::Pause => Order::Pause(true),
+        What::Resume => Order::Pause(false),
+        What::Rate { scale } => {
+            ensure!(
+                (0.0..=RATE_SCALE_MAX).contains(&scale),
+                "the factor must be between 0 and {RATE_SCALE_MAX}"
+            );
+            Order::ScaleRate(scale)
+        }
+        What::Ban { peer } => Order::Ban(
+            peer.parse::<PeerId>()
+                .ok()
+                .context("that is not a peer's whole id; `hivemesh members` lists them")?,
+        ),
+        What::Recover { council } => return recover(&folder, &args.target, council),
+    };
+    let invite = args.target.invite()?.or(folder.invite()).context("give the run's invite with --invite")?;
+    folder.check(&invite)?;
+    guest::block_on(async {
+        let guest = guest::connect(&invite).await?;
+        let mut takers = guest.give(&folder.organiser, order).await;
+        for _ in 1..TRIES {
+            if takers < TAKERS_WANTED {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                takers = takers.max(guest.repeat_orders().await);
+            }
+        }
+        guest.net.close();
+        ensure!(takers > 0, "no member confirmed the order; check your connection and give it again");
+        println!("Handed to {}, who will pass it on.", words::some(takers, "member"));
+        Ok(())
+    })
+}
+
+fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()> {
+    let control = Control::find(&target.home)?;
+    folder.check(&control.local_invite()?)?;
+    let generation = folder.next_generation(control.get(&format!("generation/{council}"))?)?;
+    let () = control.post("recover", &Warrant::recovery(folder.organiser.identity(), council, generation))?;
+    println!(
+        "Council {council} is re-founded in generation {generation}, from the newest copies that exist."
+    );
+    Ok(())
+}

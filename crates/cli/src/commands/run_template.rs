@@ -1,0 +1,87 @@
+//! The commented `run.toml` that `init` writes.
+
+use std::fmt::Write;
+
+use anyhow::Result;
+use hivemesh_run::RunFile;
+
+const MODEL_KEYS: &[(&str, &str)] = &[
+    ("vocab", "How many different tokens there are."),
+    ("width", "The width of the residual stream."),
+    ("layers", "Each layer is attention, then a mixture of experts."),
+    ("heads", "Attention heads a layer."),
+    ("head_width", "The width of each head."),
+    ("context", "The most tokens that attention sees."),
+    ("grid", "The experts, whose number is the product. The first axis is divided among the layers."),
+    ("expert_width", "An expert's input and output. Traffic grows in step with it."),
+    ("expert_hidden", "An expert's hidden layer. It costs memory, processor time and saves, but no calls."),
+    ("top_k", "How many experts a token visits in each layer."),
+    ("rounds", "How often a forward pass waits for experts, from 1 to `layers`. Fewer is faster."),
+    ("seed", "Gives the initial weights."),
+    ("dense_params", "For PyTorch trainers: share this many parameters of their own, and no built-in trunk."),
+];
+
+/// Every setting is written out, so that the file means the same if a preset changes.
+pub fn write(run: &RunFile, preset: &str) -> Result<String> {
+    let mut text = String::from(
+        "# A Hivemesh run. Edit it freely until the first `join` with the key, which signs it for good.\n\n",
+    );
+    writeln!(text, "# Shown to volunteers.\nname = {}\n", toml::Value::from(run.name.as_str()))?;
+    writeln!(
+        text,
+        "# The planned seconds of training, over which learning rates decay. Without it they stay level."
+    )?;
+    match run.train_s {
+        Some(seconds) => writeln!(text, "train_s = {seconds:?}")?,
+        None => writeln!(text, "# train_s = 86400")?,
+    }
+
+    writeln!(
+        text,
+        "\n[model]\n# Supplies any key that is left out: \"tiny\" or \"loom\".\npreset = {preset:?}"
+    )?;
+    let mut model = toml::Table::try_from(&run.model)?;
+    for (key, meaning) in MODEL_KEYS {
+        match model.remove(*key) {
+            Some(value) => writeln!(text, "# {meaning}\n{key} = {value}")?,
+            None => writeln!(text, "# {meaning}\n# {key} = 100000")?,
+        }
+    }
+    for (key, value) in model {
+        writeln!(text, "{key} = {value}")?;
+    }
+
+    let Some(data) = &run.data else {
+        return Ok(
+            text + "\n# There is no [data]: nodes only host, for trainers that bring their own text.\n"
+        );
+    };
+    writeln!(
+        text,
+        "\n[data]\n# `init` cut the corpus into the files in corpus/. Leave these two as they are."
+    )?;
+    writeln!(text, "manifest = \"{}\"\nvocab = {}", data.manifest, data.vocab)?;
+    writeln!(text, "# Copy corpus/ to any web server and list it here, to spare volunteers' uplinks.")?;
+    writeln!(text, "urls = {}", toml::Value::from(data.urls.clone()))?;
+    Ok(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_corpus::Digest;
+    use hivemesh_model::ModelSpec;
+    use hivemesh_run::Data;
+
+    use super::*;
+
+    #[test]
+    fn what_is_written_reads_back_as_the_same_run() {
+        let plain = RunFile::new("a \"quoted\" name", ModelSpec::tiny());
+        let data = Data { manifest: Digest::of(b""), vocab: 256, urls: vec!["http://127.0.0.1/a".into()] };
+        let model = ModelSpec { dense_params: Some(5), ..ModelSpec::loom() };
+        let full = RunFile { train_s: Some(60.0), data: Some(data), ..RunFile::new("full", model) };
+        for run in [plain, full] {
+            assert_eq!(RunFile::from_toml(&write(&run, "tiny").unwrap()).unwrap(), run);
+        }
+    }
+}

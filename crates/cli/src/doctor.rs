@@ -1,0 +1,140 @@
+//! `hivemesh doctor`: a few checks, each with its remedy.
+
+use std::process::ExitCode;
+
+use hivemesh_net::{DialError, Reachability};
+use hivemesh_node::{JoinError, NodeStatus};
+use serde::Serialize;
+
+use crate::commands::local::Args;
+use crate::control::Control;
+use crate::home::Home;
+use crate::limits::{DISK_FREE_BYTES_MIN, UPLINK_MBPS_MIN};
+use crate::status::{State, Status, reach_in_words};
+use crate::{guest, words};
+
+#[derive(Serialize)]
+struct Check {
+    name: &'static str,
+    ok: bool,
+    finding: String,
+    remedy: Option<String>,
+}
+
+impl Check {
+    fn of(name: &'static str, finding: impl Into<String>) -> Self {
+        Self { name, ok: true, finding: finding.into(), remedy: None }
+    }
+
+    fn failing_if(self, failed: bool, remedy: impl Into<String>) -> Self {
+        if failed { Self { ok: false, remedy: Some(remedy.into()), ..self } } else { self }
+    }
+}
+
+/// Exits with 1 if any check fails.
+pub fn main(args: Args) -> ExitCode {
+    let status = Control::find(&args.home).and_then(|control| control.get::<Status>("status")).ok();
+    let mut checks = vec![node(status.as_ref()), disk(&args.home)];
+    match status.as_ref().and_then(|status| Some((status, status.node.as_ref()?))) {
+        Some((status, node)) if node.peers > 0 => {
+            checks.push(Check::of("swarm", format!("in touch with {}", words::some(node.peers, "peer"))));
+            checks.extend([version(None), reach(status, node), link(status, node)]);
+        }
+        _ => checks.extend(from_outside(&args.home)),
+    }
+
+    let mut report = String::new();
+    for Check { name, ok, finding, remedy } in &checks {
+        report += &format!("{} {name:<8} {finding}\n", if *ok { "ok  " } else { "FAIL" });
+        report.extend(remedy.iter().map(|remedy| format!("{:14}{remedy}\n", "")));
+    }
+    let ok = checks.iter().all(|check| check.ok);
+    match args.print(&serde_json::json!({ "ok": ok, "checks": checks }), report) {
+        Ok(()) if ok => ExitCode::SUCCESS,
+        _ => ExitCode::FAILURE,
+    }
+}
+
+fn node(status: Option<&Status>) -> Check {
+    let Some(status) = status else {
+        return Check::of("node", "not running")
+            .failing_if(true, "Start it with `hivemesh join`, or give its --dir.");
+    };
+    Check::of("node", &status.summary)
+        .failing_if(!status.troubles.is_empty(), status.troubles.join(" "))
+        .failing_if(status.state == State::Resting, "Raise the limit with `hivemesh limits`.")
+        .failing_if(status.state == State::Banned, "Ask the organiser why.")
+}
+
+fn disk(home: &Home) -> Check {
+    let dir = std::path::absolute(&home.dir).unwrap_or_default();
+    let dir = dir.ancestors().find(|dir| dir.exists()).unwrap_or(&dir);
+    match tempfile::tempfile_in(dir).and_then(|_| fs4::available_space(dir)) {
+        Ok(free) => Check::of("disk", format!("{} free in {}", words::bytes(free), dir.display()))
+            .failing_if(
+                free < DISK_FREE_BYTES_MIN,
+                "Free some space, or move the folder and give it with --dir.",
+            ),
+        Err(error) => Check::of("disk", format!("can't write in {}: {error}", dir.display()))
+            .failing_if(true, "Free some space, or choose a folder that you may write to with --dir."),
+    }
+}
+
+fn version(refusal: Option<DialError>) -> Check {
+    let own = env!("CARGO_PKG_VERSION");
+    match refusal {
+        None => Check::of("version", format!("{own}, which the swarm understands")),
+        Some(refusal) => Check::of("version", format!("{own}: {refusal}"))
+            .failing_if(true, "Install the version of Hivemesh that the organiser names."),
+    }
+}
+
+fn reach(status: &Status, node: &NodeStatus) -> Check {
+    let port = status.port.unwrap_or_default();
+    let seen = node.address.map_or(String::new(), |address| format!("; peers see it at {address}"));
+    let forward = format!("turn on UPnP in your router, or forward UDP port {port} to this computer");
+    let check = Check::of("reach", reach_in_words(node.reachability) + &seen);
+    match node.reachability {
+        Reachability::Open | Reachability::BehindNat { symmetric: false, relays: 1.. } => check,
+        Reachability::Unknown => check.failing_if(true, "Run `doctor` again in a few seconds."),
+        Reachability::BehindNat { relays: 0, .. } => check
+            .failing_if(true, format!("Peers can't start a call to this node. Wait a minute, {forward}.")),
+        Reachability::BehindNat { .. } => check.failing_if(
+            true,
+            format!("It works, but slowly, through other volunteers. To mend that, {forward}."),
+        ),
+    }
+}
+
+fn link(status: &Status, node: &NodeStatus) -> Check {
+    let (up, down) = (words::mbps(node.uplink_bytes_per_s), words::mbps(node.downlink_bytes_per_s));
+    let remedy = match status.limits.upload_mbps {
+        Some(limit) if limit < UPLINK_MBPS_MIN => "Raise the limit with `hivemesh limits --upload-mbps`.",
+        _ => "Use a cable instead of Wi-Fi, and stop other uploads.",
+    };
+    Check::of("link", format!("the node counts on {up:.0} Mbit/s up and {down:.0} down"))
+        .failing_if(up < UPLINK_MBPS_MIN, remedy)
+}
+
+/// A node with no peers can't say why. A visit through its invite can.
+fn from_outside(home: &Home) -> Vec<Check> {
+    let Some(invite) = home.settings().ok().and_then(|settings| settings.invite()) else {
+        let check = Check::of("swarm", "no member has ever let this node in");
+        return vec![check.failing_if(
+            true,
+            "Check that your firewall lets UDP out, and ask a member for a fresh invite.",
+        )];
+    };
+    let visit = guest::block_on(async { guest::connect(&invite).await.map(|guest| guest.net.close()) });
+    match visit.map_err(|error| error.downcast::<JoinError>()) {
+        Ok(()) => vec![Check::of("swarm", "the invite's addresses answer"), version(None)],
+        Err(Ok(JoinError::Refused(_, refusal @ DialError::WrongVersion { .. }))) => {
+            vec![version(Some(refusal))]
+        }
+        Err(error) => {
+            let finding = error.map_or_else(|other| other.to_string(), |error| error.to_string());
+            let remedy = "Check that your firewall lets UDP out, then `hivemesh join` with a fresh invite.";
+            vec![Check::of("swarm", finding.split(';').next().unwrap_or_default()).failing_if(true, remedy)]
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A node's folder.
+//!
+//! | file | holds |
+//! | --- | --- |
+//! | `node.key` | the node's identity |
+//! | `settings.json` | the run, and the volunteer's choices |
+//! | `ledger.json` | what the node has contributed and used |
+//! | `control.json` | where the running node's page listens, and its token |
+//! | `store/` | the node's own disk: saves, council logs and corpus |
+
+use std::fs::File;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use hivemesh_net::Identity;
+use hivemesh_run::Invite;
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+use crate::volunteer::Limits;
+
+#[derive(Clone, clap::Args)]
+pub struct Home {
+    /// The node's folder
+    #[arg(long, env = "HIVEMESH_DIR", default_value_os_t = default_dir())]
+    pub dir: PathBuf,
+}
+
+fn default_dir() -> PathBuf {
+    dirs::data_local_dir().unwrap_or_else(|| ".".into()).join("hivemesh")
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings {
+    pub invite: String,
+    pub name: String,
+    /// Kept, so that peers and invites that know the node's address still find it after a restart.
+    pub port: Option<u16>,
+    pub organiser_folder: Option<PathBuf>,
+    pub paused: bool,
+    pub limits: Limits,
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    #[serde(with = "hex::serde")]
+    seed: [u8; 32],
+}
+
+impl Home {
+    /// Makes the folder if need be, and keeps every other node out of it until the lock is dropped.
+    pub fn lock(&self) -> Result<File> {
+        std::fs::create_dir_all(self.store()).map_err(|error| files::unwritable(&self.dir, error))?;
+        files::try_lock(&self.dir.join("lock"))?.with_context(|| {
+            format!(
+                "another node is running in {}; stop it with `hivemesh leave`, or give this one its own --dir",
+                self.dir.display()
+            )
+        })
+    }
+
+    /// Whether a node runs here.
+    pub fn is_locked(&self) -> bool {
+        File::open(self.dir.join("lock")).is_ok_and(|lock| lock.try_lock_shared().is_err())
+    }
+
+    /// Made on first use.
+    pub fn identity(&self) -> Result<Identity> {
+        let path = self.dir.join("node.key");
+        if let Some(KeyFile { seed }) = files::read_json(&path)? {
+            return Ok(Identity::from_seed(seed));
+        }
+        let seed = rand::random();
+        files::write_json(&path, &KeyFile { seed })?;
+        Ok(Identity::from_seed(seed))
+    }
+
+    pub fn settings(&self) -> Result<Settings> {
+        Ok(files::read_json(&self.dir.join("settings.json"))?.unwrap_or_default())
+    }
+
+    pub fn save(&self, settings: &Settings) -> Result<()> {
+        files::write_json(&self.dir.join("settings.json"), settings)
+    }
+
+    pub fn ledger(&self) -> PathBuf {
+        self.dir.join("ledger.json")
+    }
+
+    pub fn control(&self) -> PathBuf {
+        self.dir.join("control.json")
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.dir.join("store")
+    }
+}
+
+impl Settings {
+    /// `None` until the node has been let in to a run.
+    pub fn invite(&self) -> Option<Invite> {
+        self.invite.parse().ok()
+    }
+}

@@ -1,0 +1,50 @@
+//! The command's defaults and paces. All are choices of comfort, not measurements.
+
+use std::time::Duration;
+
+/// Unassigned by IANA. UDP for peers, and TCP on loopback for the page.
+pub const DEFAULT_PORT: u16 = 7423;
+
+/// How often the node's supervisor looks at its limits and its books.
+pub const TICK: Duration = Duration::from_millis(250);
+/// A crash forgets at most this much of the month's traffic and of the node's credit.
+pub const LEDGER_SAVE_EVERY: Duration = Duration::from_secs(10);
+/// Rates are means over this long, which covers a few steps on home links.
+pub const RATE_WINDOW: Duration = Duration::from_secs(30);
+/// The least time between two points of the loss curve.
+pub const CURVE_STEP_S_MIN: f64 = 4.0;
+/// Between progress lines, when the output is a log and not a terminal.
+pub const PROGRESS_EVERY: Duration = Duration::from_secs(30);
+
+/// The node rests at this share of its monthly traffic, and hands over with the remainder.
+pub const MONTHLY_REST_SHARE: f64 = 0.95;
+/// How long each remedy for too much memory is given to work, before the next.
+pub const MEMORY_PATIENCE: Duration = Duration::from_secs(15);
+/// How long memory must stay well under its limit before the node takes its work back.
+pub const MEMORY_RETRY_AFTER: Duration = Duration::from_secs(600);
+
+/// A handover that takes longer is given up; the swarm then goes on from the last saves.
+pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(180);
+/// How long the organiser's node waits, when it leaves, for its corpus to be copied.
+pub const CORPUS_PATIENCE: Duration = Duration::from_secs(60);
+/// Before founding, the invite's addresses get this long to show that the run exists: two slow round trips.
+pub const FOUNDING_KNOCK: Duration = Duration::from_secs(3);
+
+/// Members are asked for their cards only while somebody has looked at the page this recently.
+pub const WATCHED_FOR: Duration = Duration::from_secs(20);
+pub const CARDS_EVERY: Duration = Duration::from_secs(2);
+pub const CARDS_AT_ONCE: usize = 32;
+/// Twice Open Loom's swarm.
+pub const CARDS_KEPT_MAX: usize = 8192;
+/// A survey is about 200 bytes a part; this pace keeps it under 20 KB/s.
+pub const SURVEY_PARTS_PER_S: u32 = 100;
+
+/// Parts fetched at once by `export`: enough to hide a round trip of a second.
+pub const EXPORT_PARTS_AT_ONCE: usize = 32;
+pub const EXPORT_TRIES: usize = 4;
+pub const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(120);
+pub const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Below these, `doctor` complains.
+pub const DISK_FREE_BYTES_MIN: u64 = 200_000_000;
+pub const UPLINK_MBPS_MIN: f64 = 2.0;

@@ -1,0 +1,107 @@
+//! The `hivemesh` command. It faces the real machine and the person at it, and holds no protocol logic.
+#![allow(clippy::disallowed_methods)]
+
+mod commands;
+mod control;
+mod doctor;
+mod files;
+mod guest;
+mod home;
+mod limits;
+mod mirror;
+mod organiser_folder;
+mod page;
+mod status;
+mod tokens;
+mod volunteer;
+mod words;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use commands::{export, init, join, local, order, sample};
+use tracing_subscriber::EnvFilter;
+
+/// glibc's allocator made full-size experts several times slower.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Train one language model on many home computers.
+#[derive(Parser)]
+#[command(name = "hivemesh", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Lend this computer to a run
+    Join(join::Args),
+    /// Say what the local node is doing, or why it is idle
+    Status(local::Args),
+    /// Hand this node's work to others, and use nothing until `resume`
+    Pause(local::Args),
+    /// Go back to work after `pause`
+    Resume(local::Args),
+    /// Hand this node's work to others, and stop
+    Leave(local::Args),
+    /// Show or change how much of this computer the node may use
+    Limits(local::LimitsArgs),
+    /// Check the network, the disk and the version, and say how to mend what is wrong
+    Doctor(local::Args),
+    /// Print a fresh invite, through members that can be reached now
+    Invite(local::Args),
+    /// List the run's members and what each has contributed
+    Members(local::Args),
+    /// Prepare a new run: its run file, its key, its corpus and an invite
+    Init(init::Args),
+    /// With the organiser's key: pause the run, scale its learning rate, ban a peer, recover a council
+    Order(order::Args),
+    /// Assemble the saved model from the swarm, as safetensors
+    Export(export::Args),
+    /// Score an exported model on held-out text
+    Eval(sample::EvalArgs),
+    /// Sample text from an exported model
+    Generate(sample::GenerateArgs),
+}
+
+fn main() -> ExitCode {
+    let command = Cli::parse().command;
+    abort_on_panic();
+    let filter = EnvFilter::try_from_env("HIVEMESH_LOG").unwrap_or_else(|_| "error,hivemesh=warn".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+
+    let outcome = match command {
+        Command::Join(args) => join::main(args),
+        Command::Status(args) => local::status(args),
+        Command::Pause(args) => local::pause(args),
+        Command::Resume(args) => local::resume(args),
+        Command::Leave(args) => local::leave(args),
+        Command::Limits(args) => local::limits(args),
+        Command::Doctor(args) => return doctor::main(args),
+        Command::Invite(args) => local::invite(args),
+        Command::Members(args) => local::members(args),
+        Command::Init(args) => init::main(args),
+        Command::Order(args) => order::main(args),
+        Command::Export(args) => export::main(args),
+        Command::Eval(args) => sample::eval(args),
+        Command::Generate(args) => sample::generate(args),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("hivemesh: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// The swarm is built to survive a crash. A node that limps on without one of its tasks is worse.
+fn abort_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+}

@@ -1,0 +1,48 @@
+//! Fetches corpus files from the run file's URLs.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_corpus::Mirror;
+use hivemesh_corpus::limits::PIECE_BYTES_MAX;
+use rand::seq::IndexedRandom;
+
+use crate::limits::MIRROR_TIMEOUT;
+
+static FETCHED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// Since the last call. The node's own meter can't see them, and the monthly limit must.
+pub fn take_fetched_bytes() -> u64 {
+    FETCHED_BYTES.swap(0, Ordering::Relaxed)
+}
+
+struct Web {
+    agent: ureq::Agent,
+    urls: Vec<String>,
+}
+
+pub fn on_the_web(urls: &[String]) -> Arc<dyn Mirror> {
+    let agent = ureq::Agent::config_builder().timeout_global(Some(MIRROR_TIMEOUT)).build().into();
+    Arc::new(Web { agent, urls: urls.to_vec() })
+}
+
+#[async_trait]
+impl Mirror for Web {
+    async fn fetch(&self, file_name: &str) -> Option<Bytes> {
+        let url = format!("{}/{file_name}", self.urls.choose(&mut rand::rng())?.trim_end_matches('/'));
+        let agent = self.agent.clone();
+        let get = move || {
+            let limit = PIECE_BYTES_MAX as u64 + 1;
+            let body = agent
+                .get(&url)
+                .call()
+                .and_then(|reply| reply.into_body().into_with_config().limit(limit).read_to_vec());
+            body.inspect_err(|error| tracing::debug!("{url}: {error}")).ok()
+        };
+        let bytes = tokio::task::spawn_blocking(get).await.ok()??;
+        FETCHED_BYTES.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        Some(bytes.into())
+    }
+}

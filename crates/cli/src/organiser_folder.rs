@@ -1,0 +1,123 @@
+//! The folder that `init` makes: `run.toml`, `organiser.key`, `invite.txt` and `corpus/`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hivemesh_ids::PeerId;
+use hivemesh_run::{Invite, Organiser, RunFile};
+use serde::{Deserialize, Serialize};
+
+use crate::files;
+
+pub const KEY: &str = "organiser.key";
+pub const RUN_FILE: &str = "run.toml";
+pub const INVITE: &str = "invite.txt";
+pub const CORPUS: &str = "corpus";
+
+/// What the key has been used for is kept in the key's own file, so that copies of it know too.
+#[derive(Serialize, Deserialize)]
+pub struct KeyFile {
+    #[serde(with = "hex::serde")]
+    seed: [u8; 32],
+    founding: Founding,
+    /// The highest generation in which a council has been re-founded.
+    generation: u32,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Founding {
+    NotYet,
+    /// Only this node may go on with it, should it be interrupted.
+    BegunBy(String),
+    Done,
+}
+
+impl KeyFile {
+    pub fn new(organiser: &Organiser) -> Self {
+        Self { seed: organiser.seed(), founding: Founding::NotYet, generation: 0 }
+    }
+}
+
+pub struct OrganiserFolder {
+    pub dir: PathBuf,
+    pub organiser: Organiser,
+}
+
+impl OrganiserFolder {
+    /// `path` is the folder, or the key in it.
+    pub fn open(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let dir = if path.ends_with(KEY) { path.with_file_name("") } else { path };
+        Ok(Self { organiser: Organiser::from_seed(read_key(&dir)?.seed), dir })
+    }
+
+    pub fn invite(&self) -> Option<Invite> {
+        fs::read_to_string(self.dir.join(INVITE)).ok()?.parse().ok()
+    }
+
+    pub fn check(&self, invite: &Invite) -> Result<()> {
+        ensure!(
+            invite.organiser() == self.organiser.id(),
+            "the key in {} is for another run than the invite; give the folder that `init` made for this run",
+            self.dir.display()
+        );
+        Ok(())
+    }
+
+    pub fn run_file(&self) -> Result<RunFile> {
+        let path = self.dir.join(RUN_FILE);
+        let text = fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))?;
+        let run = RunFile::from_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+        if let Some(data) = run.data.as_ref().filter(|data| data.urls.is_empty()) {
+            ensure!(
+                self.dir.join(CORPUS).join(data.manifest.file_name()).exists(),
+                "{} names a manifest that is not in {CORPUS}/; put back what `init` wrote, or run it again",
+                path.display()
+            );
+        }
+        Ok(run)
+    }
+
+    pub fn may_found(&self, node: PeerId) -> Result<bool> {
+        let founding = read_key(&self.dir)?.founding;
+        Ok(founding == Founding::NotYet || founding == Founding::BegunBy(node.to_string()))
+    }
+
+    /// Whether `node` now has the sole right to found the run.
+    pub fn claim_founding(&self, node: PeerId) -> Result<bool> {
+        self.amend(|key| {
+            if key.founding == Founding::NotYet {
+                key.founding = Founding::BegunBy(node.to_string());
+            }
+            key.founding == Founding::BegunBy(node.to_string())
+        })
+    }
+
+    pub fn note_founded(&self) -> Result<()> {
+        self.amend(|key| key.founding = Founding::Done)
+    }
+
+    /// A generation above `known`, which this key has never given out and never will again.
+    pub fn next_generation(&self, known: u32) -> Result<u32> {
+        self.amend(|key| {
+            key.generation = key.generation.max(known).saturating_add(1);
+            key.generation
+        })
+    }
+
+    fn amend<T>(&self, change: impl FnOnce(&mut KeyFile) -> T) -> Result<T> {
+        let _lock = files::try_lock(&self.dir.join("organiser.lock"))?
+            .context("another command is using the organiser's key; try again")?;
+        let mut key = read_key(&self.dir)?;
+        let result = change(&mut key);
+        files::write_json(&self.dir.join(KEY), &key)?;
+        Ok(result)
+    }
+}
+
+fn read_key(dir: &Path) -> Result<KeyFile> {
+    files::read_json(&dir.join(KEY))?
+        .with_context(|| format!("there is no {KEY} in {}; give the folder that `init` made", dir.display()))
+}

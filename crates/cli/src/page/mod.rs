@@ -1,0 +1,129 @@
+//! The web page on localhost, the API that it and the commands share, and `/metrics`.
+
+mod guard;
+mod metrics;
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use axum::extract::{Path, State};
+use axum::http::{StatusCode, header};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router, middleware};
+use hivemesh_custody::Warrant;
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+
+pub use guard::TOKEN_HEADER;
+
+use crate::control::Control;
+use crate::limits::DEFAULT_PORT;
+use crate::status::Status;
+use crate::volunteer::{self, Limits, Volunteer};
+
+const SCRIPT: &str = "text/javascript";
+/// Name, type and contents.
+const ASSETS: [(&str, &str, &str); 6] = [
+    ("/page.css", "text/css", include_str!("assets/page.css")),
+    ("/page.js", SCRIPT, include_str!("assets/page.js")),
+    ("/curve.js", SCRIPT, include_str!("assets/curve.js")),
+    ("/grid.js", SCRIPT, include_str!("assets/grid.js")),
+    ("/words.js", SCRIPT, include_str!("assets/words.js")),
+    ("/icon.svg", "image/svg+xml", include_str!("assets/icon.svg")),
+];
+
+type Shared = State<Arc<Volunteer>>;
+
+#[derive(Serialize, Deserialize)]
+pub struct Invites {
+    pub invite: String,
+    /// Through this node's loopback address, since many routers don't turn a packet around.
+    pub local: String,
+}
+
+/// A failure, in words for the person who asked.
+struct Refusal(anyhow::Error);
+
+impl From<anyhow::Error> for Refusal {
+    fn from(error: anyhow::Error) -> Self {
+        Self(error)
+    }
+}
+
+impl IntoResponse for Refusal {
+    fn into_response(self) -> Response {
+        (StatusCode::CONFLICT, self.0.to_string()).into_response()
+    }
+}
+
+pub async fn listen(port: Option<u16>) -> Result<(TcpListener, Control)> {
+    let bind = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port));
+    let listener = match (bind(port.unwrap_or(DEFAULT_PORT)).await, port) {
+        (Ok(listener), _) => listener,
+        (Err(_), None) => bind(0).await.context("can't listen on 127.0.0.1 for the page")?,
+        (Err(error), Some(port)) => {
+            return Err(anyhow!(
+                "TCP port {port} is taken or forbidden ({error}); choose another with --page-port"
+            ));
+        }
+    };
+    let control =
+        Control { port: listener.local_addr()?.port(), token: hex::encode(rand::random::<[u8; 16]>()) };
+    Ok((listener, control))
+}
+
+pub async fn serve(listener: TcpListener, control: Control, volunteer: Arc<Volunteer>) -> Result<()> {
+    let index = include_str!("assets/index.html").replace("{token}", &control.token);
+    let mut router = Router::new()
+        .route("/", get(async move || Html(index)))
+        .route("/metrics", get(async |State(volunteer): Shared| metrics::render(&volunteer)))
+        .route("/api/status", get(async |State(volunteer): Shared| Json(volunteer.status())))
+        .route("/api/swarm", get(async |State(volunteer): Shared| Json(volunteer.swarm())))
+        .route("/api/invite", get(invite))
+        .route("/api/generation/{council}", get(generation))
+        .route("/api/pause", post(async |state| change(state, |volunteer| volunteer.set_paused(true))))
+        .route("/api/resume", post(async |state| change(state, |volunteer| volunteer.set_paused(false))))
+        .route("/api/leave", post(async |state| change(state, Volunteer::leave)))
+        .route("/api/limits", post(set_limits))
+        .route("/api/recover", post(recover));
+    for (path, kind, contents) in ASSETS {
+        router = router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], contents)));
+    }
+    let router = router.layer(middleware::from_fn_with_state(control, guard::guard)).with_state(volunteer);
+    Ok(axum::serve(listener, router).await?)
+}
+
+fn change(State(volunteer): Shared, action: impl FnOnce(&Volunteer)) -> Json<Status> {
+    action(&volunteer);
+    Json(volunteer.status())
+}
+
+async fn set_limits(State(volunteer): Shared, Json(limits): Json<Limits>) -> Result<Json<Status>, Refusal> {
+    volunteer.set_limits(limits)?;
+    Ok(Json(volunteer.status()))
+}
+
+async fn invite(State(volunteer): Shared) -> Result<Json<Invites>, Refusal> {
+    let invite = volunteer.node()?.fresh_invite();
+    let loopback = volunteer.status().port.map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let local = invite.with_addresses(loopback.into_iter().chain(invite.addresses().iter().copied()));
+    Ok(Json(Invites { invite: invite.to_string(), local: local.to_string() }))
+}
+
+async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Result<Json<u32>, Refusal> {
+    let node = volunteer.node()?;
+    let councils = hivemesh_custody::councils(node.run().model.parts());
+    if council >= councils {
+        return Err(anyhow!("this run's councils are numbered from 0 to {}", councils - 1).into());
+    }
+    Ok(Json(node.custody().generation(council)))
+}
+
+async fn recover(State(volunteer): Shared, Json(warrant): Json<Warrant>) -> Result<Json<()>, Refusal> {
+    let node = volunteer.node()?;
+    let custody = node.custody().clone();
+    let recovered = volunteer::within(node.net().world(), async move { custody.recover(warrant).await });
+    Ok(Json(recovered.await.context("the node stopped meanwhile")?.map_err(anyhow::Error::from)?))
+}

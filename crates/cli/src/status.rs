@@ -1,0 +1,189 @@
+//! What the node is doing, or why it is idle, in plain words.
+
+use std::fmt;
+use std::time::Instant;
+
+use hivemesh_net::Reachability;
+use hivemesh_node::NodeStatus;
+use hivemesh_train::Activity;
+use serde::{Deserialize, Serialize};
+
+use crate::volunteer::{Limits, Totals};
+use crate::words::{self, count, some};
+
+/// Joining is promised within this many seconds, so a longer wait needs explaining.
+const JOIN_S: u64 = 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Joining { since: Instant },
+    Running,
+    HandingOver(Rest),
+    Resting(Rest),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rest {
+    Leaving,
+    Paused,
+    Traffic,
+    Memory,
+}
+
+/// One word for scripts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    #[default]
+    Joining,
+    Preparing,
+    Training,
+    Hosting,
+    HandingOver,
+    Paused,
+    Resting,
+    Banned,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Status {
+    pub state: State,
+    pub summary: String,
+    pub troubles: Vec<String>,
+    pub version: String,
+    pub run: String,
+    pub name: String,
+    pub id: String,
+    pub page: String,
+    pub port: Option<u16>,
+    /// What the volunteer asked for; `state` follows once the node has handed over.
+    pub paused: bool,
+    pub limits: Limits,
+    pub totals: Totals,
+    pub memory_bytes: u64,
+    /// `None` while the node is not in the swarm.
+    pub node: Option<NodeStatus>,
+}
+
+impl Status {
+    /// Fills in `state` and `summary` from the rest.
+    pub fn explain(&mut self, phase: Phase, short_of_memory: bool) {
+        let parts = self.node.as_ref().map_or(0, |node| node.host.parts.len());
+        (self.state, self.summary) = match (phase, &self.node) {
+            (Phase::Running, Some(node)) => self.at_work(node, short_of_memory),
+            (Phase::Joining { since }, _) if since.elapsed().as_secs() > JOIN_S => (
+                State::Joining,
+                format!(
+                    "Nobody has answered at the invite's addresses for {} s. Still trying; check your \
+                     connection, or ask a member for a fresh invite.",
+                    since.elapsed().as_secs()
+                ),
+            ),
+            (Phase::Joining { .. } | Phase::Running, _) => (State::Joining, "Looking for the swarm.".into()),
+            (Phase::HandingOver(_), _) | (Phase::Resting(Rest::Leaving), _) => {
+                (State::HandingOver, format!("Saving and handing over: {} still here.", some(parts, "part")))
+            }
+            (Phase::Resting(Rest::Paused), _) => {
+                (State::Paused, "Paused, and using nothing. `hivemesh resume` starts it again.".into())
+            }
+            (Phase::Resting(Rest::Traffic), _) => (
+                State::Resting,
+                "Resting: the month's traffic is used up. Raise its limit, or wait for the 1st.".into(),
+            ),
+            (Phase::Resting(Rest::Memory), _) => (
+                State::Resting,
+                "Resting: the run needs more memory than its limit allows. Raise the limit.".into(),
+            ),
+        };
+        self.troubles.extend(self.node.iter().flat_map(|node| node.custody.troubles.clone()));
+    }
+
+    fn at_work(&self, node: &NodeStatus, short_of_memory: bool) -> (State, String) {
+        if node.banned {
+            return (State::Banned, "The organiser has banned this node, so nobody will talk to it.".into());
+        }
+        let hosting = match node.peers {
+            0 => format!("Hosting {}; no other member is in touch yet.", some(node.host.parts.len(), "part")),
+            peers => {
+                format!("Hosting {} among {}.", some(node.host.parts.len(), "part"), some(peers, "peer"))
+            }
+        };
+        let Some(train) = &node.train else { return (State::Hosting, hosting) };
+        let (state, doing) = match train.activity {
+            _ if node.run_paused => (State::Hosting, "The organiser has paused training.".into()),
+            _ if short_of_memory => (State::Hosting, "Not training, to stay under the memory limit.".into()),
+            Activity::Paused => (State::Preparing, "About to train.".into()),
+            Activity::FetchingTrunk { shards, of } => {
+                (State::Preparing, format!("Fetching the trunk: {shards} of {of}."))
+            }
+            Activity::WaitingForExperts { found, of } => {
+                (State::Preparing, format!("Finding experts: {found} of {of}."))
+            }
+            Activity::WaitingForText => (State::Preparing, "Fetching text to train on.".into()),
+            Activity::Training => match train.bits_per_token {
+                Some(bits) => (
+                    State::Training,
+                    format!("Training: {} tokens/s, loss {bits:.2}.", count(self.totals.tokens_per_s)),
+                ),
+                None => (State::Preparing, "Taking the first step.".into()),
+            },
+        };
+        (state, format!("{doing} {hosting}"))
+    }
+}
+
+pub fn reach_in_words(reachability: Reachability) -> String {
+    match reachability {
+        Reachability::Unknown => "not tested yet".into(),
+        Reachability::Open => "open to everyone".into(),
+        Reachability::BehindNat { symmetric, relays } => {
+            format!(
+                "behind a {} router, with {}",
+                if symmetric { "strict" } else { "home" },
+                some(relays, "relay")
+            )
+        }
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Totals { tokens, answers, month_bytes, .. } = self.totals;
+        writeln!(f, "{}", self.summary)?;
+        self.troubles.iter().try_for_each(|trouble| writeln!(f, "Warning: {trouble}"))?;
+        writeln!(f, "\nrun       {}", self.run)?;
+        writeln!(f, "node      {}", format!("{} {}", self.name, self.id).trim())?;
+        writeln!(
+            f,
+            "given     {} tokens trained, {} answered for others",
+            count(tokens as f64),
+            count(answers as f64)
+        )?;
+        writeln!(
+            f,
+            "using     {} of memory, {} of traffic this month",
+            words::bytes(self.memory_bytes),
+            words::bytes(month_bytes)
+        )?;
+        if let Some(node) = &self.node {
+            writeln!(f, "network   {}", reach_in_words(node.reachability))?;
+            writeln!(
+                f,
+                "saves     {} kept here, in {}",
+                node.custody.copies_held,
+                words::bytes(node.custody.disk_bytes)
+            )?;
+            if let Some(corpus) = &node.corpus {
+                writeln!(
+                    f,
+                    "corpus    {} of {} pieces here, {} of them seen nowhere else",
+                    corpus.held, corpus.pieces, corpus.only_here
+                )?;
+            }
+            if node.rate_scale != 1.0 {
+                writeln!(f, "orders    the learning rate is scaled by {}", node.rate_scale)?;
+            }
+        }
+        writeln!(f, "page      {}", self.page)
+    }
+}

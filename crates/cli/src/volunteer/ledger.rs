@@ -1,0 +1,166 @@
+//! What this node has given and used over all its lives, and its loss curve.
+
+use std::collections::VecDeque;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use hivemesh_node::limits::CURVE_POINTS_MAX;
+use hivemesh_node::{Card, LossPoint};
+use hivemesh_world::Readings;
+use serde::{Deserialize, Serialize};
+use time::OffsetDateTime;
+
+use crate::files;
+use crate::limits::{CURVE_STEP_S_MIN, LEDGER_SAVE_EVERY, RATE_WINDOW};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Totals {
+    /// Tokens trained on here.
+    pub tokens: u64,
+    /// Tokens that others sent through this node's experts, and that were learned from.
+    pub answers: u64,
+    pub online_s: f64,
+    /// Sent and received in this calendar month, by UTC.
+    pub month_bytes: u64,
+    pub tokens_per_s: f64,
+    pub answers_per_s: f64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
+struct Ledger {
+    totals: Totals,
+    month: (i32, u8),
+    /// Unix time, and bits per token.
+    curve: Vec<(f64, f32)>,
+}
+
+pub struct Books {
+    path: PathBuf,
+    ledger: Ledger,
+    recent: VecDeque<(Instant, Totals)>,
+    saved_at: Instant,
+    trouble: Option<String>,
+}
+
+fn unix_s(wall: OffsetDateTime) -> f64 {
+    (wall - OffsetDateTime::UNIX_EPOCH).as_seconds_f64()
+}
+
+impl Books {
+    /// A damaged ledger costs some credit, and is no reason to keep a node out.
+    pub fn open(path: PathBuf) -> Self {
+        let ledger = files::read_json(&path).ok().flatten().unwrap_or_default();
+        Self { path, ledger, recent: VecDeque::new(), saved_at: Instant::now(), trouble: None }
+    }
+
+    /// `change` is what the node's meter counted in the `online` time since the last entry.
+    pub fn enter(&mut self, wall: OffsetDateTime, online: Duration, change: &Readings, other_bytes: u64) {
+        let month = (wall.year(), wall.month().into());
+        let totals = &mut self.ledger.totals;
+        if std::mem::replace(&mut self.ledger.month, month) != month {
+            totals.month_bytes = 0;
+        }
+        totals.tokens += change.total("tokens");
+        totals.answers += change.total("visits_hosted");
+        totals.online_s += online.as_secs_f64();
+        totals.month_bytes += change.total("bytes_sent") + change.total("bytes_received") + other_bytes;
+
+        let now = Instant::now();
+        self.recent.retain(|&(at, _)| now - at <= RATE_WINDOW);
+        self.recent.push_back((now, *totals));
+        let (began, before) = self.recent[0];
+        let seconds = (now - began).as_secs_f64().max(1.0);
+        totals.tokens_per_s = (totals.tokens - before.tokens) as f64 / seconds;
+        totals.answers_per_s = (totals.answers - before.answers) as f64 / seconds;
+
+        if let Some(&bits) = change.gauges.get("train_bits_per_token").filter(|_| change.total("tokens") > 0)
+        {
+            self.plot(unix_s(wall), bits as f32);
+        }
+    }
+
+    /// A full curve merges its two closest points, so it always spans the node's whole time in the run.
+    fn plot(&mut self, at_s: f64, bits: f32) {
+        let curve = &mut self.ledger.curve;
+        curve.retain(|&(earlier_s, _)| earlier_s <= at_s);
+        let step_s = curve.first().map_or(0.0, |&(first_s, _)| (at_s - first_s) / CURVE_POINTS_MAX as f64);
+        if bits.is_finite()
+            && curve.last().is_none_or(|&(last_s, _)| at_s - last_s >= step_s.max(CURVE_STEP_S_MIN))
+        {
+            curve.push((at_s, bits));
+        }
+        let gap = |index: usize| curve[index].0 - curve[index - 1].0;
+        if curve.len() > CURVE_POINTS_MAX
+            && let Some(closest) = (2..curve.len()).min_by(|&one, &other| gap(one).total_cmp(&gap(other)))
+        {
+            let (later, earlier) = (curve.remove(closest), &mut curve[closest - 1]);
+            *earlier = (earlier.0.midpoint(later.0), earlier.1.midpoint(later.1));
+        }
+    }
+
+    pub fn save_if_due(&mut self) {
+        if self.saved_at.elapsed() >= LEDGER_SAVE_EVERY {
+            self.save();
+        }
+    }
+
+    pub fn save(&mut self) {
+        self.saved_at = Instant::now();
+        self.trouble = files::write_json(&self.path, &self.ledger).err().map(|error| error.to_string());
+    }
+
+    /// Why the last save failed.
+    pub fn trouble(&self) -> Option<String> {
+        self.trouble.clone()
+    }
+
+    pub fn totals(&self) -> Totals {
+        self.ledger.totals
+    }
+
+    pub fn card(&self, name: &str, wall: OffsetDateTime) -> Card {
+        let Ledger { totals, curve, .. } = &self.ledger;
+        let point = |&(at_s, bits_per_token)| LossPoint {
+            age_s: f64::max(unix_s(wall) - at_s, 0.0) as f32,
+            bits_per_token,
+        };
+        Card {
+            name: name.into(),
+            tokens: totals.tokens,
+            answers: totals.answers,
+            online_s: totals.online_s as u64,
+            tokens_per_s: totals.tokens_per_s as f32,
+            loads: Vec::new(),
+            curve: curve.iter().map(point).collect(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_world::Meter;
+
+    use super::*;
+
+    #[test]
+    fn credit_and_the_curve_outlive_a_restart_and_only_traffic_starts_afresh_each_month() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut books = Books::open(folder.path().join("ledger"));
+        let meter = Meter::default();
+        meter.count("tokens", "", 2);
+        meter.count("bytes_sent", "calls", 10);
+        meter.set("train_bits_per_token", 3.0);
+        let hour = Duration::from_secs(3600);
+        let january_and_a_day = (0..32 * 24).map(|hours| OffsetDateTime::UNIX_EPOCH + hour * hours);
+        january_and_a_day.clone().for_each(|wall| books.enter(wall, hour, &meter.readings(), 1));
+        books.save();
+
+        let books = Books::open(folder.path().join("ledger"));
+        assert_eq!((books.totals().tokens, books.totals().month_bytes), (2 * 32 * 24, 11 * 24));
+        let curve = books.card("", january_and_a_day.last().unwrap()).curve;
+        assert_eq!((curve.len(), curve[0].age_s), (CURVE_POINTS_MAX, (32.0 * 24.0 - 1.0) * 3600.0));
+        assert!(curve.windows(2).all(|pair| (1.0..8.0 * 3600.0).contains(&(pair[0].age_s - pair[1].age_s))));
+    }
+}

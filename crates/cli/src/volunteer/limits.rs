@@ -1,0 +1,115 @@
+//! How much of the machine a volunteer lends, in the units on their bill.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
+use hivemesh_node::Allowance;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub upload_mbps: Option<f64>,
+    pub cpu_cores: Option<f64>,
+    pub memory_mb: Option<f64>,
+    pub disk_mb: Option<f64>,
+    pub monthly_gb: Option<f64>,
+}
+
+impl Limits {
+    /// Each with its flag, and the least with which a node is of any use.
+    fn each(&self) -> [(&'static str, Option<f64>, f64); 5] {
+        [
+            ("upload-mbps", self.upload_mbps, 0.5),
+            ("cpu-cores", self.cpu_cores, 0.05),
+            ("memory-mb", self.memory_mb, 10.0),
+            ("disk-mb", self.disk_mb, 10.0),
+            ("monthly-gb", self.monthly_gb, 0.001),
+        ]
+    }
+
+    pub fn check(&self) -> Result<()> {
+        for (flag, limit, least) in self.each() {
+            let sound = limit.is_none_or(|limit| limit.is_finite() && limit >= least);
+            ensure!(sound, "{flag} must be at least {least}, or none; to give nothing, pause the node");
+        }
+        Ok(())
+    }
+
+    pub fn memory_bytes(&self) -> Option<u64> {
+        self.memory_mb.map(|mb| (mb * 1e6) as u64)
+    }
+
+    pub fn monthly_bytes(&self) -> Option<u64> {
+        self.monthly_gb.map(|gb| (gb * 1e9) as u64)
+    }
+
+    /// The limits that the node keeps by itself. Memory and monthly traffic are the supervisor's.
+    pub fn allowance(&self, parts: Option<u32>) -> Allowance {
+        Allowance {
+            upload_bytes_per_s: self.upload_mbps.map(|mbps| (mbps * 1e6 / 8.0) as u64),
+            cpu_cores: self.cpu_cores.map(|cores| cores as f32),
+            disk_bytes: self.disk_mb.map(|mb| (mb * 1e6) as u64),
+            parts,
+        }
+    }
+}
+
+impl fmt::Display for Limits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.each().into_iter().try_for_each(|(flag, limit, _)| match limit {
+            Some(limit) => writeln!(f, "{flag:<12} {limit}"),
+            None => writeln!(f, "{flag:<12} none"),
+        })
+    }
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Limits (remembered; `none` lifts one)")]
+pub struct LimitFlags {
+    /// Upload, in megabits a second
+    #[arg(long, value_name = "N")]
+    upload_mbps: Option<Flag>,
+    /// Processor time, in cores; 0.5 is half of one [without it: up to 2]
+    #[arg(long, value_name = "N")]
+    cpu_cores: Option<Flag>,
+    /// Memory, in megabytes
+    #[arg(long, value_name = "N")]
+    memory_mb: Option<Flag>,
+    /// Disk, in megabytes
+    #[arg(long, value_name = "N")]
+    disk_mb: Option<Flag>,
+    /// Upload and download together in a calendar month, in gigabytes
+    #[arg(long, value_name = "N")]
+    monthly_gb: Option<Flag>,
+}
+
+#[derive(Clone, Copy)]
+struct Flag(Option<f64>);
+
+impl FromStr for Flag {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        if text == "none" {
+            Ok(Self(None))
+        } else {
+            Ok(Self(Some(text.parse().or(Err("give a number, or none"))?)))
+        }
+    }
+}
+
+impl LimitFlags {
+    pub fn applied_to(&self, limits: Limits) -> Result<Limits> {
+        let pick = |flag: Option<Flag>, before| flag.map_or(before, |Flag(limit)| limit);
+        let limits = Limits {
+            upload_mbps: pick(self.upload_mbps, limits.upload_mbps),
+            cpu_cores: pick(self.cpu_cores, limits.cpu_cores),
+            memory_mb: pick(self.memory_mb, limits.memory_mb),
+            disk_mb: pick(self.disk_mb, limits.disk_mb),
+            monthly_gb: pick(self.monthly_gb, limits.monthly_gb),
+        };
+        limits.check().map(|()| limits)
+    }
+}

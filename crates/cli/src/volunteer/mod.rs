@@ -1,0 +1,139 @@
+//! A real volunteer's node, with what the swarm needn't know about: limits, books, and when to rest.
+//!
+//! Resting is leaving. The node hands everything over and its thread ends, so a paused volunteer gives
+//! nothing at all; only this supervisor and the page stay, ready to start the node's next life.
+
+mod ledger;
+mod life;
+mod limits;
+mod memory;
+mod progress;
+mod supervisor;
+mod swarm_view;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use hivemesh_ids::PeerId;
+use hivemesh_node::Node;
+use parking_lot::Mutex;
+
+pub use ledger::Totals;
+pub use life::within;
+pub use limits::{LimitFlags, Limits};
+pub use progress::show_progress;
+pub use supervisor::{Plan, supervise};
+pub use swarm_view::SwarmView;
+
+use ledger::Books;
+use memory::{Diet, MemoryGuard};
+use swarm_view::Onlooker;
+
+use crate::home::{Home, Settings};
+use crate::limits::MONTHLY_REST_SHARE;
+use crate::status::{Phase, Rest, Status};
+
+pub struct Volunteer {
+    home: Home,
+    id: PeerId,
+    page_url: String,
+    state: Mutex<State>,
+    onlooker: Arc<Onlooker>,
+}
+
+struct State {
+    settings: Settings,
+    books: Books,
+    memory: MemoryGuard,
+    phase: Phase,
+    /// From when a life has joined until it ends.
+    node: Option<Node>,
+    run_name: String,
+    leaving: bool,
+}
+
+impl State {
+    fn reason_to_rest(&self) -> Option<Rest> {
+        let allowed_bytes =
+            self.settings.limits.monthly_bytes().map(|bytes| bytes as f64 * MONTHLY_REST_SHARE);
+        let reasons = [
+            (self.leaving, Rest::Leaving),
+            (self.settings.paused, Rest::Paused),
+            (
+                allowed_bytes.is_some_and(|bytes| self.books.totals().month_bytes as f64 >= bytes),
+                Rest::Traffic,
+            ),
+            (self.memory.diet() == Diet::Rest, Rest::Memory),
+        ];
+        reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
+    }
+}
+
+impl Volunteer {
+    pub fn new(home: Home, settings: Settings, id: PeerId, page_url: String) -> Arc<Self> {
+        let state = State {
+            settings,
+            books: Books::open(home.ledger()),
+            memory: MemoryGuard::new(Instant::now()),
+            phase: Phase::Joining { since: Instant::now() },
+            node: None,
+            run_name: String::new(),
+            leaving: false,
+        };
+        Arc::new(Self { home, id, page_url, state: Mutex::new(state), onlooker: Arc::default() })
+    }
+
+    pub fn set_paused(&self, paused: bool) {
+        self.change_settings(|settings| settings.paused = paused);
+    }
+
+    pub fn set_limits(&self, limits: Limits) -> Result<()> {
+        limits.check()?;
+        self.change_settings(|settings| settings.limits = limits);
+        Ok(())
+    }
+
+    /// The change holds even if the disk is full: that is just when a volunteer needs to make one.
+    fn change_settings(&self, change: impl FnOnce(&mut Settings)) {
+        let mut state = self.state.lock();
+        change(&mut state.settings);
+        if let Err(error) = self.home.save(&state.settings) {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    pub fn leave(&self) {
+        self.state.lock().leaving = true;
+    }
+
+    pub fn node(&self) -> Result<Node> {
+        self.state.lock().node.clone().context("the node is not in the swarm just now; see `hivemesh status`")
+    }
+
+    pub fn status(&self) -> Status {
+        let state = self.state.lock();
+        let mut status = Status {
+            version: env!("CARGO_PKG_VERSION").into(),
+            run: state.run_name.clone(),
+            name: state.settings.name.clone(),
+            id: self.id.to_string(),
+            page: self.page_url.clone(),
+            port: state.settings.port,
+            paused: state.settings.paused,
+            limits: state.settings.limits,
+            totals: state.books.totals(),
+            memory_bytes: memory::used_bytes(),
+            troubles: state.books.trouble().into_iter().collect(),
+            node: state.node.as_ref().map(Node::status),
+            ..Status::default()
+        };
+        status.explain(state.phase, state.memory.diet() != Diet::Full);
+        status
+    }
+
+    /// Asking is what keeps the view fresh.
+    pub fn swarm(&self) -> SwarmView {
+        self.onlooker.view(self.state.lock().node.as_ref())
+    }
+}

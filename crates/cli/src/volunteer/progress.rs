@@ -1,0 +1,31 @@
+//! What `join` prints while it runs: one live line on a terminal, and a line now and then in a log.
+
+use std::time::Instant;
+
+use indicatif::ProgressBar;
+
+use super::Volunteer;
+use crate::limits::{PROGRESS_EVERY, TICK};
+
+pub async fn show_progress(volunteer: &Volunteer) -> ! {
+    let line = ProgressBar::new_spinner();
+    let (mut state, mut troubles, mut printed_at) = (None, Vec::new(), Instant::now());
+    loop {
+        tokio::time::sleep(TICK).await;
+        let status = volunteer.status();
+        // Troubles carry numbers that change, so only their count says that there is a new one.
+        if status.troubles.len() > troubles.len() {
+            let fresh = status.troubles.iter().filter(|trouble| !troubles.contains(*trouble));
+            fresh.for_each(|trouble| line.suspend(|| eprintln!("Warning: {trouble}")));
+        }
+        troubles = status.troubles;
+        if !line.is_hidden() {
+            line.set_message(status.summary);
+            line.tick();
+        } else if state.replace(status.state) != Some(status.state) || printed_at.elapsed() >= PROGRESS_EVERY
+        {
+            eprintln!("{}", status.summary);
+            printed_at = Instant::now();
+        }
+    }
+}

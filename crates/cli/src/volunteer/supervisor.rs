@@ -1,0 +1,151 @@
+//! Starts the node, keeps its books and limits, and ends its life when there is a reason to rest.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use hivemesh_node::{Node, NodeConfig};
+use hivemesh_world::{Readings, Socket};
+use time::OffsetDateTime;
+use tokio::time::{sleep, timeout};
+
+use super::Volunteer;
+use super::life::{self, Life};
+use super::memory::{self, Diet};
+use crate::limits::{CORPUS_PATIENCE, HAND_OVER_TIMEOUT, TICK};
+use crate::mirror;
+use crate::organiser_folder::OrganiserFolder;
+use crate::status::{Phase, Rest};
+
+/// How each life starts.
+pub struct Plan {
+    pub config: NodeConfig,
+    pub address: SocketAddr,
+    pub any_port_will_do: bool,
+    pub map_port: bool,
+    pub folder: Option<OrganiserFolder>,
+}
+
+/// Returns when the volunteer has left.
+pub async fn supervise(volunteer: &Volunteer, mut plan: Plan) -> Result<()> {
+    loop {
+        volunteer.account(Duration::ZERO, &Readings::default());
+        let reason = volunteer.state.lock().reason_to_rest();
+        match reason {
+            Some(Rest::Leaving) => return Ok(()),
+            Some(reason) => {
+                volunteer.state.lock().phase = Phase::Resting(reason);
+                sleep(TICK).await;
+            }
+            None => {
+                let life = Life::begin(&volunteer.home.store(), plan.address, plan.any_port_will_do)?;
+                plan.address = life.socket.local_addr();
+                let outcome = tokio::select! {
+                    biased;
+                    never = keep_books(volunteer, &life) => never,
+                    outcome = live(volunteer, &life, &mut plan) => outcome,
+                };
+                let mut state = volunteer.state.lock();
+                state.node = None;
+                state.books.save();
+                outcome?;
+            }
+        }
+    }
+}
+
+async fn live(volunteer: &Volunteer, life: &Life, plan: &mut Plan) -> Result<()> {
+    let mut config = plan.config.clone();
+    config.allowance = volunteer.state.lock().settings.limits.allowance(None);
+    volunteer.state.lock().phase = Phase::Joining { since: Instant::now() };
+    let start = life::within(&life.world, Node::start(life.world.clone(), life.socket.clone(), config));
+    let node = tokio::select! {
+        biased;
+        started = start => started.context("the node's thread ended")??,
+        _ = reason_to_rest(volunteer) => return Ok(()),
+    };
+    if plan.config.founding.take().is_some() {
+        plan.folder.iter().try_for_each(OrganiserFolder::note_founded)?;
+        println!("Founded the run. It no longer needs this machine once a few volunteers have joined.");
+    }
+    // Only now, so that an invite that leads nowhere doesn't tie the folder to its run.
+    volunteer.change_settings(|settings| {
+        settings.invite = plan.config.invite.to_string();
+        settings.port = Some(plan.address.port());
+    });
+    life.world.spawn(volunteer.onlooker.clone().look_on(node.clone()));
+    {
+        let mut state = volunteer.state.lock();
+        (state.node, state.run_name, state.phase) =
+            (Some(node.clone()), node.run().name.clone(), Phase::Running);
+    }
+
+    let reason = reason_to_rest(volunteer).await;
+    volunteer.state.lock().phase = Phase::HandingOver(reason);
+    hand_over(life, node, plan.config.corpus_originals.is_some()).await;
+    Ok(())
+}
+
+async fn reason_to_rest(volunteer: &Volunteer) -> Rest {
+    loop {
+        if let Some(reason) = volunteer.state.lock().reason_to_rest() {
+            return reason;
+        }
+        sleep(TICK).await;
+    }
+}
+
+async fn hand_over(life: &Life, node: Node, has_originals: bool) {
+    node.set_training(false);
+    let only_here = || node.status().corpus.map_or(0, |corpus| corpus.only_here);
+    let began = Instant::now();
+    while has_originals && only_here() > 0 && node.status().peers > 0 && began.elapsed() < CORPUS_PATIENCE {
+        sleep(TICK).await;
+    }
+    if has_originals && only_here() > 0 {
+        eprintln!(
+            "{} pieces of the corpus may be on this machine alone, and wait for its return.",
+            only_here()
+        );
+    }
+    let leave = life::within(&life.world, async move { node.leave().await });
+    if timeout(HAND_OVER_TIMEOUT, leave).await != Ok(Some(true)) {
+        eprintln!("Others could not take over everything. What was saved is still in this node's folder.");
+    }
+    // For the goodbyes to get out.
+    sleep(TICK).await;
+}
+
+async fn keep_books(volunteer: &Volunteer, life: &Life) -> ! {
+    let (mut before, mut then) = (Readings::default(), Instant::now());
+    loop {
+        sleep(TICK).await;
+        let (readings, now) = (life.world.meter().readings(), Instant::now());
+        volunteer.account(now - then, &readings.since(&before));
+        (before, then) = (readings, now);
+    }
+}
+
+impl Volunteer {
+    /// Enters what has happened in the books, and holds the node to its limits.
+    fn account(&self, online: Duration, change: &Readings) {
+        let (state, wall) = (&mut *self.state.lock(), OffsetDateTime::now_utc());
+        let limits = state.settings.limits;
+        state.books.enter(wall, online, change, mirror::take_fetched_bytes());
+        let parts = state.node.as_ref().map_or(0, |node| node.host().status().parts.len() as u32);
+        state.memory.weigh(Instant::now(), memory::used_bytes(), limits.memory_bytes(), parts);
+
+        let Some(node) = &state.node else { return };
+        state.books.save_if_due();
+        node.set_card(state.books.card(&state.settings.name, wall));
+        if state.phase == Phase::Running {
+            let diet = state.memory.diet();
+            node.set_training(diet == Diet::Full);
+            node.set_allowance(limits.allowance(if let Diet::Parts(parts) = diet {
+                Some(parts)
+            } else {
+                None
+            }));
+        }
+    }
+}

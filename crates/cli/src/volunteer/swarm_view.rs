@@ -1,0 +1,195 @@
+//! The whole swarm as the page shows it. It is gathered only while somebody is looking.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{join, join_all};
+use hivemesh_custody::PartSurvey;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_node::{Card, LossPoint, Node};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{CARDS_AT_ONCE, CARDS_EVERY, CARDS_KEPT_MAX, SURVEY_PARTS_PER_S, TICK, WATCHED_FOR};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct SwarmView {
+    /// The greatest contributors first.
+    pub members: Vec<Member>,
+    /// Members who have not been asked yet.
+    pub unheard: usize,
+    pub tokens_per_s: f32,
+    /// This node's training loss, and that of the member who has been in the run longest.
+    pub own_curve: Vec<LossPoint>,
+    pub elder_curve: Vec<LossPoint>,
+    pub grid: Vec<u16>,
+    /// Experts in grid order, then the trunk's shards. Empty until the councils have answered.
+    pub parts: Vec<Part>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Member {
+    pub id: String,
+    pub name: String,
+    pub me: bool,
+    pub online: bool,
+    pub tokens: u64,
+    pub answers: u64,
+    pub parts: usize,
+    pub tokens_per_s: f32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    pub name: String,
+    /// An index into the members.
+    pub owner: Option<usize>,
+    /// It has an owner, who was not silent when last asked.
+    pub running: bool,
+    pub load: f32,
+    pub copies: usize,
+    pub saved_step: u64,
+}
+
+#[derive(Default)]
+pub struct Onlooker(Mutex<Seen>);
+
+#[derive(Default)]
+struct Seen {
+    watched_at: Option<Instant>,
+    asked: BTreeMap<PeerId, Asked>,
+    elder_curve: Option<(Instant, Vec<LossPoint>)>,
+    survey: Vec<PartSurvey>,
+}
+
+struct Asked {
+    at: Instant,
+    answered: bool,
+    /// The last that it gave, so that a member who has left keeps its credit.
+    card: Option<Card>,
+}
+
+impl Seen {
+    fn members(&self, node: &Node) -> BTreeSet<PeerId> {
+        let owners = self.survey.iter().filter_map(|part| part.owner);
+        let answering = self.asked.iter().filter(|(_, asked)| asked.answered).map(|(&peer, _)| peer);
+        owners.chain(answering).chain(node.dht().peers()).filter(|&peer| peer != node.net().id()).collect()
+    }
+
+    fn elder(&self) -> Option<PeerId> {
+        let cards = self.asked.iter().filter(|(_, asked)| asked.answered);
+        let trainers = cards
+            .filter_map(|(&peer, asked)| Some((asked.card.as_ref().filter(|card| card.tokens > 0)?, peer)));
+        trainers.max_by_key(|(card, _)| card.online_s).map(|(_, peer)| peer)
+    }
+
+    fn note(&mut self, peer: PeerId, mut card: Option<Card>) {
+        let at = Instant::now();
+        if let Some(card) = card.as_mut().filter(|card| !card.curve.is_empty()) {
+            self.elder_curve = Some((at, std::mem::take(&mut card.curve)));
+        }
+        let before = self.asked.remove(&peer).and_then(|asked| asked.card);
+        self.asked.insert(peer, Asked { at, answered: card.is_some(), card: card.or(before) });
+        if self.asked.len() > CARDS_KEPT_MAX {
+            let stalest = self.asked.iter().min_by_key(|(_, asked)| asked.at).map(|(&peer, _)| peer);
+            self.asked.retain(|&peer, _| Some(peer) != stalest);
+        }
+    }
+}
+
+impl Onlooker {
+    pub async fn look_on(self: Arc<Self>, node: Node) {
+        join(self.collect_cards(&node), self.survey(&node)).await;
+    }
+
+    async fn watched(&self) {
+        while self.0.lock().watched_at.is_none_or(|at| at.elapsed() > WATCHED_FOR) {
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    async fn collect_cards(&self, node: &Node) {
+        loop {
+            self.watched().await;
+            let (stalest, elder) = {
+                let seen = self.0.lock();
+                let mut members = Vec::from_iter(seen.members(node));
+                members.sort_by_key(|peer| seen.asked.get(peer).map(|asked| asked.at));
+                (members.into_iter().take(CARDS_AT_ONCE), seen.elder())
+            };
+            let ask = |peer| async move {
+                let card = node.card_of(peer, Some(peer) == elder).await;
+                self.0.lock().note(peer, card);
+            };
+            let peers: BTreeSet<_> = stalest.chain(elder).collect();
+            join(join_all(peers.into_iter().map(ask)), tokio::time::sleep(CARDS_EVERY)).await;
+        }
+    }
+
+    async fn survey(&self, node: &Node) {
+        let archive = node.archive();
+        let pause = CARDS_EVERY + Duration::from_secs(node.run().model.parts().into()) / SURVEY_PARTS_PER_S;
+        loop {
+            self.watched().await;
+            if let Ok(survey) = archive.survey().await {
+                self.0.lock().survey = survey;
+            }
+            tokio::time::sleep(pause).await;
+        }
+    }
+
+    pub fn view(&self, node: Option<&Node>) -> SwarmView {
+        let mut seen = self.0.lock();
+        seen.watched_at = Some(Instant::now());
+        let Some(node) = node else { return SwarmView::default() };
+        let (me, own, spec) = (node.net().id(), node.card(), &node.run().model);
+
+        let others =
+            seen.asked.iter().filter_map(|(&peer, asked)| Some((peer, asked.card.as_ref()?, asked.answered)));
+        let mut cards: Vec<_> =
+            others.filter(|&(peer, ..)| !node.net().is_banned(peer)).chain([(me, &own, true)]).collect();
+        cards.sort_by_key(|(_, card, _)| std::cmp::Reverse(card.tokens.saturating_add(card.answers)));
+        let index: BTreeMap<_, _> =
+            cards.iter().enumerate().map(|(index, &(peer, ..))| (peer, index)).collect();
+        let loads: BTreeMap<(PeerId, PartId), f32> = cards
+            .iter()
+            .flat_map(|&(peer, card, _)| card.loads.iter().map(move |&(part, load)| ((peer, part), load)))
+            .collect();
+
+        let member = |&(peer, card, online): &(PeerId, &Card, bool)| Member {
+            id: peer.to_string(),
+            name: card.name.clone(),
+            me: peer == me,
+            online,
+            tokens: card.tokens,
+            answers: card.answers,
+            parts: if online { card.loads.len() } else { 0 },
+            tokens_per_s: if online { card.tokens_per_s } else { 0.0 },
+        };
+        let part = |&PartSurvey { part, owner, ref saved }: &PartSurvey| Part {
+            name: spec.part_name(part),
+            owner: owner.and_then(|owner| index.get(&owner).copied()),
+            running: owner.is_some_and(|owner| seen.asked.get(&owner).is_none_or(|asked| asked.answered)),
+            load: owner.and_then(|owner| loads.get(&(owner, part)).copied()).unwrap_or(0.0),
+            copies: saved.as_ref().map_or(0, |saved| saved.holders.len()),
+            saved_step: saved.as_ref().map_or(0, |saved| saved.version.step),
+        };
+        let aged = |(at, curve): &(Instant, Vec<LossPoint>)| {
+            curve
+                .iter()
+                .map(|&point| LossPoint { age_s: point.age_s + at.elapsed().as_secs_f32(), ..point })
+                .collect()
+        };
+        let members: Vec<_> = cards.iter().map(member).collect();
+        SwarmView {
+            unheard: seen.members(node).iter().filter(|peer| !seen.asked.contains_key(peer)).count(),
+            tokens_per_s: members.iter().map(|member| member.tokens_per_s).sum(),
+            members,
+            own_curve: own.curve.clone(),
+            elder_curve: seen.elder_curve.as_ref().map(aged).unwrap_or_default(),
+            grid: spec.grid.clone(),
+            parts: seen.survey.iter().map(part).collect(),
+        }
+    }
+}

@@ -1,0 +1,27 @@
+//! Numbers as people say them.
+
+/// `1234` is `1.2k`.
+pub fn count(number: f64) -> String {
+    let units = [(1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")];
+    match units.into_iter().find(|&(size, _)| number >= size) {
+        Some((size, unit)) => format!("{:.1}{unit}", number / size),
+        None => format!("{number:.0}"),
+    }
+}
+
+pub fn bytes(bytes: u64) -> String {
+    if bytes >= 1_000_000_000 {
+        format!("{:.1} GB", bytes as f64 / 1e9)
+    } else {
+        format!("{:.0} MB", bytes as f64 / 1e6)
+    }
+}
+
+pub fn mbps(bytes_per_s: u64) -> f64 {
+    bytes_per_s as f64 * 8e-6
+}
+
+/// `1 peer`, `2 peers`.
+pub fn some(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
