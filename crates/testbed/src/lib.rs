@@ -79,7 +79,7 @@ impl Testbed {
             network: Network::new(scheduler.clone(), Rng::from_rng(&mut rng)),
             origin,
             true_clock: Clock::new(scheduler.clone(), origin),
-            helpers: Process::new(scheduler.clone()),
+            helpers: Process::new(scheduler.clone(), tracing::Span::none()),
             machines: Mutex::default(),
             rng: Mutex::new(rng),
             scheduler,

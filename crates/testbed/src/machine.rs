@@ -64,7 +64,7 @@ impl Machine {
     pub fn boot_with(&self, recorder: Arc<dyn Recorder>) -> (World, Arc<dyn Socket>) {
         self.kill();
         let Hardware { scheduler, network, host, clock, disk, cpu_factor, rng, running } = &*self.0;
-        let process = Process::new(scheduler.clone());
+        let process = Process::new(scheduler.clone(), tracing::error_span!("machine", n = host.0));
         *running.lock() = Some(process.clone());
         network.state.lock().ports[host.index()].inbox = Some(Inbox::default());
         let fork = || Rng::from_rng(&mut *rng.lock());

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tracing::Span;
 
 use crate::limits::{POLLS_AT_ONE_INSTANT_MAX, RUN_MAX};
 
@@ -100,6 +101,8 @@ impl Wake for Flag {
 /// Tasks that stop, go on and die together.
 pub struct Process {
     pub scheduler: Arc<Scheduler>,
+    /// Says in every log line whose it is.
+    span: Span,
     state: Mutex<ProcessState>,
 }
 
@@ -113,8 +116,8 @@ struct ProcessState {
 }
 
 impl Process {
-    pub fn new(scheduler: Arc<Scheduler>) -> Arc<Self> {
-        Arc::new(Self { scheduler, state: Mutex::default() })
+    pub fn new(scheduler: Arc<Scheduler>, span: Span) -> Arc<Self> {
+        Arc::new(Self { scheduler, span, state: Mutex::default() })
     }
 
     pub fn spawn(self: &Arc<Self>, work: BoxFuture<'static, ()>) {
@@ -193,6 +196,7 @@ impl Task {
         if process.holds(&waker) {
             return;
         }
+        let _inside = process.span.enter();
         // Taken out while it runs, since a task may kill its own process.
         let Some(mut work) = self.work.lock().take() else { return };
         if work.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() && !process.is_dead() {
