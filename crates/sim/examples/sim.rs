@@ -1,0 +1,13 @@
+//! `hivemesh lab sim`, without building the rest of the program.
+
+use clap::Parser;
+
+#[derive(Parser)]
+struct Command {
+    #[command(flatten)]
+    args: hivemesh_sim::Args,
+}
+
+fn main() -> std::process::ExitCode {
+    hivemesh_sim::main(Command::parse().args)
+}
