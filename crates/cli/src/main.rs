@@ -36,6 +36,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a small swarm on this computer learn, lose a host and recover
+    Demo(hivemesh_lab::demo::Args),
     /// Lend this computer to a run
     Join(join::Args),
     /// Say what the local node is doing, or why it is idle
@@ -64,6 +66,8 @@ enum Command {
     Eval(sample::EvalArgs),
     /// Sample text from an exported model
     Generate(sample::GenerateArgs),
+    /// Put a swarm through a scenario of links and faults, and judge it
+    Lab(hivemesh_lab::Args),
 }
 
 fn main() -> ExitCode {
@@ -73,6 +77,8 @@ fn main() -> ExitCode {
     tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
 
     let outcome = match command {
+        Command::Demo(args) => return hivemesh_lab::demo::main(args),
+        Command::Lab(args) => return hivemesh_lab::main(args),
         Command::Join(args) => join::main(args),
         Command::Status(args) => local::status(args),
         Command::Pause(args) => local::pause(args),

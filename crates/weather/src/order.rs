@@ -37,6 +37,24 @@ pub enum Order {
     },
 }
 
+impl Order {
+    /// `None` for an order that concerns everyone.
+    pub fn host(&self) -> Option<Host> {
+        match *self {
+            Self::Start(host, _)
+            | Self::Stop(host, ..)
+            | Self::Pause { host, .. }
+            | Self::Resume(host)
+            | Self::Set(host, _)
+            | Self::CopyDisk(host, _)
+            | Self::CorruptDisk(host, _)
+            | Self::Storm(host, _)
+            | Self::Announce { host, .. } => Some(host),
+            Self::Internet(_) => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Start {
     /// Counts from 0. Only the first life of host 0 founds the run.

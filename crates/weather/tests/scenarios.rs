@@ -17,7 +17,7 @@ fn every_scenario_of_the_project_loads_and_survives_being_written_out() {
     assert!(files.len() >= 6);
     for file in files {
         let scenario = Scenario::load(&file.unwrap().path(), &Overrides::default()).unwrap();
-        let again = Scenario::parse(&toml::to_string(&scenario).unwrap(), &Overrides::default());
+        let again = Scenario::parse(&scenario.to_toml(), &Overrides::default());
         assert_eq!(again.unwrap(), scenario);
     }
 }

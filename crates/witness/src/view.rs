@@ -80,6 +80,11 @@ impl View {
         Some(self.parts[part.0 as usize].owner?.1)
     }
 
+    /// The version at which that owner began. Its step is that of the checkpoint restored.
+    pub fn owned_from(&self, part: PartId) -> Option<Version> {
+        Some(self.parts[part.0 as usize].owner?.0)
+    }
+
     pub fn saved(&self, part: PartId) -> Option<&Save> {
         self.saves(part).next()
     }

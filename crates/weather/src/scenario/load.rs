@@ -27,6 +27,11 @@ impl Scenario {
         Self::parse(&text, overrides).map_err(|problem| ScenarioError(format!("{file}: {problem}")))
     }
 
+    /// With every override and default written out.
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a scenario is plain data")
+    }
+
     pub fn parse(text: &str, overrides: &Overrides) -> Result<Self, ScenarioError> {
         let table: Table = text.parse().map_err(|error: toml::de::Error| {
             let before = text.get(..error.span().map_or(0, |span| span.start)).unwrap_or_default();

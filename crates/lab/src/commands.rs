@@ -1,0 +1,151 @@
+//! `hivemesh lab ...`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use hivemesh_corpus::Text;
+use hivemesh_weather::{Overrides, Scenario};
+
+use crate::conductor::{self, Experiment};
+use crate::error::LabError;
+use crate::limits::SCORE_EVERY_S;
+use crate::progress::Progress;
+use crate::slices::SliceArgs;
+use crate::{member, solo};
+
+#[derive(clap::Args)]
+#[command(after_help = "Exits with 0 if every promise held, 1 if one broke, 2 on bad input, \
+                        and 3 if the run is void because the lab itself fell behind.")]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Run a scenario with one process for each node, and judge it
+    Run(RunArgs),
+    /// The control: train the same model synchronously in one process, with no network
+    Solo(SoloArgs),
+    /// Merge the slices of a run, judge the promises, and write the report into the first folder
+    Check {
+        #[arg(required = true, value_name = "DIR")]
+        dirs: Vec<PathBuf>,
+    },
+    /// One process of a run, as `lab run` starts it
+    #[command(hide = true)]
+    Member,
+}
+
+#[derive(clap::Args)]
+struct Inputs {
+    /// A scenario file; see docs/lab.md
+    scenario: PathBuf,
+    /// A text file, gzipped or not, or a folder of them
+    #[arg(long, value_name = "PATH")]
+    data: PathBuf,
+    /// Text to score the model on [default: the last 2% of the data]
+    #[arg(long, value_name = "PATH")]
+    held_out: Option<PathBuf>,
+    /// Where the report and the history go: a folder that is new, empty or an earlier run's
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+    /// Replaces the scenario's seed
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Replaces one of the scenario's keys, such as swarm.nodes=50
+    #[arg(long, value_name = "KEY=VALUE")]
+    set: Vec<String>,
+    /// Leaves out churn and faults
+    #[arg(long)]
+    calm: bool,
+}
+
+#[derive(clap::Args)]
+struct RunArgs {
+    #[command(flatten)]
+    inputs: Inputs,
+    /// The longest wait for the swarm to form after the last launch [default: 120, or always 60 in slices]
+    #[arg(long, value_name = "SECONDS")]
+    form_s: Option<u32>,
+    /// Leaves the nodes' folders in DIR/nodes
+    #[arg(long)]
+    keep_disks: bool,
+    #[command(flatten)]
+    slice: SliceArgs,
+}
+
+#[derive(clap::Args)]
+struct SoloArgs {
+    #[command(flatten)]
+    inputs: Inputs,
+    /// Tokens in each optimizer step
+    #[arg(long, value_name = "N", default_value_t = solo::STEP_TOKENS)]
+    step_tokens: usize,
+}
+
+pub fn main(args: Args) -> ExitCode {
+    exit(match args.command {
+        Command::Run(args) => run(args),
+        Command::Solo(SoloArgs { inputs, step_tokens }) => inputs.load().and_then(|(scenario, text)| {
+            solo::train(&scenario, &text, &inputs.out, step_tokens)?;
+            judge(&[inputs.out])
+        }),
+        Command::Check { dirs } => judge(&dirs),
+        Command::Member => Ok(member::main()),
+    })
+}
+
+pub(crate) fn exit(outcome: Result<ExitCode, LabError>) -> ExitCode {
+    outcome.unwrap_or_else(|error| {
+        eprintln!("hivemesh: {error}");
+        error.exit_code()
+    })
+}
+
+fn run(RunArgs { inputs, form_s, keep_disks, slice }: RunArgs) -> Result<ExitCode, LabError> {
+    let (scenario, text) = inputs.load()?;
+    let slice = slice.resolve(&scenario)?;
+    let reports = slice.as_ref().is_none_or(|slice| slice.index == 0);
+    let mut progress = Progress::new(&scenario);
+    let experiment = Experiment {
+        scenario,
+        text,
+        out: inputs.out.clone(),
+        slice,
+        form_s: form_s.map(f64::from),
+        score_every_s: SCORE_EVERY_S,
+        keep_disks,
+    };
+    conductor::conduct(experiment, &mut progress)?;
+    drop(progress);
+    if reports {
+        return judge(&[inputs.out]);
+    }
+    println!("This slice is done. The first machine writes the report.");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn judge(dirs: &[PathBuf]) -> Result<ExitCode, LabError> {
+    let report = hivemesh_witness::conclude(dirs)?;
+    println!(
+        "The report is in {}\n\n{}",
+        dirs[0].join("report.html").display(),
+        report.to_string().trim_end()
+    );
+    Ok(report.exit_code().into())
+}
+
+impl Inputs {
+    fn load(&self) -> Result<(Scenario, Text), LabError> {
+        let overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
+        let scenario = Scenario::load(&self.scenario, &overrides)?;
+        let text = Text::load(&self.data, self.held_out.as_deref())?;
+        let context = scenario.model_spec().context;
+        if text.train.len() <= context || text.held_out.len() < 2 {
+            let problem = format!("the text is too short for a model that sees {context} bytes; give more");
+            return Err(LabError::Usage(problem));
+        }
+        Ok((scenario, text))
+    }
+}

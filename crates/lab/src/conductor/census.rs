@@ -1,0 +1,63 @@
+//! What the lab knows of its processes at this moment.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PeerId;
+use hivemesh_links::Host;
+
+use crate::talk::{Pulse, Punctuality};
+
+#[derive(Default)]
+pub struct Census {
+    /// By host. Those on other machines stay as they began.
+    pub processes: Vec<Process>,
+    /// By council, as its leader last reported.
+    pub voters: BTreeMap<u16, Vec<PeerId>>,
+    /// From time 0 on.
+    pub punctuality: Punctuality,
+    pub callable_share: Option<f64>,
+    /// The run's time, and the saved model's bits per byte.
+    pub scores: Vec<(f64, f64)>,
+    /// By machine: when, on the lab's clock, its slice was last heard from.
+    pub heard_s: Vec<Option<f64>>,
+    /// For the person watching, who takes them from here.
+    pub warnings: Vec<String>,
+}
+
+#[derive(Clone, Default)]
+pub struct Process {
+    /// Paused or not.
+    pub running: bool,
+    pub ever_started: bool,
+    pub ever_paused: bool,
+    /// The latest of this life.
+    pub pulse: Pulse,
+}
+
+impl Census {
+    pub fn new(hosts: usize, machines: usize) -> Self {
+        Self { processes: vec![Process::default(); hosts], heard_s: vec![None; machines], ..Self::default() }
+    }
+
+    pub fn process(&mut self, host: Host) -> &mut Process {
+        &mut self.processes[host.index()]
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = (Host, &Pulse)> {
+        let all = (0..).map(Host).zip(&self.processes);
+        all.filter(|(_, process)| process.running).map(|(host, process)| (host, &process.pulse))
+    }
+
+    pub fn parts_owned(&self) -> usize {
+        self.running().map(|(_, pulse)| pulse.parts_owned).sum()
+    }
+
+    pub fn is_formed(&self, parts: u32) -> bool {
+        self.parts_owned() == parts as usize && self.running().all(|(_, pulse)| pulse.settled)
+    }
+
+    pub fn train_bits_per_byte(&self) -> Option<f64> {
+        let losses: Vec<_> = self.running().filter_map(|(_, pulse)| pulse.train_bits_per_byte).collect();
+        (!losses.is_empty()).then(|| f64::from(losses.iter().sum::<f32>()) / losses.len() as f64)
+    }
+}

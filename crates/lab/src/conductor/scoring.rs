@@ -1,0 +1,112 @@
+//! Scores the saved model outside the nodes, on two threads of the lab's own. One reads the checkpoints on
+//! time, and the other takes as long as it must to score them.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use hivemesh_custody::read_checkpoint;
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::files::{self, Versions};
+use hivemesh_witness::{Gathered, Scorer, View};
+use hivemesh_world::real::Folder;
+use parking_lot::Mutex;
+
+use super::stage::Stage;
+use crate::error::LabError;
+use crate::limits::{CORES_PER_SCORING_THREAD, MIRROR_FRESH_S, SCORES_WAITING_MAX};
+
+pub struct Scoring {
+    gatherer: JoinHandle<Result<(), LabError>>,
+    scorer: JoinHandle<Result<(), LabError>>,
+}
+
+type Sample = (Gathered, Versions);
+
+impl Scoring {
+    pub fn start(stage: Arc<Stage>, held_out: Bytes, zero_s: f64, every_s: f64) -> Self {
+        let (sender, receiver) = mpsc::sync_channel(SCORES_WAITING_MAX);
+        let gatherer = thread::spawn({
+            let stage = stage.clone();
+            move || {
+                let tokio = tokio::runtime::Builder::new_current_thread().enable_time().build();
+                tokio
+                    .map_err(LabError::system("start its scorer"))?
+                    .block_on(gather(&stage, zero_s, every_s, sender))
+            }
+        });
+        Self { gatherer, scorer: thread::spawn(move || score(&stage, &held_out, receiver)) }
+    }
+
+    /// Whether the nodes' disks are no longer needed.
+    pub fn has_gathered(&self) -> bool {
+        self.gatherer.is_finished()
+    }
+
+    /// Waits for the last score, and for the model to be exported.
+    pub fn finish(self) -> Result<(), LabError> {
+        [self.gatherer, self.scorer]
+            .into_iter()
+            .try_for_each(|thread| thread.join().expect("scoring panicked"))
+    }
+}
+
+async fn gather(
+    stage: &Stage,
+    zero_s: f64,
+    every_s: f64,
+    samples: SyncSender<Sample>,
+) -> Result<(), LabError> {
+    let mut view = View::new(stage.witness.setup());
+    let end_s = stage.plan.scenario.train_s;
+    let mut takes_s = 0.0;
+    for due_s in (0..=(end_s / every_s).ceil() as u32).map(|turn| (f64::from(turn) * every_s).min(end_s)) {
+        // A sample is dated when its last file was read, so start early enough to be done on time.
+        stage.clock.sleep_until(zero_s + due_s - 1.5 * takes_s - 0.1).await;
+        let (began_s, versions) = (stage.clock.now_s(), Mutex::new(Versions::new()));
+        let read = async |holder, part, version| {
+            read(stage, holder, part, version).await.inspect(|_| _ = versions.lock().insert(part, version))
+        };
+        let mut gathered = Gathered::from_holders(&stage.witness, &mut view, read).await?;
+        takes_s = (stage.clock.now_s() - began_s).max(takes_s / 2.0).min(every_s / 4.0);
+        gathered.t = gathered.t.max(due_s);
+        if samples.send((gathered, versions.into_inner())).is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Another machine mirrors the checkpoints of its running nodes into this one's folder.
+async fn read(stage: &Stage, holder: PeerId, part: PartId, version: Version) -> Option<Bytes> {
+    let host = stage.host(holder)?;
+    let running = if stage.is_local(host) {
+        stage.census.lock().process(host).running
+    } else {
+        stage.clock.now_s() - stage.census.lock().heard_s[stage.switchboard.machine_of(host)]?
+            < MIRROR_FRESH_S
+    };
+    let disk = Some(stage.folder.disk(host)).filter(|disk| running && disk.exists())?;
+    Some(read_checkpoint(&Folder::open(disk).ok()?, part, version).await?.bytes)
+}
+
+fn score(stage: &Stage, held_out: &[u8], samples: Receiver<Sample>) -> Result<(), LabError> {
+    let scorer = scorer(&stage.witness.setup().spec, held_out);
+    let mut last = None;
+    for (gathered, versions) in samples {
+        let model = scorer.assemble(&gathered);
+        let bits_per_byte = scorer.bits_per_byte(&model);
+        stage.log.score(gathered.t, bits_per_byte);
+        stage.census.lock().scores.push((gathered.t, bits_per_byte));
+        last = Some((model, versions));
+    }
+    let Some((model, versions)) = last else { return Ok(()) };
+    stage.log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
+    Ok(files::save(&stage.folder.model(), &model, &versions)?)
+}
+
+pub fn scorer(spec: &hivemesh_model::ModelSpec, held_out: &[u8]) -> Scorer {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    Scorer::new(spec, held_out, cores.div_ceil(CORES_PER_SCORING_THREAD))
+}

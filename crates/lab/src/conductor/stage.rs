@@ -1,0 +1,117 @@
+//! What all parts of the conductor share.
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use hivemesh_ids::PeerId;
+use hivemesh_links::{Host, Internet};
+use hivemesh_weather::scenario::Kind;
+use hivemesh_weather::{Plan, Scenario, Start};
+use hivemesh_witness::{Log, Setup, Witness};
+use parking_lot::Mutex;
+use rand::Rng;
+
+use super::census::Census;
+use crate::clock::LabClock;
+use crate::error::LabError;
+use crate::folder::RunFolder;
+use crate::switchboard::Switchboard;
+use crate::talk::{self, Brief};
+
+pub struct Stage {
+    pub plan: Plan,
+    pub folder: RunFolder,
+    pub switchboard: Switchboard,
+    /// Which of the switchboard's machines this is.
+    pub machine: usize,
+    pub clock: LabClock,
+    pub witness: Witness,
+    pub log: Log,
+    pub census: Mutex<Census>,
+    pub internet: Mutex<Internet>,
+    /// What `clock` shows at time 0.
+    pub zero_s: OnceLock<f64>,
+    peers: Vec<PeerId>,
+    hosts: BTreeMap<PeerId, Host>,
+}
+
+impl Stage {
+    pub fn new(
+        plan: Plan,
+        folder: RunFolder,
+        switchboard: Switchboard,
+        machine: usize,
+        clock: LabClock,
+    ) -> Result<Self, LabError> {
+        let trainers = plan.members.iter().filter(|member| member.trains()).count();
+        let setup = Setup { slices: switchboard.machines.len(), ..setup(&plan.scenario, trainers) };
+        setup.write(folder.root())?;
+        let witness = Witness::on_disk(folder.root(), &setup, clock.for_witness());
+        let peers: Vec<_> = plan.members.iter().map(|member| talk::identity(member).id()).collect();
+        Ok(Self {
+            log: witness.log(machine)?,
+            census: Mutex::new(Census::new(plan.members.len(), switchboard.machines.len())),
+            internet: Mutex::new(plan.internet.clone()),
+            zero_s: OnceLock::new(),
+            hosts: peers.iter().copied().zip((0..).map(Host)).collect(),
+            plan,
+            folder,
+            switchboard,
+            machine,
+            clock,
+            witness,
+            peers,
+        })
+    }
+
+    pub fn peer(&self, host: Host) -> PeerId {
+        self.peers[host.index()]
+    }
+
+    pub fn host(&self, peer: PeerId) -> Option<Host> {
+        self.hosts.get(&peer).copied()
+    }
+
+    pub fn is_local(&self, host: Host) -> bool {
+        self.switchboard.machine_of(host) == self.machine
+    }
+
+    /// The run can't be trusted.
+    pub fn void(&self, why: String) {
+        self.log.void(&why);
+        self.census.lock().warnings.push(why);
+    }
+
+    pub fn brief(&self, host: Host, start: Start) -> Brief {
+        let scenario = &self.plan.scenario;
+        Brief {
+            member: *self.plan.member(host),
+            bootstrap: start.invited_by.first().map(|&(inviter, _)| self.peer(inviter)),
+            start,
+            organiser_key: self.plan.organiser_rng().random(),
+            setup: self.witness.setup().clone(),
+            swarm: scenario.swarm.clone(),
+            probes: scenario.traffic.probes,
+            power_may_fail: scenario.faults.iter().any(|fault| matches!(fault.kind, Kind::PowerLoss(_))),
+            internet: self.internet.lock().clone(),
+            switchboard: self.switchboard.clone(),
+            folder: self.folder.clone(),
+            clock: self.clock,
+            spawned_s: self.clock.now_s(),
+            zero_s: self.zero_s.get().copied(),
+        }
+    }
+}
+
+pub fn setup(scenario: &Scenario, trainers: usize) -> Setup {
+    Setup {
+        name: scenario.name.clone(),
+        seed: scenario.seed,
+        train_s: scenario.train_s,
+        target_bpb: scenario.target_bpb.unwrap_or_default(),
+        spec: scenario.model_spec(),
+        expert_share: scenario.record.expert_share,
+        trainers,
+        slices: 1,
+    }
+}

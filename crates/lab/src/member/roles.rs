@@ -1,0 +1,184 @@
+//! What each kind of process does with its machine.
+
+use std::sync::{Arc, OnceLock};
+
+use hivemesh_client::Client;
+use hivemesh_corpus::FileBatches;
+use hivemesh_ids::PartId;
+use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
+use hivemesh_run::{Invite, Organiser, RunFile};
+use hivemesh_weather::{Role, probe};
+
+use super::{Machine, Outcome, report};
+use crate::limits::{FORMING_PULSE, LAST_CALLS, SAMPLE_EVERY_S, VISITS_EVERY_S};
+use crate::talk::{self, Brief, Pulse, Report};
+
+/// What the process has become, once it has joined.
+enum Joined {
+    Node(Node),
+    Guest(Box<Guest>),
+}
+
+pub async fn play(machine: &Machine) -> Outcome {
+    let joined = OnceLock::new();
+    let role = async {
+        match machine.brief.member.role {
+            Role::Node { trains } => return volunteer(machine, trains, &joined).await,
+            Role::Probe => steady_probe(machine, &joined).await,
+            Role::StormClient => storm_client(machine, &joined).await,
+            Role::JoinProbe => join_probe(machine, &joined).await,
+            Role::RollCaller => roll_caller(machine, &joined).await,
+        }
+        Ok(())
+    };
+    let outcome = tokio::select! {
+        outcome = role => outcome,
+        never = keep_reporting(machine, &joined) => never,
+    };
+    machine.sample();
+    outcome
+}
+
+async fn volunteer(machine: &Machine, trains: bool, joined: &OnceLock<Joined>) -> Outcome {
+    let brief @ Brief { member, start, setup, folder, .. } = &machine.brief;
+    let founding = (member.host.0 == 0 && start.life == 0).then(|| Founding {
+        organiser: Organiser::from_seed(brief.organiser_key),
+        run: RunFile { train_s: Some(setup.train_s), ..RunFile::new(&setup.name, setup.spec.clone()) },
+    });
+    let cpu_cores = brief.swarm.cores_per_node.map(|cores| cores as f32);
+    let config = NodeConfig {
+        founding,
+        train: trains,
+        start_paused: true,
+        batches: Some(Arc::new(FileBatches::open(&folder.corpus())?)),
+        allowance: Allowance { cpu_cores, disk_bytes: brief.disk_bytes(), ..Allowance::default() },
+        ..NodeConfig::new(talk::identity(member), invite(brief))
+    };
+    let node = tokio::select! {
+        node = Node::start(machine.world.clone(), machine.socket.clone(), config) => node?,
+        () = machine.leave.notified() => return Ok(()),
+    };
+    joined.get_or_init(|| Joined::Node(node.clone()));
+    let train = async {
+        machine.until(0.0).await;
+        node.set_training(true);
+        let mut bad_gradients = machine.bad_gradients.subscribe();
+        loop {
+            let on = *bad_gradients.borrow_and_update();
+            node.trainer().into_iter().for_each(|trainer| trainer.set_sabotage(on));
+            bad_gradients.changed().await.expect("the machine holds the sender");
+        }
+    };
+    tokio::select! {
+        never = train => never,
+        () = machine.leave.notified() => {}
+    }
+    node.leave().await;
+    Ok(())
+}
+
+async fn steady_probe(machine: &Machine, joined: &OnceLock<Joined>) {
+    let client = connect(machine, joined).await;
+    client.watch_all();
+    let experts = (0..client.spec().experts()).map(PartId);
+    let recorded = experts.filter(|&part| machine.witness.is_recorded(part)).collect();
+    machine.until(0.0).await;
+    probe::steady(client, machine.brief.probes, recorded).await;
+}
+
+async fn storm_client(machine: &Machine, joined: &OnceLock<Joined>) {
+    let client = connect(machine, joined).await;
+    client.watch_all();
+    probe::storm(client, machine.storm.wait().await.clone()).await;
+    tokio::time::sleep(LAST_CALLS).await;
+}
+
+async fn join_probe(machine: &Machine, joined: &OnceLock<Joined>) {
+    let Machine { brief, world, scribe, .. } = machine;
+    let Some(bootstrap) = brief.bootstrap else { return };
+    let started = world.now() - crate::clock::seconds(brief.clock.now_s() - brief.spawned_s);
+    let started_s = brief.spawned_s - machine.zero_s.wait().await;
+    let client = async { Some(connect(machine, joined).await) };
+    let note = |part, answered| scribe.join(part, started_s, bootstrap, answered);
+    probe::join(world, started, brief.setup.spec.experts(), client, note).await;
+}
+
+async fn roll_caller(machine: &Machine, joined: &OnceLock<Joined>) {
+    let client = connect(machine, joined).await;
+    client.watch_all();
+    machine.until(machine.brief.setup.train_s).await;
+    report(&Report::Callable(probe::roll_call(&client).await));
+}
+
+fn invite(brief: &Brief) -> Invite {
+    Organiser::from_seed(brief.organiser_key)
+        .invite(brief.start.invited_by.iter().map(|&(_, address)| address))
+}
+
+/// Keeps trying, as someone with an invite would.
+async fn connect(machine: &Machine, joined: &OnceLock<Joined>) -> Client {
+    let Machine { brief, world, socket, .. } = machine;
+    loop {
+        match hivemesh_node::connect(
+            world.clone(),
+            socket.clone(),
+            talk::identity(&brief.member),
+            &invite(brief),
+        )
+        .await
+        {
+            Ok(guest) => return joined.get_or_init(|| Joined::Guest(guest.into())).client().clone(),
+            Err(error) => eprintln!("can't join yet: {error}"),
+        }
+        tokio::time::sleep(FORMING_PULSE).await;
+    }
+}
+
+/// Tells the lab how the process is doing, and the record what it has done.
+async fn keep_reporting(machine: &Machine, joined: &OnceLock<Joined>) -> ! {
+    let pulse = || {
+        let pulse = joined.get().map(Joined::pulse).unwrap_or_default();
+        report(&Report::Pulse(Pulse { punctuality: machine.socket.take_punctuality(), ..pulse }));
+    };
+    while tokio::time::timeout(FORMING_PULSE, machine.zero_s.wait()).await.is_err() {
+        pulse();
+    }
+    let end_s = machine.brief.setup.train_s;
+    let mut due_s = -1.0;
+    while due_s < end_s {
+        let now_s = machine.witness.now_s().unwrap_or_default().max(due_s);
+        due_s = (((now_s / SAMPLE_EVERY_S).floor() + 1.0).max(0.0) * SAMPLE_EVERY_S).min(end_s);
+        machine.until(due_s).await;
+        machine.sample();
+        pulse();
+        if let Some(Joined::Node(node)) = joined.get()
+            && (due_s % VISITS_EVERY_S == 0.0 || due_s == end_s)
+        {
+            machine.scribe.visits(&node.client().visits_by_part());
+        }
+    }
+    std::future::pending().await
+}
+
+impl Joined {
+    fn client(&self) -> &Client {
+        match self {
+            Self::Node(node) => node.client(),
+            Self::Guest(guest) => &guest.client,
+        }
+    }
+
+    fn pulse(&self) -> Pulse {
+        let knows_all = || self.client().offers().len() == self.client().spec().experts() as usize;
+        let Self::Node(node) = self else { return Pulse { settled: knows_all(), ..Pulse::default() } };
+        let custody = node.custody().status();
+        let led = || custody.seats.iter().filter(|seat| seat.leads);
+        Pulse {
+            settled: led().all(|seat| seat.settled) && (node.trainer().is_none() || knows_all()),
+            parts_owned: custody.owned.len(),
+            councils: led().map(|seat| (seat.council, seat.voters.clone())).collect(),
+            train_bits_per_byte: node.trainer().and_then(|trainer| trainer.status().bits_per_token),
+            ..Pulse::default()
+        }
+    }
+}

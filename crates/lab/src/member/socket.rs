@@ -1,0 +1,220 @@
+//! A real UDP socket behind an emulated link.
+//!
+//! The sender works out when a packet will arrive, writes that on it and sends it at once. The receiver
+//! holds it until then. No packet is due sooner than the shortest path allows, so the receiver needn't
+//! wake when one comes in: it empties its socket a few dozen times a second, and otherwise sleeps until
+//! the next delivery.
+
+use std::io;
+use std::net::{SocketAddr, SocketAddrV4, UdpSocket};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use hivemesh_links::{Access, Endpoint, Envelope, Host, Internet};
+use hivemesh_world::{PACKET_BYTES_MAX, Socket};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+use tokio::time::{Instant, Sleep};
+
+use super::lateness::Lateness;
+use super::processor::Processor;
+use crate::clock::LabClock;
+use crate::limits::{DRAIN_GAP_MAX, DRAIN_GAP_MIN, DRAIN_PACKETS, SOCKET_BUFFER_BYTES};
+use crate::switchboard::Switchboard;
+use crate::talk::Punctuality;
+
+/// Goes in front of each packet.
+#[derive(Serialize, Deserialize)]
+struct Label {
+    token: u32,
+    from: SocketAddrV4,
+    to: SocketAddrV4,
+    arrives: Duration,
+}
+
+const DATAGRAM_BYTES_MAX: usize = PACKET_BYTES_MAX + 40;
+
+pub struct ShapedSocket {
+    host: Host,
+    udp: UdpSocket,
+    switchboard: Switchboard,
+    clock: LabClock,
+    link: Mutex<Link>,
+}
+
+struct Link {
+    internet: Internet,
+    endpoint: Endpoint<Box<[u8]>>,
+    alarm: Pin<Box<Sleep>>,
+    drained: Duration,
+    drain_gap: Duration,
+    lateness: Lateness,
+}
+
+impl ShapedSocket {
+    /// Call it inside a tokio runtime.
+    pub fn bind(
+        host: Host,
+        access: Access,
+        internet: Internet,
+        switchboard: Switchboard,
+        clock: LabClock,
+        processor: Arc<Processor>,
+    ) -> io::Result<Self> {
+        let udp = UdpSocket::bind(switchboard.listen_at(host))?;
+        udp.set_nonblocking(true)?;
+        let _at_most = SockRef::from(&udp).set_recv_buffer_size(SOCKET_BUFFER_BYTES);
+        let _at_most = SockRef::from(&udp).set_send_buffer_size(SOCKET_BUFFER_BYTES);
+        let link = Link {
+            internet,
+            endpoint: Endpoint::new(host, access, rand::random()),
+            alarm: Box::pin(tokio::time::sleep(Duration::ZERO)),
+            drained: clock.now(),
+            drain_gap: DRAIN_GAP_MIN,
+            lateness: Lateness::new(processor),
+        };
+        Ok(Self { host, udp, switchboard, clock, link: Mutex::new(link) })
+    }
+
+    pub fn set_internet(&self, internet: Internet) {
+        self.link.lock().internet = internet;
+    }
+
+    pub fn set_access(&self, access: Access) {
+        self.link.lock().endpoint.set_access(access);
+    }
+
+    /// Packets that are due by then may be late, because the process is paused on purpose.
+    pub fn excuse_until(&self, time: Duration) {
+        self.link.lock().lateness.excused_until = time;
+    }
+
+    pub fn take_punctuality(&self) -> Punctuality {
+        std::mem::take(&mut self.link.lock().lateness.tally)
+    }
+
+    fn post(&self, Envelope { host, from, to, arrives }: Envelope, packet: &[u8]) {
+        let mut datagram = [0; DATAGRAM_BYTES_MAX];
+        let label = Label { token: self.switchboard.token, from, to, arrives };
+        let label_bytes = postcard::to_slice(&label, &mut datagram).expect("a label is short").len();
+        let datagram = &mut datagram[..label_bytes + packet.len()];
+        datagram[label_bytes..].copy_from_slice(packet);
+        if let Some(address) = self.switchboard.reach(host) {
+            let _lost_like_any_packet = self.udp.send_to(datagram, address);
+        }
+    }
+
+    fn drain(&self, link: &mut Link, now: Duration) {
+        let (mut datagram, mut count) = ([0; DATAGRAM_BYTES_MAX], 0);
+        loop {
+            let bytes = match self.udp.recv(&mut datagram) {
+                Ok(bytes) => bytes,
+                // Windows reports here that some earlier packet met a closed port.
+                Err(error) if error.kind() == io::ErrorKind::ConnectionReset => continue,
+                Err(_) => break,
+            };
+            count += 1;
+            if let Ok((Label { token, from, to, arrives }, packet)) =
+                postcard::take_from_bytes(&datagram[..bytes])
+                && token == self.switchboard.token
+            {
+                link.endpoint.accept(Envelope { host: self.host, from, to, arrives }, packet.into());
+            }
+        }
+        let elapsed = now.saturating_sub(std::mem::replace(&mut link.drained, now));
+        link.lateness.note_interval(elapsed);
+        // The rest of the shortest delay is left for the real network, and for clocks that disagree.
+        let in_time = (link.internet.least_delay() * 3 / 4).min(DRAIN_GAP_MAX);
+        let in_room = elapsed * DRAIN_PACKETS / count.max(1);
+        link.drain_gap = in_time.min(in_room).min(2 * link.drain_gap).max(DRAIN_GAP_MIN);
+    }
+}
+
+impl Socket for ShapedSocket {
+    fn send(&self, to: SocketAddr, packet: &[u8]) {
+        let Link { internet, endpoint, .. } = &mut *self.link.lock();
+        for envelope in endpoint.send(internet, self.clock.now(), to, packet.len()) {
+            self.post(envelope, packet);
+        }
+    }
+
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        let Link { internet, endpoint, .. } = &mut *self.link.lock();
+        for envelope in endpoint.send_aside(internet, self.clock.now(), to, packet.len()) {
+            self.post(envelope, packet);
+        }
+    }
+
+    fn poll_recv(
+        &self,
+        context: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<(usize, SocketAddr)>> {
+        let link = &mut *self.link.lock();
+        loop {
+            let now = self.clock.now();
+            if now >= link.drained + link.drain_gap {
+                self.drain(link, now);
+            }
+            if let Some(delivery) = link.endpoint.deliver(now) {
+                link.lateness.note_delivery(delivery.due, now);
+                let bytes = delivery.packet.len().min(buffer.len());
+                buffer[..bytes].copy_from_slice(&delivery.packet[..bytes]);
+                return Poll::Ready(Ok((bytes, delivery.from)));
+            }
+            let next_drain = link.drained + link.drain_gap;
+            let wake = link.endpoint.next_due().map_or(next_drain, |due| due.min(next_drain));
+            link.alarm.as_mut().reset(Instant::now() + wake.saturating_sub(self.clock.now()));
+            ready!(link.alarm.as_mut().poll(context));
+        }
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.link.lock().endpoint.local_address()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_links::Path;
+
+    use super::*;
+
+    /// A busy machine can only make packets later, so this checks that none is ever early. How close to
+    /// their time they come is measured in every run.
+    #[tokio::test]
+    async fn real_sockets_keep_to_the_links_delay_rate_and_loss() {
+        let (board, _reserved) = Switchboard::local(2).unwrap();
+        let (clock, internet) =
+            (LabClock::showing(0.0), Internet::new(1, Path { loss: 0.2, ..Path::clean([200.0; 2]) }));
+        let [sender, receiver] = [0, 1].map(|host| {
+            let access = Access { queue_ms: 5000.0, ..Access::open(0.5, 50.0) };
+            ShapedSocket::bind(
+                Host(host),
+                access,
+                internet.clone(),
+                board.clone(),
+                clock,
+                Processor::new(None),
+            )
+            .unwrap()
+        });
+        let sent = clock.now();
+        (0..200).for_each(|number| sender.send(receiver.local_addr(), &[number; 97]));
+        sender.set_internet(Internet::new(1, Path::clean([200.0; 2])));
+        sender.send(receiver.local_addr(), &[200; 97]);
+
+        let (mut buffer, mut numbers) = ([0; 100], Vec::new());
+        while numbers.last() != Some(&200) {
+            let got = std::future::poll_fn(|context| receiver.poll_recv(context, &mut buffer)).await.unwrap();
+            assert_eq!(got, (97, sender.local_addr()));
+            // 125 bytes take 2 ms at 0.5 Mbps.
+            assert!(clock.now() - sent >= Duration::from_millis(100 + 2 * (u64::from(buffer[0]) + 1)));
+            numbers.push(buffer[0]);
+        }
+        assert!(numbers.is_sorted() && (125..195).contains(&numbers.len()), "{numbers:?}");
+    }
+}
