@@ -1,0 +1,132 @@
+// Asks the node every two seconds, and fills the page in. Names come from strangers: they are only ever text.
+
+import { drawCurve } from "./curve.js";
+import { drawGrid } from "./grid.js";
+import { bytes, count, duration, find, make, nameOf } from "./words.js";
+
+const POLL_MS = 2000;
+const BOARD_ROWS = 20;
+const token = document.querySelector("meta[name=token]").content;
+
+let status, swarm;
+let view = "load";
+let editingLimits = false;
+
+async function ask(what, body) {
+  const headers = { "x-hivemesh-token": token, "content-type": "application/json" };
+  const reply = await fetch(`/api/${what}`, body ? { method: "POST", headers, body: JSON.stringify(body) } : { headers });
+  // The node has restarted, and has a new token.
+  if (reply.status === 403) location.reload();
+  if (!reply.ok) throw new Error(await reply.text());
+  return reply.json();
+}
+
+function reach({ reachability }) {
+  if (reachability.BehindNat) return reachability.BehindNat.symmetric ? "strict router" : "home router";
+  return reachability === "Open" ? "open" : "being tested";
+}
+
+function showStatus() {
+  const { node, totals } = status;
+  document.title = status.run ? `${status.run} · Hivemesh` : "Hivemesh";
+  find("run").textContent = status.run || "Hivemesh";
+  find("lamp").className = status.state;
+  find("summary").textContent = status.state === "paused" ? "Paused, and using nothing." : status.summary;
+  find("pause").textContent = status.paused ? "Resume" : "Pause";
+  find("troubles").replaceChildren(...status.troubles.map((trouble) => make("li", "", trouble)));
+  find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
+
+  const facts = {
+    "Tokens trained": count(totals.tokens),
+    "Answers given": count(totals.answers),
+    "Parts hosted": node?.host.parts.length ?? 0,
+    "Saves kept": node?.custody.copies_held ?? "–",
+    "Time given": duration(totals.online_s),
+    "Traffic this month": bytes(totals.month_bytes),
+    "Memory": bytes(status.memory_bytes),
+    "Network": node ? reach(node) : "–",
+  };
+  find("mine").replaceChildren(...Object.entries(facts).flatMap(([term, fact]) => [make("dt", "", term), make("dd", "", fact)]));
+  if (!editingLimits) {
+    for (const [name, limit] of Object.entries(status.limits)) find("limits").elements[name].value = limit ?? "";
+  }
+}
+
+function showTiles() {
+  const latest = swarm.own_curve.at(-1) ?? swarm.elder_curve.at(-1);
+  const experts = swarm.parts.filter((part) => !part.name.startsWith("trunk"));
+  const inSwarm = swarm.members.length > 0;
+  find("loss").textContent = latest?.bits_per_token.toFixed(2) ?? "–";
+  find("speed").textContent = inSwarm ? count(swarm.tokens_per_s) : "–";
+  find("online").textContent = inSwarm ? swarm.members.filter((member) => member.online).length : "–";
+  find("online-note").textContent = swarm.unheard ? `online, and ${swarm.unheard} more to ask` : "online now";
+  find("running").textContent = experts.length ? experts.filter((part) => part.running).length : "–";
+  find("running-note").textContent = `of ${experts.length}; ${experts.filter((part) => part.copies >= 3).length} safely saved`;
+}
+
+function showBoard() {
+  const credit = (member) => member.tokens + member.answers;
+  const rows = swarm.members.flatMap((member, rank) => {
+    if (rank >= BOARD_ROWS && !member.me) return [];
+    const bar = make("div", "");
+    bar.style.width = `${(100 * credit(member)) / (credit(swarm.members[0]) || 1)}%`;
+    const numbers = [member.tokens, member.answers, member.parts, member.tokens_per_s];
+    const name = make("td", "", nameOf(member), member.me ? " (you)" : "");
+    name.title = member.id;
+    const cells = [make("td", "", rank + 1), name, make("td", "bar", bar), ...numbers.map((n) => make("td", "", count(n)))];
+    return make("tr", member.me ? "me" : member.online ? "" : "away", ...cells);
+  });
+  find("board").replaceChildren(...rows);
+}
+
+function draw() {
+  if (!swarm) return;
+  drawCurve(find("curve"), swarm.own_curve, swarm.elder_curve);
+  drawGrid(find("grid"), find("key"), find("pointed"), swarm, view);
+}
+
+async function refresh() {
+  try {
+    [status, swarm] = await Promise.all([ask("status"), ask("swarm")]);
+  } catch {
+    find("lamp").className = "gone";
+    find("summary").textContent = "The node is not running. Start it with: hivemesh join";
+    return;
+  }
+  showStatus();
+  showTiles();
+  showBoard();
+  draw();
+}
+
+find("pause").onclick = () => ask(status.paused ? "resume" : "pause", {}).then(refresh);
+
+find("invite").onclick = async () => {
+  find("line").value = await ask("invite").then(({ invite }) => `hivemesh join ${invite}`, (error) => error.message);
+  find("invitation").showModal();
+  find("line").select();
+};
+
+find("views").onclick = ({ target }) => {
+  view = target.dataset.view ?? view;
+  for (const button of find("views").children) button.ariaPressed = button.dataset.view === view;
+  draw();
+};
+
+find("limits").oninput = () => (editingLimits = true);
+find("limits").onsubmit = async (event) => {
+  event.preventDefault();
+  const limits = [...new FormData(event.target)].map(([name, text]) => [name, text === "" ? null : Number(text)]);
+  try {
+    status = await ask("limits", Object.fromEntries(limits));
+    editingLimits = false;
+    find("applied").textContent = "Applied.";
+  } catch (error) {
+    find("applied").textContent = error.message;
+  }
+};
+
+addEventListener("resize", draw);
+// A hidden tab asks nothing, so the node stops asking its peers.
+setInterval(() => document.hidden || refresh(), POLL_MS);
+refresh();
