@@ -1,16 +1,33 @@
-//! Who owns each part, and where its learning is saved.
-#![allow(dead_code)]
+//! Who owns each part, and where its learning is saved. `docs/custody.md` has the protocol and why it is safe.
+//!
+//! A council is a Raft group (`consensus`) that keeps a `ledger` of its parts. Its leader's `chair`
+//! decides who should own what and who should vote. None of the three does I/O: a `seat` drives them.
+//! Every node is a `member` of a council or more. It runs the parts that it is given, saves them, and
+//! keeps other owners' checkpoints in its `vault`.
 
-mod api;
+mod archive;
+mod chair;
+mod checkpoint;
 mod codec;
 mod config;
+mod consensus;
+mod custody;
+mod directory;
+mod ledger;
 mod limits;
+mod member;
+mod retrieve;
+mod seat;
 mod status;
 mod tenant;
+mod vault;
 mod warrant;
+mod wire;
 
-pub use api::*;
+pub use archive::{Archive, ArchiveError};
 pub use config::{CustodyConfig, council_of, councils};
+pub use custody::{Custody, RecoverError, StartError};
 pub use status::{CustodyStatus, PartSurvey, Saved, SeatStatus};
 pub use tenant::{InstallError, Snapshot, Tenant};
+pub use vault::read_checkpoint;
 pub use warrant::Warrant;

@@ -69,6 +69,9 @@ pub const WRITES_PENDING_MAX: usize = 256;
 pub const WAITERS_MAX: usize = 2 * MEMBERS_MAX;
 /// A learner that has not caught up by then gives way to another. A guess.
 pub const LEARNER_PATIENCE: Duration = seconds(40);
+pub const LEARNER_RESTED: Duration = seconds(20);
+/// A leader that needn't go stays this long, so that councils can't pass their leads round for ever.
+pub const LEADER_TENURE_MIN: Duration = seconds(6);
 /// A voter that has been removed stays this long, in case the others have not yet heard.
 pub const SEAT_LINGER: Duration = seconds(30);
 /// Between attempts to take a seat whose disk has failed.
@@ -79,6 +82,8 @@ pub const SEAT_RETRY: Duration = seconds(5);
 pub const POLL_EVERY: Duration = seconds(2);
 /// A member that is this late is polled twice as often.
 pub const MEMBER_LATE: Duration = millis(3500);
+/// One that is this late is given nothing new.
+pub const MEMBER_DOUBTED: Duration = seconds(5);
 /// Five polls in a row must go unanswered.
 pub const MEMBER_DEAD: Duration = millis(7500);
 /// A new leader may first have to find a member and connect to it.
@@ -95,6 +100,13 @@ pub const CALL_TIME: Duration = seconds(5);
 pub const SLOW_CALL_TIME: Duration = seconds(12);
 /// How often a node may look one peer up in the DHT.
 pub const LOOKUP_EVERY: Duration = seconds(4);
+pub const LOOKUPS_MAX: usize = 64;
+/// A few cold hops.
+pub const SEARCH_TIME: Duration = seconds(5);
+/// Of a council's records in one lookup. There is one, or two after an election, unless some are forged.
+pub const RECORDS_CHECKED_MAX: usize = 16;
+/// How often a leader looks for a generation that has replaced its own.
+pub const RIVAL_SOUGHT_EVERY: Duration = seconds(15);
 
 // Placement.
 
@@ -102,20 +114,30 @@ pub const LOOKUP_EVERY: Duration = seconds(4);
 pub const ARRIVALS_QUIET: Duration = seconds(2);
 /// ...or, while they keep coming, this often.
 pub const SPREAD_EVERY: Duration = seconds(12);
-/// New parts a node is given in a second, so that a founder isn't handed them all just before others come.
-pub const INTAKE_PER_S: u32 = 48;
+/// New parts that a node is given at a time, so that a founder isn't handed them all just before others come.
+pub const INTAKE_MAX: usize = 32;
 /// The share of a council's parts that may be out of service for handovers at once. A guess.
 pub const MOVING_SHARE_MAX: f32 = 0.1;
-/// An owner that has not started its part by then, or handed it over, is passed over.
-pub const OWNER_PATIENCE: Duration = seconds(30);
+pub const MOVING_MIN: usize = 4;
+/// An owner that has not started its part by then is passed over. A full-size fetch takes 5 to 25 s.
+pub const OWNER_PATIENCE: Duration = seconds(45);
+pub const HANDOVER_PATIENCE: Duration = seconds(120);
+/// Over a half, so that two shards on an open host are worse than one behind a router.
+pub const SHARD_SHARE_BEHIND_NAT: f32 = 0.6;
+/// How far along the ring to look for partners at other addresses.
+pub const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;
 /// A host is overloaded above this share of its capacity, and has room below the other. Guesses.
 pub const LOAD_HIGH: f32 = 0.85;
 pub const LOAD_LOW: f32 = 0.4;
 /// How long overload must last before parts move, and ease before they come back.
 pub const STRAIN_TIME: Duration = seconds(20);
 pub const EASE_TIME: Duration = seconds(120);
+/// What is asked of such a host falls by this factor each time, down to this share. Guesses.
+pub const VIGOUR_STEP: f32 = 0.7;
+pub const VIGOUR_MIN: f32 = 0.1;
 /// A re-founded council waits this long for holders to find it, before it asks what they have.
 pub const CENSUS_WAIT: Duration = seconds(25);
+pub const SEARCH_EVERY: Duration = seconds(10);
 
 // Saves.
 
@@ -139,6 +161,13 @@ pub const BUNDLE_PARTS_MAX: usize = 16;
 pub const BUNDLE_BYTES_MAX: usize = 1 << 20;
 /// Ten times a full-size expert's.
 pub const CHECKPOINT_BYTES_MAX: usize = 32 << 20;
+/// Between a failed save or restore and the next attempt.
+pub const SAVE_RETRY: Duration = seconds(1);
+pub const RESTORE_RETRY: Duration = seconds(2);
+/// A part that was stopped for a handover, and still can't be saved after this long, goes without.
+pub const FROZEN_MAX: Duration = seconds(45);
+/// A second holder is asked if the first has not answered: time to connect and one round trip.
+pub const HEDGE_AFTER: Duration = millis(2500);
 pub const RESTORES_AT_ONCE: usize = 16;
 /// Hashing this much takes about 0.2 ms, which the network's thread can spare.
 pub const HASH_INLINE_BYTES_MAX: usize = 256 << 10;
@@ -160,6 +189,14 @@ pub const DISK_BYTES_DEFAULT: u64 = 8 << 30;
 /// After a write has failed, a node offers to hold nothing for this long.
 pub const DISK_RESTED: Duration = seconds(15);
 
+/// How often a member looks whether anything is due.
+pub const CHORES_EVERY: Duration = millis(400);
+/// A search for a leader is repeated less often the longer it has failed.
+pub const SEEK_EVERY_MIN: Duration = millis(1500);
+pub const SEEK_EVERY_MAX: Duration = seconds(6);
+/// Long enough for a reader to sit out an election.
+pub const ARCHIVE_PATIENCE: Duration = seconds(40);
+pub const ARCHIVE_ATTEMPTS: usize = 4;
 /// A node that leaves goes after this long, whatever is left.
 pub const LEAVE_TIME: Duration = seconds(60);
 

@@ -72,6 +72,12 @@ impl Warrant {
         self.seal.is_from(organiser)
     }
 
+    /// Goes with each message between two seats. It proves to a voter whose roster is behind that the sender has sat here.
+    pub(crate) fn pass(&self, council: u16, from: PeerId, to: PeerId) -> [u8; 16] {
+        let hash = blake3::keyed_hash(&self.seed, &signed_bytes(&(council, from, to)));
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
     pub(crate) fn mandate(&self, council: u16, term: u64, leader: PeerId) -> Mandate {
         let message = signed_bytes(&(council, term, leader));
         let signature = Identity::from_seed(self.seed).sign(MANDATE_DOMAIN, &message);

@@ -1,0 +1,120 @@
+//! Reading what a swarm has saved, without joining it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::try_join_all;
+use hivemesh_dht::Dht;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::Net;
+use parking_lot::Mutex;
+
+use crate::config::{council_of, councils};
+use crate::directory::Directory;
+use crate::ledger::Copies;
+use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
+use crate::retrieve::retrieve;
+use crate::wire::Survey;
+use crate::{PartSurvey, Saved, Snapshot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("this run has no part {}", .0.0)]
+    NoSuchPart(PartId),
+    #[error(
+        "council {0} does not answer; try again in a minute, and if it has lost its majority for good, ask the organiser to recover it"
+    )]
+    NoCouncil(u16),
+    #[error("every peer that holds part {} is away; try again when one has returned", .0.0)]
+    NoHolder(PartId),
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Archive {
+    directory: Directory,
+    parts: u32,
+    /// The size of the last checkpoint fetched: the best guess at the next.
+    last_bytes: Arc<Mutex<usize>>,
+}
+
+type Lines = BTreeMap<PartId, (Option<PeerId>, Option<Copies>)>;
+
+impl Archive {
+    pub fn new(net: Net, dht: Dht, parts: u32, organiser: PeerId) -> Self {
+        Self { directory: Directory::new(net, dht, organiser), parts, last_bytes: Arc::default() }
+    }
+
+    /// No older than the last save that was confirmed before this call. `None` if the part was never saved.
+    pub async fn saved(&self, part: PartId) -> Result<Option<Saved>, ArchiveError> {
+        Ok(self.copies(part).await?.map(Saved::from))
+    }
+
+    /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
+    pub async fn fetch(&self, part: PartId) -> Result<Option<Snapshot>, ArchiveError> {
+        // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
+        for _ in 0..ARCHIVE_ATTEMPTS {
+            let Some(copies) = self.copies(part).await? else { return Ok(None) };
+            let expected_bytes = *self.last_bytes.lock();
+            if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await {
+                *self.last_bytes.lock() = checkpoint.bytes.len();
+                return Ok(Some(checkpoint.into_snapshot()));
+            }
+        }
+        Err(ArchiveError::NoHolder(part))
+    }
+
+    /// Every part, in order.
+    pub async fn survey(&self) -> Result<Vec<PartSurvey>, ArchiveError> {
+        let surveys = try_join_all((0..councils(self.parts)).map(|council| self.ask(council, None))).await?;
+        let lines: Lines = surveys.into_iter().flatten().collect();
+        let survey = |(part, (owner, saved)): (_, (_, Option<Copies>))| PartSurvey {
+            part,
+            owner,
+            saved: saved.map(Saved::from),
+        };
+        Ok(lines.into_iter().map(survey).collect())
+    }
+
+    async fn copies(&self, part: PartId) -> Result<Option<Copies>, ArchiveError> {
+        if part.0 >= self.parts {
+            return Err(ArchiveError::NoSuchPart(part));
+        }
+        let mut lines = self.ask(council_of(part, self.parts), Some(part)).await?;
+        lines.remove(&part).map(|(_, saved)| saved).ok_or(ArchiveError::NoSuchPart(part))
+    }
+
+    async fn ask(&self, council: u16, part: Option<PartId>) -> Result<Lines, ArchiveError> {
+        let (directory, world) = (&self.directory, self.directory.world());
+        let deadline: Instant = world.now() + ARCHIVE_PATIENCE;
+        let ask = async {
+            loop {
+                if let Some(leader) = directory.leader(council)
+                    && let Ok(Some(surveyed)) =
+                        directory.call(leader, &Survey { council, part }, SLOW_CALL_TIME).await
+                {
+                    surveyed.contacts.into_iter().for_each(|contact| _ = directory.net.learn(contact));
+                    return surveyed
+                        .lines
+                        .into_iter()
+                        .map(|(part, owner, saved)| (part, (owner, saved)))
+                        .collect();
+                }
+                let pause = world.sleep(TICK * 4);
+                let known = directory.mandate(council);
+                directory.search(council, &[], true).await;
+                if directory.mandate(council) == known {
+                    pause.await;
+                }
+            }
+        };
+        world.before(deadline, ask).await.ok_or(ArchiveError::NoCouncil(council))
+    }
+}
+
+impl From<Copies> for Saved {
+    fn from(Copies { label, holders }: Copies) -> Self {
+        Self { version: label.version, weights: label.weights, holders }
+    }
+}

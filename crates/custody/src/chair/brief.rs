@@ -1,0 +1,73 @@
+//! What a leader and a member tell each other.
+
+use hivemesh_ids::{PartId, PeerId};
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::SeatId;
+use crate::ledger::Copies;
+
+/// All that a council wants of one member. Each brief replaces the last, so none need arrive.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Brief {
+    /// The life of the member to which the duties belong.
+    pub life: u64,
+    pub duties: Vec<Duty>,
+    /// Where to keep copies, best first.
+    pub partners: Vec<PeerId>,
+    /// Whom to ask when the leader goes quiet.
+    pub voters: Vec<PeerId>,
+    pub seat: Option<SeatId>,
+    /// The newest seat that the council has made. Any other up to this one is no longer the member's.
+    pub last_seat: SeatId,
+    /// How many councils each node should serve, at the swarm's present size.
+    pub councils_each: Option<u16>,
+    /// The member wants to go, and nothing depends on it any more.
+    pub released: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duty {
+    pub part: PartId,
+    pub epoch: u32,
+    pub task: Task,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    /// From these copies, likeliest holder first, or from the initial weights.
+    Start(Option<Copies>),
+    Run,
+    /// The save with this serial is short of copies; `urgent` if it has fewer than three.
+    Repair {
+        serial: u32,
+        urgent: bool,
+    },
+    HandTo(PeerId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub life: u64,
+    /// Since the life began.
+    pub clock_ms: u64,
+    /// Of the brief that the member has from this leader; 0 for none.
+    pub edition: u64,
+    /// The parts that it runs, with their epochs.
+    pub running: Vec<(PartId, u32)>,
+    pub leaving: bool,
+    /// Whether its disk takes writes, and whether it has room for copies too.
+    pub writable: bool,
+    pub has_room: bool,
+    /// Whether strangers can reach it without a relay.
+    pub open: bool,
+    /// The same for nodes at one IP address, which are likely to fail together.
+    pub site: u16,
+    /// Over all councils.
+    pub councils_served: u16,
+    pub councils_led: u16,
+    pub seats: u16,
+    pub load: f32,
+    /// For this council.
+    pub parts_max: Option<u32>,
+    pub uplink_bytes_per_s: u64,
+}

@@ -1,0 +1,151 @@
+//! What a leader knows of its members. None of it is replicated: the next leader asks again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hivemesh_ids::PeerId;
+
+use super::{Brief, Report};
+use crate::ledger::Owner;
+use crate::limits::*;
+
+/// Times are since the leader took office.
+#[derive(Default)]
+pub struct Members {
+    pub now: Duration,
+    pub all: BTreeMap<PeerId, Member>,
+    pub last_arrival: Duration,
+}
+
+pub struct Member {
+    /// When it was last heard from, or first waited for.
+    heard: Duration,
+    pub report: Option<Report>,
+    pub polled: Option<Duration>,
+    pub brief: Option<Brief>,
+    pub edition: u64,
+    /// The share of an even load that it can bear, as far as the leader has seen.
+    pub vigour: f32,
+    /// Since when its load has been on the same side of high, or its vigour the same.
+    steady_since: Duration,
+}
+
+impl Members {
+    /// Makes room for a peer that has asked to join, or on which the council depends.
+    pub fn expect(&mut self, peer: PeerId) {
+        let now = self.now;
+        self.all.entry(peer).or_insert_with(|| Member {
+            heard: now,
+            report: None,
+            polled: None,
+            brief: None,
+            edition: 0,
+            vigour: 1.0,
+            steady_since: now,
+        });
+    }
+
+    pub fn enrol(&mut self, peer: PeerId) {
+        if self.all.len() < MEMBERS_MAX {
+            self.expect(peer);
+        }
+        // Only a report shows that it can hear us too. Until then it is polled, but counts as away.
+        if let Some(member) = self.all.get_mut(&peer) {
+            member.polled = None;
+        }
+    }
+
+    pub fn hear(&mut self, peer: PeerId, report: Report) {
+        let arrives = self.live(peer).is_none();
+        let Some(member) = self.all.get_mut(&peer) else { return };
+        let last = member.report.as_ref();
+        if last.is_some_and(|last| last.life == report.life && last.clock_ms > report.clock_ms) {
+            return;
+        }
+        if last.is_some_and(|last| (last.load > LOAD_HIGH) != (report.load > LOAD_HIGH)) {
+            member.steady_since = self.now;
+        }
+        if arrives {
+            self.last_arrival = self.now;
+        }
+        (member.heard, member.report) = (self.now, Some(report));
+    }
+
+    /// Forgets those on whom nothing depends, once they are gone.
+    pub fn keep(&mut self, needed: &BTreeSet<PeerId>) {
+        needed.iter().for_each(|&peer| self.expect(peer));
+        let now = self.now;
+        self.all.retain(|peer, member| {
+            let told = member.report.as_ref().is_some_and(|report| report.edition == member.edition);
+            let released = told && member.brief.as_ref().is_some_and(|brief| brief.released);
+            needed.contains(peer)
+                || member.polled.is_none()
+                || (now - member.heard < MEMBER_UNPOLLED && !released)
+        });
+    }
+
+    pub fn silence(&self, peer: PeerId) -> Duration {
+        self.all.get(&peer).map_or(Duration::ZERO, |member| self.now - member.heard)
+    }
+
+    pub fn is_dead(&self, peer: PeerId) -> bool {
+        let known = self.all.get(&peer).is_some_and(|member| member.report.is_some());
+        self.silence(peer) >= if known { MEMBER_DEAD } else { MEMBER_AWAITED }
+    }
+
+    /// The report of a member that has made one and is not dead.
+    pub fn live(&self, peer: PeerId) -> Option<&Report> {
+        self.all.get(&peer)?.report.as_ref().filter(|_| !self.is_dead(peer))
+    }
+
+    /// Whether a peer may be counted on for what it already has. One that is still awaited may.
+    pub fn stays(&self, peer: PeerId) -> bool {
+        !self.is_dead(peer) && self.live(peer).is_none_or(|report| !report.leaving)
+    }
+
+    pub fn has_ended(&self, owner: Owner) -> bool {
+        self.is_dead(owner.peer) || self.live(owner.peer).is_some_and(|report| report.life != owner.life)
+    }
+
+    /// Those who may be given something new.
+    pub fn willing(&self) -> impl Iterator<Item = (PeerId, &Report)> {
+        let prompt = self.all.iter().filter(|(_, member)| self.now - member.heard < MEMBER_DOUBTED);
+        prompt.filter_map(|(&peer, member)| {
+            Some((peer, member.report.as_ref().filter(|report| !report.leaving)?))
+        })
+    }
+
+    /// Asks less of a host that stays overloaded while most have room, and more again once it has eased.
+    pub fn weigh_strain(&mut self) {
+        let eased = self.willing().filter(|(_, report)| report.load < LOAD_LOW).count();
+        let others_have_room = 2 * eased > self.willing().count();
+        for member in self.all.values_mut() {
+            let load = member.report.as_ref().map_or(0.0, |report| report.load);
+            let lasted = self.now - member.steady_since;
+            let factor = if load > LOAD_HIGH && others_have_room && lasted >= STRAIN_TIME {
+                VIGOUR_STEP
+            } else if load < LOAD_LOW && lasted >= EASE_TIME {
+                1.0 / VIGOUR_STEP
+            } else {
+                continue;
+            };
+            (member.vigour, member.steady_since) =
+                ((member.vigour * factor).clamp(VIGOUR_MIN, 1.0), self.now);
+        }
+    }
+
+    /// Those whose poll is due, which are then taken to have been polled.
+    pub fn take_due(&mut self) -> Vec<PeerId> {
+        let now = self.now;
+        let due = self.all.iter_mut().filter(|(_, member)| {
+            let silence = now - member.heard;
+            let every = if silence < MEMBER_LATE { POLL_EVERY } else { POLL_EVERY / 2 };
+            member.polled.is_none_or(|polled| now - polled >= every && silence < MEMBER_UNPOLLED)
+        });
+        due.map(|(&peer, member)| {
+            member.polled = Some(now);
+            peer
+        })
+        .collect()
+    }
+}

@@ -1,0 +1,251 @@
+//! What a council's leader decides, from its ledger and its members' reports. Nothing here does I/O.
+//!
+//! No promise rests on these decisions being wise: they become commands, and the ledger judges those.
+
+mod brief;
+mod members;
+mod owners;
+mod partners;
+mod placement;
+mod salvage;
+mod seating;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hivemesh_ids::{PartId, PeerId};
+
+pub use brief::{Brief, Duty, Report, Task};
+pub use salvage::Findings;
+pub use seating::Move;
+
+use crate::config::Layout;
+use crate::consensus::{Role, Roster, SeatId};
+use crate::ledger::{Command, Copies, Ledger, Line, Owner};
+use crate::limits::*;
+use members::Members;
+use owners::Owners;
+use partners::Ring;
+use seating::Seating;
+
+pub struct Chair {
+    layout: Layout,
+    members: Members,
+    owners: Owners,
+    seating: Seating,
+    seated: bool,
+    councils_each: Option<u16>,
+    editions: u64,
+}
+
+/// A poll that is due.
+pub struct Summons {
+    pub peer: PeerId,
+    /// The life and the clock in the member's last report, if it has made one.
+    pub echo: Option<(u64, u64)>,
+    /// Whether it has had a brief from this leader, and so knows its mandate.
+    pub acquainted: bool,
+    pub brief: Option<(u64, Brief)>,
+}
+
+impl Chair {
+    pub fn new(layout: Layout, council: u16, me: PeerId) -> Self {
+        Self {
+            layout,
+            members: Members::default(),
+            owners: Owners::new(layout, me),
+            seating: Seating::new(council, layout.voters_wanted(), me),
+            seated: false,
+            councils_each: None,
+            editions: 0,
+        }
+    }
+
+    /// Time is counted in ticks, so a leader that was paused or starved doesn't find everybody dead.
+    pub fn tick(&mut self) {
+        self.members.now += TICK;
+    }
+
+    pub fn in_office(&self) -> Duration {
+        self.members.now
+    }
+
+    pub fn enrol(&mut self, peer: PeerId) {
+        self.members.enrol(peer);
+    }
+
+    pub fn hear(&mut self, peer: PeerId, report: Report) {
+        self.members.hear(peer, report);
+    }
+
+    /// The member has restarted, and is to be polled again at once, with the mandate.
+    pub fn reintroduce(&mut self, peer: PeerId) {
+        if let Some(member) = self.members.all.get_mut(&peer) {
+            member.polled = None;
+            member.report.iter_mut().for_each(|report| report.edition = 0);
+        }
+    }
+
+    pub fn live_members(&self) -> Vec<PeerId> {
+        self.members.all.keys().copied().filter(|&peer| self.members.live(peer).is_some()).collect()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.seated
+            && self.owners.is_settled()
+            && (self.layout.councils() == 1 || self.councils_each.is_some())
+    }
+
+    /// Takes in what has changed since the last call. Call it before planning.
+    pub fn observe(&mut self, roster: &Roster, ledger: &Ledger) {
+        let holders =
+            ledger.lines.values().flat_map(|line| line.saved.iter().flat_map(|saved| &saved.holders));
+        let owners = ledger.lines.values().filter_map(|line| Some(line.owner?.peer));
+        let mut needed = BTreeSet::new();
+        needed.extend(holders.copied().chain(owners).chain(roster.seats().map(|(_, peer, _)| peer)));
+        self.members.keep(&needed);
+        self.members.weigh_strain();
+        self.owners.observe(ledger, &self.members);
+        self.size_up_swarm();
+    }
+
+    pub fn plan_owners(&mut self, ledger: &Ledger) -> Vec<Command> {
+        self.owners.plan(ledger, &self.members)
+    }
+
+    pub fn pass_on(&self, ledger: &Ledger, from: Owner, released: &[(PartId, u32)]) -> Vec<Command> {
+        if released.is_empty() {
+            Vec::new()
+        } else {
+            self.owners.pass_on(ledger, &self.members, from, released)
+        }
+    }
+
+    pub fn plan_seats(&mut self, roster: &Roster, keeps_up: impl Fn(SeatId) -> bool) -> Option<Move> {
+        let next = self.seating.plan(roster, &self.members, keeps_up);
+        self.seated = next.is_none() && roster.seats().all(|(.., role)| role == Role::Voter);
+        next
+    }
+
+    /// Parts that can go on only from whatever a search of the members finds.
+    pub fn strays(&self, ledger: &Ledger) -> Vec<(PartId, Line)> {
+        let gone = |saved: &Copies| {
+            saved.holders.iter().all(|&holder| self.members.silence(holder) >= HOLDER_GIVEN_UP)
+        };
+        let is_stray = |part, line: &Line| match &line.saved {
+            // A new leader first gives a running owner, and members with older copies, time to find it.
+            Some(saved) => self.in_office() >= CENSUS_WAIT && !self.owners.is_running(part) && gone(saved),
+            None => self.in_office() >= CENSUS_WAIT && line.in_census,
+        };
+        ledger
+            .lines
+            .iter()
+            .filter(|&(&part, line)| is_stray(part, line))
+            .map(|(&part, line)| (part, line.clone()))
+            .collect()
+    }
+
+    /// Parts whose saved copies are all on peers that are away.
+    pub fn waiting(&self, ledger: &Ledger) -> usize {
+        let away = |saved: &Copies| saved.holders.iter().all(|&holder| self.members.is_dead(holder));
+        ledger
+            .lines
+            .iter()
+            .filter(|&(&part, line)| !self.owners.is_running(part) && line.saved.as_ref().is_some_and(away))
+            .count()
+    }
+
+    pub fn likeliest_first(&self, mut copies: Copies) -> Copies {
+        copies.holders.sort_by_key(|&holder| self.members.silence(holder) >= MEMBER_LATE);
+        copies
+    }
+
+    /// Brings each member's brief up to date. One that has changed is sent with the next summons.
+    pub fn brief(&mut self, roster: &Roster, ledger: &Ledger) {
+        let ring = Ring::of(&self.members);
+        let mut duties = BTreeMap::<Owner, Vec<Duty>>::new();
+        let mut relied_on = BTreeSet::<PeerId>::new();
+        for (&part, line) in &ledger.lines {
+            let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
+            let copies = holders.iter().filter(|&&holder| self.members.stays(holder)).count();
+            if copies < COPIES_MIN.min(ring.len()) {
+                relied_on.extend(holders);
+            }
+            let Some(owner) = line.owner else { continue };
+            let short = line.saved.is_some()
+                && ring.len() >= COPIES_MIN
+                && copies < self.layout.copies_wanted(part).min(ring.len());
+            let task = match self.owners.heir(part) {
+                _ if !self.owners.is_running(part) => {
+                    Task::Start(line.saved.clone().map(|saved| self.likeliest_first(saved)))
+                }
+                Some(heir) => Task::HandTo(heir),
+                None if short => Task::Repair { serial: line.serial, urgent: copies < COPIES_MIN },
+                None => Task::Run,
+            };
+            duties.entry(owner).or_default().push(Duty { part, epoch: line.epoch, task });
+        }
+
+        let voters: Vec<PeerId> = roster.voters().map(|(_, peer)| peer).collect();
+        for peer in self.live_members() {
+            let Some(member) = self.members.all.get_mut(&peer) else { continue };
+            let Some(report) = &member.report else { continue };
+            let duties = duties.remove(&Owner { peer, life: report.life }).unwrap_or_default();
+            let seat = roster.seat_of(peer);
+            // The last voter has nobody to leave its seat and its parts to.
+            let last = ring.len() == 0 && voters.iter().all(|&voter| voter == peer);
+            let brief = Brief {
+                life: report.life,
+                released: report.leaving
+                    && (last || (duties.is_empty() && seat.is_none() && !relied_on.contains(&peer))),
+                duties,
+                partners: ring.partners(peer, report.site),
+                voters: voters.clone(),
+                seat,
+                last_seat: roster.last_seat(),
+                councils_each: self.councils_each,
+            };
+            if member.brief.as_ref() != Some(&brief) {
+                self.editions += 1;
+                let pressing =
+                    member.brief.as_ref().is_none_or(|old| (&old.duties, old.seat) != (&brief.duties, seat));
+                (member.brief, member.edition) = (Some(brief), self.editions);
+                member.polled.take_if(|_| pressing);
+            }
+        }
+    }
+
+    pub fn take_summonses(&mut self) -> Vec<Summons> {
+        let due = self.members.take_due();
+        let summon = |peer| {
+            let member = self.members.all.get(&peer)?;
+            let edition = member.report.as_ref().map_or(0, |report| report.edition);
+            let live = self.members.live(peer);
+            Some(Summons {
+                peer,
+                echo: live.map(|report| (report.life, report.clock_ms)),
+                acquainted: live.is_some() && edition != 0,
+                // The brief of a member that was taken for dead is out of date.
+                brief: (member.brief.as_ref().filter(|_| live.is_some() && edition != member.edition))
+                    .map(|brief| (member.edition, brief.clone())),
+            })
+        };
+        due.into_iter().filter_map(summon).collect()
+    }
+
+    /// Each member stands for as many nodes as there are councils, over the number that it serves.
+    fn size_up_swarm(&mut self) {
+        if self.in_office() < MEMBER_AWAITED {
+            return;
+        }
+        let homes: f32 =
+            self.members.willing().map(|(_, report)| 1.0 / f32::from(report.councils_served.max(1))).sum();
+        let each =
+            |slack: f32| ((MEMBERS_WANTED * slack / homes).ceil() as u16).clamp(1, self.layout.councils());
+        if self.councils_each.is_none_or(|now| !(each(0.6)..=each(1.2)).contains(&now)) {
+            self.councils_each = Some(each(1.0));
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Giving parts to owners: at once when they have none, and by a handover when that evens the load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hivemesh_ids::{PartId, PeerId};
+
+use super::members::Members;
+use super::placement::{Host, Hosts};
+use crate::config::Layout;
+use crate::ledger::{Command, Ledger, Line, Owner};
+use crate::limits::*;
+
+pub struct Owners {
+    layout: Layout,
+    me: PeerId,
+    handovers: BTreeMap<PartId, Wait<PeerId>>,
+    /// Parts whose owners have not yet said that they run.
+    starting: BTreeMap<PartId, Wait<()>>,
+    last_spread: Duration,
+    /// Whether the last look found nothing to move.
+    even: bool,
+}
+
+struct Wait<T> {
+    epoch: u32,
+    since: Duration,
+    on: T,
+}
+
+#[derive(Default)]
+struct Assignments(BTreeMap<Owner, Vec<(PartId, u32)>>);
+
+impl Owners {
+    pub fn new(layout: Layout, me: PeerId) -> Self {
+        Self {
+            layout,
+            me,
+            handovers: BTreeMap::new(),
+            starting: BTreeMap::new(),
+            last_spread: Duration::ZERO,
+            even: false,
+        }
+    }
+
+    pub fn heir(&self, part: PartId) -> Option<PeerId> {
+        self.handovers.get(&part).map(|handover| handover.on)
+    }
+
+    pub fn is_running(&self, part: PartId) -> bool {
+        !self.starting.contains_key(&part)
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.even && self.handovers.is_empty() && self.starting.is_empty()
+    }
+
+    /// Notes which parts run, and forgets handovers that are over or hopeless.
+    pub fn observe(&mut self, ledger: &Ledger, members: &Members) {
+        let now = members.now;
+        self.handovers.retain(|part, Wait { epoch, since, on: heir }| {
+            let current = ledger.lines.get(part).is_some_and(|line| line.epoch == *epoch);
+            current && members.stays(*heir) && now - *since < HANDOVER_PATIENCE
+        });
+        for (&part, line) in &ledger.lines {
+            let report = line
+                .owner
+                .and_then(|owner| members.live(owner.peer).filter(|report| report.life == owner.life));
+            if report.is_some_and(|report| report.running.binary_search(&(part, line.epoch)).is_ok()) {
+                self.starting.remove(&part);
+            } else if self.starting.get(&part).is_none_or(|wait| wait.epoch != line.epoch) {
+                self.starting.insert(part, Wait { epoch: line.epoch, since: now, on: () });
+            }
+        }
+    }
+
+    pub fn plan(&mut self, ledger: &Ledger, members: &Members) -> Vec<Command> {
+        let mut hosts = self.hosts(ledger, members);
+        let mut assignments = Assignments::default();
+        let calm = members.now - members.last_arrival >= ARRIVALS_QUIET;
+        let spreading = calm || members.now - self.last_spread >= SPREAD_EVERY;
+        let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.0.len();
+
+        // Shards first, so that they get the pick of the hosts.
+        for (&part, line) in ledger.lines.iter().rev().filter(|(_, line)| !line.in_census) {
+            let vital = self.layout.is_vital(part);
+            let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
+            let choice = match line.owner {
+                None if spreading && intake > 0 => {
+                    intake -= 1;
+                    hosts.choose(part, vital, holders, |_| true)
+                }
+                // A node that has restarted most likely has the copies still.
+                Some(owner) if members.has_ended(owner) && hosts.has_room(owner.peer) => Some(owner.peer),
+                Some(owner) if members.has_ended(owner) => {
+                    let heir = self.heir(part).filter(|&heir| hosts.has_room(heir));
+                    heir.or_else(|| hosts.choose(part, vital, holders, |_| true))
+                }
+                Some(owner) if self.is_stuck(part, line, members) => {
+                    let other = |peer| peer != owner.peer;
+                    let holder =
+                        hosts.choose(part, vital, holders, |peer| other(peer) && holders.contains(&peer));
+                    holder.or_else(|| hosts.choose(part, vital, holders, other))
+                }
+                _ => None,
+            };
+            if let Some(peer) = choice {
+                hosts.count(peer, vital, 1);
+                assignments.add(members, peer, part, line);
+            }
+        }
+        let placed = ledger.lines.values().all(|line| line.owner.is_some()) && assignments.0.is_empty();
+        self.even = false;
+        if spreading && assignments.0.is_empty() {
+            self.last_spread = members.now;
+            self.even = self.spread(ledger, members, &mut hosts) && placed && calm;
+        }
+        assignments.into_commands()
+    }
+
+    /// New owners for parts that their old ones have stopped and saved.
+    pub fn pass_on(
+        &self,
+        ledger: &Ledger,
+        members: &Members,
+        from: Owner,
+        released: &[(PartId, u32)],
+    ) -> Vec<Command> {
+        let mut hosts = self.hosts(ledger, members);
+        let mut assignments = Assignments::default();
+        for &(part, epoch) in released {
+            let Some(line) = ledger.owned(part, from, epoch) else { continue };
+            let peer = self.heir(part).unwrap_or_else(|| {
+                let vital = self.layout.is_vital(part);
+                hosts.count(from.peer, vital, -1);
+                let peer = hosts.choose(part, vital, &[], |_| true).unwrap_or(from.peer);
+                hosts.count(peer, vital, 1);
+                peer
+            });
+            assignments.add(members, peer, part, line);
+        }
+        assignments.into_commands()
+    }
+
+    /// An owner that has had time to start the part, and a holder to fetch it from, but has not.
+    fn is_stuck(&self, part: PartId, line: &Line, members: &Members) -> bool {
+        let on_offer = |holders: &[PeerId]| holders.iter().any(|&holder| members.live(holder).is_some());
+        let leaving = line.owner.is_some_and(|owner| !members.stays(owner.peer));
+        self.starting.get(&part).is_some_and(|wait| {
+            let late = members.now - wait.since >= OWNER_PATIENCE;
+            if line.saved.as_ref().is_none_or(|saved| on_offer(&saved.holders)) { late } else { leaving }
+        })
+    }
+
+    /// Begins the handovers that would even the load. Returns true if there are none.
+    fn spread(&mut self, ledger: &Ledger, members: &Members, hosts: &mut Hosts) -> bool {
+        let mut movable = BTreeMap::<(PeerId, bool), Vec<(PartId, &Line)>>::new();
+        for (&part, line) in
+            ledger.lines.iter().filter(|&(&part, _)| self.is_running(part) && self.heir(part).is_none())
+        {
+            if let Some(owner) = line.owner.filter(|owner| members.silence(owner.peer) < MEMBER_DOUBTED) {
+                movable.entry((owner.peer, self.layout.is_vital(part))).or_default().push((part, line));
+            }
+        }
+        // A part is out of service from its release until its heir runs it. That costs nothing before training.
+        let is_trained = |part: &&PartId| ledger.lines.get(part).is_some_and(|line| line.saved.is_some());
+        let mut out = self.handovers.keys().chain(self.starting.keys()).filter(is_trained).count();
+        let out_max = ((ledger.lines.len() as f32 * MOVING_SHARE_MAX) as usize).max(MOVING_MIN);
+        let mut even = true;
+        while let Some(&(from, vital)) =
+            movable.keys().max_by_key(|&&(peer, vital)| hosts.burden(peer, vital).to_bits())
+        {
+            let next = movable.get_mut(&(from, vital)).and_then(Vec::pop);
+            let planned = next.and_then(|(part, line)| {
+                let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
+                let heir = hosts.choose(part, vital, holders, |peer| peer != from)?;
+                hosts.is_gain(from, heir, vital).then_some((part, line, heir))
+            });
+            even &= planned.is_none();
+            match planned.filter(|(_, line, _)| line.saved.is_none() || out < out_max || !members.stays(from))
+            {
+                Some((part, line, heir)) => {
+                    out += usize::from(line.saved.is_some());
+                    hosts.count(from, vital, -1);
+                    hosts.count(heir, vital, 1);
+                    self.handovers.insert(part, Wait { epoch: line.epoch, since: members.now, on: heir });
+                }
+                None => drop(movable.remove(&(from, vital))),
+            }
+        }
+        even
+    }
+
+    fn hosts(&self, ledger: &Ledger, members: &Members) -> Hosts {
+        let host = |(peer, report): (PeerId, &super::Report)| Host {
+            peer,
+            share: members.all.get(&peer).map_or(1.0, |member| member.vigour)
+                / f32::from(report.councils_served.max(1)),
+            parts_max: report.parts_max.unwrap_or(u32::MAX),
+            open: report.open,
+            // A leader's uplink has work enough.
+            connection: if peer == self.me { 0 } else { report.uplink_bytes_per_s.max(1).ilog2() + 1 },
+            counts: [0; 2],
+        };
+        let mut hosts = Hosts(members.willing().map(host).collect());
+        for (&part, line) in &ledger.lines {
+            if let Some(owner) = line.owner.filter(|&owner| !members.has_ended(owner)) {
+                hosts.count(self.heir(part).unwrap_or(owner.peer), self.layout.is_vital(part), 1);
+            }
+        }
+        hosts
+    }
+}
+
+impl Assignments {
+    fn add(&mut self, members: &Members, peer: PeerId, part: PartId, line: &Line) {
+        if let Some(report) = members.live(peer) {
+            self.0.entry(Owner { peer, life: report.life }).or_default().push((part, line.epoch));
+        }
+    }
+
+    fn into_commands(self) -> Vec<Command> {
+        self.0.into_iter().map(|(to, parts)| Command::Assign { to, parts }).collect()
+    }
+}

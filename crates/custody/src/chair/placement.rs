@@ -1,0 +1,96 @@
+//! Which host should run which part.
+//!
+//! Experts and shards are spread separately, each in proportion to what the hosts can bear.
+
+use std::cmp::Reverse;
+
+use hivemesh_ids::{PartId, PeerId};
+
+use crate::limits::SHARD_SHARE_BEHIND_NAT;
+
+#[derive(Clone, Debug)]
+pub struct Host {
+    pub peer: PeerId,
+    /// Its fair load beside the others'.
+    pub share: f32,
+    pub parts_max: u32,
+    pub open: bool,
+    /// Among equally loaded hosts, a shard goes to the best connected.
+    pub connection: u32,
+    /// Its experts and its shards, those on their way to it included.
+    pub counts: [u32; 2],
+}
+
+pub struct Hosts(pub Vec<Host>);
+
+impl Host {
+    fn burden(&self, vital: bool, more: u32) -> f32 {
+        let share = if vital && !self.open { self.share * SHARD_SHARE_BEHIND_NAT } else { self.share };
+        (self.counts[usize::from(vital)] + more) as f32 / share
+    }
+
+    fn parts(&self) -> u32 {
+        self.counts.iter().sum()
+    }
+}
+
+impl Hosts {
+    fn get(&self, peer: PeerId) -> Option<&Host> {
+        self.0.binary_search_by_key(&peer, |host| host.peer).ok().map(|place| &self.0[place])
+    }
+
+    /// Notes that `peer` gains or loses a part. Hosts are in order of id.
+    pub fn count(&mut self, peer: PeerId, vital: bool, change: i32) {
+        if let Ok(place) = self.0.binary_search_by_key(&peer, |host| host.peer) {
+            let count = &mut self.0[place].counts[usize::from(vital)];
+            *count = count.saturating_add_signed(change);
+        }
+    }
+
+    pub fn has_room(&self, peer: PeerId) -> bool {
+        self.get(peer).is_some_and(|host| host.parts() < host.parts_max)
+    }
+
+    /// The host that would be least burdened by the part. A holder of its copies wins a tie.
+    pub fn choose(
+        &self,
+        part: PartId,
+        vital: bool,
+        holders: &[PeerId],
+        allowed: impl Fn(PeerId) -> bool,
+    ) -> Option<PeerId> {
+        let able = self.0.iter().filter(|host| host.parts() < host.parts_max && allowed(host.peer));
+        // Positive floats are in the same order as their bits.
+        let best = able.min_by_key(|host| {
+            let connection = Reverse(if vital { host.connection } else { 0 });
+            let others = host.counts[usize::from(!vital)];
+            (
+                host.burden(vital, 1).to_bits(),
+                connection,
+                others,
+                !holders.contains(&host.peer),
+                lot(host.peer, part.0),
+            )
+        });
+        best.map(|host| host.peer)
+    }
+
+    /// How badly `peer` needs to shed a part of this kind; infinite if it may not keep what it has.
+    pub fn burden(&self, peer: PeerId, vital: bool) -> f32 {
+        self.get(peer)
+            .filter(|host| host.parts() <= host.parts_max)
+            .map_or(f32::INFINITY, |host| host.burden(vital, 0))
+    }
+
+    /// Whether moving a part would leave its new host less burdened than its old one was.
+    pub fn is_gain(&self, from: PeerId, to: PeerId, vital: bool) -> bool {
+        self.get(to).is_some_and(|to| to.burden(vital, 1) * 1.01 < self.burden(from, vital))
+    }
+}
+
+/// Breaks ties evenly, and the same way every time.
+pub fn lot(peer: PeerId, salt: u32) -> u64 {
+    let id = peer.0.iter().rev().take(8).fold(0, |id, &byte| id << 8 | u64::from(byte));
+    let mixed = (id ^ u64::from(salt)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed ^ mixed >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15)
+}

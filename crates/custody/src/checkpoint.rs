@@ -1,0 +1,61 @@
+//! A checkpoint, and the label by which a council knows it.
+
+use bytes::Bytes;
+use hivemesh_ids::{Fingerprint, PartId, Version};
+use hivemesh_world::World;
+use serde::{Deserialize, Serialize};
+
+use crate::Snapshot;
+use crate::codec::encode;
+use crate::limits::HASH_INLINE_BYTES_MAX;
+
+/// A hash of a checkpoint's part, version, fingerprint and bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 16]);
+
+/// One version may have several checkpoints, since they hold more than weights. The digest tells them apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Label {
+    pub version: Version,
+    pub weights: Fingerprint,
+    pub digest: Digest,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub part: PartId,
+    pub label: Label,
+    pub bytes: Bytes,
+}
+
+impl Checkpoint {
+    pub fn new(part: PartId, snapshot: Snapshot) -> Self {
+        let Snapshot { version, weights, bytes } = snapshot;
+        let label = Label { version, weights, digest: digest(part, version, weights, &bytes) };
+        Self { part, label, bytes }
+    }
+
+    pub fn is_intact(&self) -> bool {
+        digest(self.part, self.label.version, self.label.weights, &self.bytes) == self.label.digest
+    }
+
+    pub fn into_snapshot(self) -> Snapshot {
+        Snapshot { version: self.label.version, weights: self.label.weights, bytes: self.bytes }
+    }
+}
+
+fn digest(part: PartId, version: Version, weights: Fingerprint, bytes: &[u8]) -> Digest {
+    let mut digest = Digest::default();
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&encode(&(part, version, weights))).update(bytes).finalize_xof().fill(&mut digest.0);
+    digest
+}
+
+/// Runs a job that hashes `bytes` bytes where it won't hold up the network.
+pub async fn hashing<T: Send + 'static>(
+    world: &World,
+    bytes: usize,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if bytes <= HASH_INLINE_BYTES_MAX { job() } else { world.compute(job).await }
+}

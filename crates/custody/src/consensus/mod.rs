@@ -1,0 +1,33 @@
+//! Raft, for voters who may have forgotten what they promised. Nothing here does I/O.
+//!
+//! `raft-rs` does the consensus. It assumes that a disk never goes back in time, and ours may, so
+//! [`Replica`] stands between it and the network: it lets a vote or an acknowledgement through only
+//! once it is safe to count. `docs/custody.md` has the argument.
+
+mod election;
+mod log;
+mod message;
+mod probation;
+mod quorum;
+mod record;
+mod replica;
+mod roster;
+#[cfg(test)]
+mod tests;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use message::Envelope;
+pub use record::{Image, Write};
+pub use replica::{Output, Replica};
+pub use roster::{Reseat, Role, Roster, SeatId};
+
+/// What the voters agree on.
+pub trait Machine: Clone + Serialize + DeserializeOwned {
+    type Command: Serialize + DeserializeOwned;
+    type Effect;
+
+    /// Must give the same result on every voter, whatever the command.
+    fn apply(&mut self, command: Self::Command, effects: &mut Vec<Self::Effect>);
+}

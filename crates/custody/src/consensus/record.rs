@@ -1,0 +1,111 @@
+//! A seat's file: an image of everything, then what has been added since.
+//!
+//! Each frame has a checksum, and reading stops at the first bad one. That makes a torn or corrupt
+//! file a stale one, which the protocol must bear anyway.
+
+use bytes::Bytes;
+use hivemesh_ids::PeerId;
+use serde::{Deserialize, Serialize};
+
+use super::message::{Entry, Position};
+use super::{Machine, Roster, SeatId};
+use crate::codec::{decode, encode};
+
+const CHECKSUM_BYTES: usize = 8;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Write {
+    Replace(Bytes),
+    Append(Bytes),
+}
+
+/// Everything that a seat must remember.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Image<M> {
+    pub generation: u32,
+    pub seat: SeatId,
+    pub(super) applied: Position,
+    /// `None` until the leader has sent it.
+    pub(super) state: Option<State<M>>,
+    pub(super) tail: Tail,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct State<M> {
+    pub roster: Roster,
+    pub machine: M,
+}
+
+/// Raft's hard state, and entries that replace any from `first_index` on.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tail {
+    pub term: u64,
+    pub vote: SeatId,
+    pub commit: u64,
+    pub first_index: u64,
+    pub entries: Vec<Entry>,
+}
+
+impl<M: Machine> Image<M> {
+    /// The only seat of a new council.
+    pub fn founding(generation: u32, founder: PeerId, machine: M) -> Self {
+        let state = Some(State { roster: Roster::of_founder(founder), machine });
+        let tail = Tail { term: 1, commit: 1, first_index: 2, ..Tail::default() };
+        Self { generation, seat: Roster::FOUNDER, applied: Position { index: 1, term: 1 }, state, tail }
+    }
+
+    pub fn blank(generation: u32, seat: SeatId) -> Self {
+        let tail = Tail { first_index: 1, ..Tail::default() };
+        Self { generation, seat, applied: Position::default(), state: None, tail }
+    }
+
+    /// As much of the file as is whole, or `None` if not even its first frame is.
+    pub fn read(mut file: &[u8]) -> Option<Self> {
+        let mut image: Self = decode(take_frame(&mut file)?).filter(Self::is_sound)?;
+        while let Some(tail) = take_frame(&mut file).and_then(decode::<Tail>) {
+            if !image.extend(tail) {
+                break;
+            }
+        }
+        image.tail.commit = image.tail.commit.clamp(image.applied.index, image.last_index());
+        Some(image)
+    }
+
+    fn last_index(&self) -> u64 {
+        self.applied.index + self.tail.entries.len() as u64
+    }
+
+    fn is_sound(&self) -> bool {
+        let founded = |state: &State<M>| self.applied.is_real() && state.roster.is_sound();
+        self.seat != 0
+            && self.state.as_ref().map_or(self.applied.index == 0 && self.tail.entries.is_empty(), founded)
+            && self.tail.first_index == self.applied.index + 1
+    }
+
+    fn extend(&mut self, tail: Tail) -> bool {
+        if !tail.entries.is_empty() {
+            if !(self.tail.first_index..=self.last_index() + 1).contains(&tail.first_index) {
+                return false;
+            }
+            self.tail.entries.truncate((tail.first_index - self.tail.first_index) as usize);
+            self.tail.entries.extend(tail.entries);
+        }
+        (self.tail.term, self.tail.vote, self.tail.commit) = (tail.term, tail.vote, tail.commit);
+        true
+    }
+}
+
+pub fn frame(value: &impl Serialize) -> Bytes {
+    let body = encode(value);
+    [&(body.len() as u32).to_le_bytes(), &blake3::hash(&body).as_bytes()[..CHECKSUM_BYTES], &body]
+        .concat()
+        .into()
+}
+
+fn take_frame<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let (length, rest) = file.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk::<CHECKSUM_BYTES>()?;
+    let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *file = rest;
+    blake3::hash(body).as_bytes().starts_with(checksum).then_some(body)
+}

@@ -1,0 +1,304 @@
+//! One seat's share of a council: messages and ticks go in, messages and writes come out.
+
+mod receive;
+
+use std::collections::VecDeque;
+use std::mem;
+
+use hivemesh_ids::PeerId;
+use raft::prelude::{Entry as RaftEntry, Message};
+use raft::{Config, RawNode, SnapshotStatus, StateRole};
+
+use super::election::{Tally, patience_ticks};
+use super::log::Log;
+use super::message::{Body, Entry, Position};
+use super::probation::Probation;
+use super::quorum::Standing;
+use super::{Envelope, Image, Machine, Reseat, Roster, SeatId, Write};
+use crate::codec::{decode, encode};
+use crate::limits::*;
+
+pub struct Replica<M: Machine> {
+    node: RawNode<Log<M>>,
+    life: u64,
+    sure: bool,
+    tally: Tally,
+    /// The term that this seat leads, if it does.
+    led: Option<u64>,
+    probation: Probation,
+    /// For each write that is under way: Raft's number for it, and what must wait for it.
+    unsynced: VecDeque<(u64, Vec<Envelope>)>,
+    output: Output<M::Effect>,
+}
+
+pub struct Output<E> {
+    pub messages: Vec<Envelope>,
+    /// To be made durable in order, with a call to [`Replica::synced`] for each.
+    pub writes: Vec<Write>,
+    pub effects: Vec<E>,
+}
+
+impl<E> Default for Output<E> {
+    fn default() -> Self {
+        Self { messages: Vec::new(), writes: Vec::new(), effects: Vec::new() }
+    }
+}
+
+impl<M: Machine> Replica<M> {
+    /// `life` must be drawn at random.
+    pub fn new(image: Image<M>, life: u64) -> Self {
+        let config = Config {
+            id: image.seat,
+            applied: image.applied.index,
+            heartbeat_tick: HEARTBEAT_TICKS,
+            election_tick: ELECTION_TICKS,
+            max_election_tick: ELECTION_TICKS + 2 + SEATS_MAX * ELECTION_STAGGER_TICKS,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: APPEND_BYTES_MAX,
+            max_inflight_msgs: APPENDS_IN_FLIGHT_MAX,
+            ..Config::default()
+        };
+        let mut log = Log::new(image);
+        // What was read may have been in the page cache only, or have had a torn end.
+        let rewrite = log.write(&[]);
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut replica = Self {
+            node: RawNode::new(&config, log, &logger).expect("the settings are fixed and the image is sound"),
+            life,
+            sure: false,
+            tally: Tally::default(),
+            led: None,
+            probation: Probation::default(),
+            unsynced: [(0, Vec::new())].into(),
+            output: Output { writes: vec![rewrite], ..Output::default() },
+        };
+        replica.settle();
+        replica
+    }
+
+    pub fn seat(&self) -> SeatId {
+        self.node.raft.id
+    }
+
+    /// The roster and the machine as far as they have been applied; `None` for a new seat.
+    pub fn state(&self) -> Option<(&Roster, &M)> {
+        self.node.store().state.as_ref().map(|state| (&state.roster, &state.machine))
+    }
+
+    pub fn applied_index(&self) -> u64 {
+        self.node.store().applied.index
+    }
+
+    pub fn is_sure(&self) -> bool {
+        self.sure
+    }
+
+    /// The term, if this seat leads it and has applied all that earlier leaders committed.
+    pub fn term_led(&self) -> Option<u64> {
+        self.led.filter(|&term| self.node.store().applied.term == term)
+    }
+
+    /// On the leader: whether `seat` is trusted and keeps up with the log.
+    pub fn keeps_up(&self, seat: SeatId) -> bool {
+        let behind = |matched| self.node.raft.raft_log.committed.saturating_sub(matched);
+        self.probation.trusted_life(seat).is_some()
+            && self
+                .node
+                .raft
+                .prs()
+                .get(seat)
+                .is_some_and(|seat| behind(seat.matched) <= APPENDS_IN_FLIGHT_MAX as u64)
+    }
+
+    pub fn take_output(&mut self) -> Output<M::Effect> {
+        mem::take(&mut self.output)
+    }
+
+    pub fn tick(&mut self) {
+        if self.led.is_some() {
+            self.node.tick();
+        } else if let Some((roster, _)) = self.state().filter(|_| self.unsynced.is_empty()) {
+            if roster.voters().all(|(seat, _)| seat == self.seat()) {
+                self.node.campaign().unwrap_or_default();
+            } else {
+                // The library draws its own from the thread's generator, which a seed can't replay.
+                let ticks = patience_ticks(roster, self.seat(), self.node.raft.term);
+                self.node.raft.set_randomized_election_timeout(ticks);
+                self.node.tick();
+            }
+        }
+        if self.probation.highest_barrier() > self.node.raft.raft_log.last_index() {
+            self.propose(&[]);
+        }
+        self.settle();
+    }
+
+    /// Returns the entry's index. If that is applied while this seat still leads the same term, so were the commands.
+    pub fn propose(&mut self, commands: &[M::Command]) -> Option<u64> {
+        self.led?;
+        let log = &self.node.raft.raft_log;
+        if log.last_index() - log.committed >= UNCOMMITTED_ENTRIES_MAX {
+            return None;
+        }
+        self.node.propose(encode(&commands), Vec::new()).ok()?;
+        let index = self.node.raft.raft_log.last_index();
+        self.settle();
+        Some(index)
+    }
+
+    pub fn can_reseat(&self) -> bool {
+        self.term_led().is_some()
+            && !self.node.raft.has_pending_conf()
+            && self.node.raft.lead_transferee.is_none()
+            && self.state().is_some_and(|(roster, _)| !roster.is_changing())
+    }
+
+    pub fn reseat(&mut self, reseat: &Reseat) {
+        if let Some((_, change)) =
+            self.state().filter(|_| self.can_reseat()).and_then(|(now, _)| now.begin(reseat))
+        {
+            self.node.propose_conf_change(encode(reseat), change).unwrap_or_default();
+            self.settle();
+        }
+    }
+
+    pub fn hand_lead_to(&mut self, seat: SeatId) {
+        if self.can_reseat() {
+            self.node.transfer_leader(seat);
+            self.settle();
+        }
+    }
+
+    /// Says what became of a message. Raft waits for word of a snapshot, and slows down for a seat that is away.
+    pub fn sent(&mut self, to: SeatId, was_snapshot: bool, arrived: bool) {
+        if was_snapshot {
+            self.node
+                .report_snapshot(to, if arrived { SnapshotStatus::Finish } else { SnapshotStatus::Failure });
+        } else if !arrived {
+            self.node.report_unreachable(to);
+        }
+    }
+
+    /// The oldest write that was under way is durable.
+    pub fn synced(&mut self) {
+        if let Some((number, messages)) = self.unsynced.pop_front() {
+            self.node.on_persist_ready(number);
+            self.output.messages.extend(messages);
+            self.settle();
+        }
+    }
+
+    fn standing(&self) -> Standing {
+        match (self.sure, self.state()) {
+            (true, _) => Standing::Sure,
+            (false, Some(_)) => Standing::Unsure,
+            (false, None) => Standing::Blank,
+        }
+    }
+
+    /// Lets Raft act on all that has happened.
+    fn settle(&mut self) {
+        loop {
+            self.follow_role();
+            self.review_probation();
+            let applied = self.applied_index().min(self.node.raft.raft_log.persisted);
+            if applied > self.node.raft.raft_log.applied {
+                self.node.advance_apply_to(applied);
+                self.node.mut_store().trim(applied);
+            }
+            if !self.node.has_ready() {
+                return;
+            }
+            self.take_ready();
+        }
+    }
+
+    fn follow_role(&mut self) {
+        let leads = (self.node.raft.state == StateRole::Leader).then_some(self.node.raft.term);
+        if leads != self.led {
+            (self.led, self.probation) = (leads, Probation::default());
+            if leads.is_some() {
+                let first_of_term = self.node.raft.raft_log.last_index();
+                self.probation.hear(self.seat(), self.life, self.standing(), first_of_term);
+            }
+        }
+    }
+
+    fn take_ready(&mut self) {
+        let mut ready = self.node.ready();
+        let (number, must_sync) = (ready.number(), ready.must_sync());
+        let at_once = self.address(ready.take_messages());
+        let mut once_synced = self.address(ready.take_persisted_messages());
+        self.output.messages.extend(at_once);
+        // It promises nothing, and a slow disk shouldn't cost the leader its office.
+        self.output
+            .messages
+            .extend(once_synced.extract_if(.., |message| message.body == Body::HeartbeatHeard));
+
+        let log = self.node.mut_store();
+        if let Some(state) = decode(&ready.snapshot().data) {
+            let metadata = ready.snapshot().get_metadata();
+            log.restore(Position { index: metadata.index, term: metadata.term }, state);
+        }
+        log.append(ready.entries());
+        if let Some(hard) = ready.hs() {
+            log.hard = hard.clone();
+        }
+        if must_sync {
+            self.output.writes.push(log.write(ready.entries()));
+        }
+        let committed = ready.take_committed_entries();
+        self.node.advance_append_async(ready);
+
+        match self.unsynced.back_mut() {
+            _ if must_sync => self.unsynced.push_back((number, once_synced)),
+            Some((last, waiting)) => {
+                *last = number;
+                waiting.extend(once_synced);
+            }
+            None => {
+                self.node.on_persist_ready(number);
+                self.output.messages.extend(once_synced);
+            }
+        }
+        committed.iter().for_each(|entry| self.apply(entry));
+    }
+
+    fn apply(&mut self, entry: &RaftEntry) {
+        let log = self.node.mut_store();
+        log.applied = Position { index: entry.index, term: entry.term };
+        let Some(state) = &mut log.state else { return };
+        let Entry { reseats, payload, .. } = Entry::from_raft(entry);
+        if !reseats {
+            for command in decode::<Vec<M::Command>>(&payload).unwrap_or_default() {
+                state.machine.apply(command, &mut self.output.effects);
+            }
+            return;
+        }
+        let step =
+            decode(&payload).map_or_else(|| state.roster.finish(), |reseat| state.roster.begin(&reseat));
+        if let Some((roster, change)) = step {
+            state.roster = roster;
+            self.node.apply_conf_change(&change).expect("the roster allows only what Raft does");
+        }
+    }
+
+    fn address(&self, messages: Vec<Message>) -> Vec<Envelope> {
+        let address = |message: Message| {
+            let (to, term) = (message.to, message.term);
+            let mut body = Body::from_raft(message)?;
+            if let Body::Heartbeat { vouched, .. } = &mut body {
+                *vouched = self.probation.trusted_life(to);
+            }
+            Some(Envelope { from: self.seat(), to, life: self.life, standing: self.standing(), term, body })
+        };
+        messages.into_iter().filter_map(address).collect()
+    }
+
+    /// Who sits in `seat`, as far as this one knows.
+    pub fn peer(&self, seat: SeatId) -> Option<PeerId> {
+        self.state()?.0.peer(seat)
+    }
+}

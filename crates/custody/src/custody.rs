@@ -1,0 +1,166 @@
+//! The handle by which a node takes part in custody.
+
+use std::io;
+use std::sync::Arc;
+
+use hivemesh_dht::Dht;
+use hivemesh_net::Net;
+
+use crate::directory::Directory;
+use crate::limits::{CHECKPOINT_BYTES_MAX, CHORES_EVERY, LEASE, LEAVE_TIME};
+use crate::member::{Member, Post};
+use crate::vault::Vault;
+use crate::{CustodyConfig, CustodyStatus, Tenant, Warrant};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("could not read this node's folder ({0}); check that it is there and is yours")]
+    Disk(#[from] io::Error),
+    #[error("a checkpoint of {0} bytes is too large to save; make the run's experts smaller")]
+    TooLarge(usize),
+    #[error("that key is not this run's; only its organiser can found it")]
+    NotOrganiser,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecoverError {
+    #[error("that key did not found this run; use the organiser's")]
+    NotOrganiser,
+    #[error("this run's councils are numbered from 0 to {last}; name one of those")]
+    NoSuchCouncil { last: u16 },
+    #[error("that council is already in generation {0}; choose a higher one")]
+    GenerationUsed(u32),
+    #[error("this node could not write the new council's log; check that its disk has room")]
+    Disk,
+}
+
+/// Cheap to clone. It runs until the node ends.
+#[derive(Clone)]
+pub struct Custody(Arc<Member>);
+
+impl Custody {
+    /// Reads the disk and returns; finding the councils goes on in the background.
+    pub async fn start(
+        net: Net,
+        dht: Dht,
+        config: CustodyConfig,
+        tenant: Arc<dyn Tenant>,
+    ) -> Result<Self, StartError> {
+        let checkpoint_bytes = config.checkpoint_bytes.0.max(config.checkpoint_bytes.1);
+        if checkpoint_bytes > CHECKPOINT_BYTES_MAX {
+            return Err(StartError::TooLarge(checkpoint_bytes));
+        }
+        if config
+            .found
+            .as_ref()
+            .is_some_and(|warrant| !warrant.is_from(config.organiser) || warrant.council().is_some())
+        {
+            return Err(StartError::NotOrganiser);
+        }
+        let vault = Vault::open(net.world().clone(), checkpoint_bytes, config.disk_bytes_max).await?;
+        let directory = Directory::new(net, dht, config.organiser);
+        let member = Member::new(config, directory, vault, tenant);
+        let has_history = member.resume_seats().await? || member.vault.usage().0 > 0;
+        if let Some(warrant) = member.config.found.as_ref().filter(|_| !has_history) {
+            for post in &member.posts {
+                member.found(post, warrant).await;
+            }
+        }
+        member.run();
+        Ok(Self(member))
+    }
+
+    /// Saves this node's parts and hands them over, with its copies and its seats. Returns false if
+    /// that was not done in a minute; going anyway is no worse than a crash.
+    pub async fn leave(&self) -> bool {
+        let Member { wishes, posts, .. } = &*self.0;
+        wishes.lock().leaving = true;
+        let done = async {
+            while posts.iter().any(Post::is_engaged) {
+                self.0.world().sleep(CHORES_EVERY).await;
+            }
+        };
+        self.0.world().within(LEAVE_TIME, done).await.is_some()
+    }
+
+    pub fn set_disk_limit(&self, bytes: Option<u64>) {
+        self.0.vault.set_limit(bytes);
+    }
+
+    /// Any parts beyond it are handed over, as soon as another node has room.
+    pub fn set_parts_max(&self, parts: Option<u32>) {
+        self.0.wishes.lock().parts_max = parts;
+    }
+
+    /// The newest generation of `council` that this node has heard of.
+    pub fn generation(&self, council: u16) -> u32 {
+        let seated =
+            self.0.posts.get(usize::from(council)).and_then(Post::seat).map_or(0, |seat| seat.generation);
+        self.0.directory.generation(council).max(seated)
+    }
+
+    /// Founds a council anew, on this node. The others learn of it by themselves, and abandon the old one.
+    pub async fn recover(&self, warrant: Warrant) -> Result<(), RecoverError> {
+        let Member { posts, directory, layout, .. } = &*self.0;
+        if !warrant.is_from(directory.organiser) {
+            return Err(RecoverError::NotOrganiser);
+        }
+        let post = warrant.council().and_then(|council| posts.get(usize::from(council)));
+        let post = post.ok_or(RecoverError::NoSuchCouncil { last: layout.councils() - 1 })?;
+        directory.look_up(post.council).await;
+        if warrant.generation() <= self.generation(post.council) {
+            return Err(RecoverError::GenerationUsed(self.generation(post.council)));
+        }
+        self.0.found(post, &warrant).await;
+        while !post.seat().filter(|seat| !seat.has_stopped()).ok_or(RecoverError::Disk)?.leads() {
+            self.0.world().sleep(CHORES_EVERY).await;
+        }
+        Ok(())
+    }
+
+    pub fn status(&self) -> CustodyStatus {
+        let (Member { posts, vault, .. }, world) = (&*self.0, self.0.world());
+        let (copies_held, disk_bytes) = vault.usage();
+        let unsaved_since = posts.iter().filter_map(Post::unsaved_since).min();
+        let mut status = CustodyStatus {
+            owned: posts.iter().flat_map(Post::running).collect(),
+            copies_held,
+            disk_bytes,
+            unsaved_age_s: unsaved_since.map_or(0.0, |since| world.since(since).as_secs_f64()),
+            ..CustodyStatus::default()
+        };
+        status.owned.sort();
+        let troubles = &mut status.troubles;
+        if !vault.is_writable() {
+            troubles
+                .push("this node can't write to its disk, so it holds no new copies; free some space".into());
+        }
+        troubles.extend(posts.iter().find_map(Post::save_trouble).map(String::from));
+        for post in posts {
+            let council = post.council;
+            if self.0.leaderless_for(post).is_some_and(|silence| silence >= LEASE) {
+                troubles.push(format!(
+                    "council {council} does not answer, so its parts are neither served nor saved here; \
+                     if most of its voters are gone for good, the organiser must recover it"
+                ));
+            }
+            let Some((seat, waiting)) = post.seat().filter(|_| post.is_seated()).map(|seat| seat.status())
+            else {
+                continue;
+            };
+            status.seats.push(seat);
+            if waiting > 0 {
+                troubles.push(format!(
+                    "{waiting} parts of council {council} wait for a peer with their saved copies to return"
+                ));
+            }
+        }
+        let lost = world.meter().readings().total("parts_lost");
+        if lost > 0 {
+            troubles.push(format!(
+                "{lost} parts lost every copy of their last save, and went on from an older one"
+            ));
+        }
+        status
+    }
+}

@@ -1,0 +1,164 @@
+//! Finding a council's leader, and reaching peers by their ids.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::{join, join_all};
+use hivemesh_dht::{Dht, Key};
+use hivemesh_ids::PeerId;
+use hivemesh_net::{CallError, Contact, Net, Rpc};
+use hivemesh_world::{Rng, World};
+use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
+
+use crate::codec::{decode, encode};
+use crate::limits::{CALL_TIME, LOOKUP_EVERY, RECORDS_CHECKED_MAX, SEARCH_TIME};
+use crate::warrant::Mandate;
+use crate::wire::Inquire;
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Directory {
+    pub net: Net,
+    dht: Dht,
+    pub organiser: PeerId,
+    known: Arc<Mutex<Known>>,
+}
+
+struct Known {
+    /// The latest for each council. Only signed ones get in, so there are no more than councils.
+    mandates: BTreeMap<u16, Mandate>,
+    looked_up: BTreeMap<PeerId, Instant>,
+    rng: Rng,
+}
+
+impl Directory {
+    pub fn new(net: Net, dht: Dht, organiser: PeerId) -> Self {
+        let known = Known { mandates: BTreeMap::new(), looked_up: BTreeMap::new(), rng: net.world().rng() };
+        Self { net, dht, organiser, known: Arc::new(Mutex::new(known)) }
+    }
+
+    pub fn world(&self) -> &World {
+        self.net.world()
+    }
+
+    pub fn mandate(&self, council: u16) -> Option<Mandate> {
+        self.known.lock().mandates.get(&council).cloned()
+    }
+
+    pub fn leader(&self, council: u16) -> Option<PeerId> {
+        self.known.lock().mandates.get(&council).map(|mandate| mandate.leader)
+    }
+
+    pub fn generation(&self, council: u16) -> u32 {
+        self.known.lock().mandates.get(&council).map_or(0, Mandate::generation)
+    }
+
+    /// Returns whether the mandate was news.
+    pub fn learn(&self, mandate: Mandate) -> bool {
+        let mandates = &mut self.known.lock().mandates;
+        let is_news = mandates.get(&mandate.council).is_none_or(|known| known.rank() < mandate.rank())
+            && mandate.is_from(self.organiser);
+        if is_news {
+            mandates.insert(mandate.council, mandate);
+        }
+        is_news
+    }
+
+    pub fn announce(&self, council: u16, mandate: Option<&Mandate>) {
+        self.dht.announce_one(key(council), mandate.map(|mandate| encode(mandate).into()));
+    }
+
+    /// Looks for a newer leader in the DHT, where each keeps a record while it leads.
+    pub async fn look_up(&self, council: u16) {
+        let records =
+            self.dht.refetch(key(council), self.world().now() + SEARCH_TIME).await.unwrap_or_default();
+        let mut mandates: Vec<Mandate> = records.iter().filter_map(|record| decode(&record.value)).collect();
+        // Shuffled, so that forged records can't hide the real one for long.
+        rand::seq::SliceRandom::shuffle(&mut mandates[..], &mut self.known.lock().rng);
+        for mandate in mandates.into_iter().take(RECORDS_CHECKED_MAX) {
+            self.learn(mandate);
+        }
+    }
+
+    /// Returns whether `peer` named a newer leader.
+    pub async fn inquire(&self, peer: PeerId, council: u16, enrol: bool) -> bool {
+        let reply = self.call(peer, &Inquire { council, enrol }, CALL_TIME).await;
+        let Ok(Some((mandate, contact))) = reply else { return false };
+        self.net.learn(contact);
+        self.learn(mandate)
+    }
+
+    /// Asks the DHT, one of the `likely` and one other peer who leads. Returns as soon as there is news.
+    pub async fn search(&self, council: u16, likely: &[PeerId], in_dht: bool) {
+        let before = self.mandate(council);
+        let asked: Vec<PeerId> = {
+            let rng = &mut self.known.lock().rng;
+            likely.choose(rng).into_iter().chain(self.net.peers().choose(rng)).copied().collect()
+        };
+        let ask = join_all(asked.into_iter().map(|peer| self.inquire(peer, council, false)));
+        let look_up = async {
+            if in_dht {
+                self.look_up(council).await;
+            }
+        };
+        let news = async {
+            while self.mandate(council) == before {
+                self.world().sleep(SEARCH_TIME / 40).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = join(ask, look_up) => {}
+            () = news => {}
+        }
+    }
+
+    pub fn contacts(&self, peers: impl IntoIterator<Item = PeerId>) -> Vec<Contact> {
+        let contact =
+            |peer| if peer == self.net.id() { Some(self.net.contact()) } else { self.net.contact_of(peer) };
+        peers.into_iter().filter_map(contact).collect()
+    }
+
+    pub async fn call<R: Rpc>(
+        &self,
+        peer: PeerId,
+        request: &R,
+        limit: Duration,
+    ) -> Result<R::Reply, CallError> {
+        self.call_expecting(peer, request, 0, limit).await
+    }
+
+    /// A failure starts a search for the peer's present address, for the sake of the next call.
+    pub async fn call_expecting<R: Rpc>(
+        &self,
+        peer: PeerId,
+        request: &R,
+        reply_bytes: usize,
+        limit: Duration,
+    ) -> Result<R::Reply, CallError> {
+        let reply = self.net.call_expecting(peer, request, reply_bytes, self.world().now() + limit).await;
+        if matches!(reply, Err(CallError::Unreachable | CallError::Timeout)) {
+            self.find(peer);
+        }
+        reply
+    }
+
+    fn find(&self, peer: PeerId) {
+        let now = self.world().now();
+        let looked_up = &mut self.known.lock().looked_up;
+        looked_up.retain(|_, until| now < *until);
+        if looked_up.len() < crate::limits::LOOKUPS_MAX && !looked_up.contains_key(&peer) {
+            // A peer that has a contact is more likely dead than moved, and one that moved calls us.
+            let pause = if self.net.contact_of(peer).is_some() { LOOKUP_EVERY * 4 } else { LOOKUP_EVERY };
+            looked_up.insert(peer, now + pause);
+            let dht = self.dht.clone();
+            self.world().spawn(async move { _ = dht.find_peer(peer, now + SEARCH_TIME * 2).await });
+        }
+    }
+}
+
+fn key(council: u16) -> Key {
+    Key::of(format!("council {council}").as_bytes())
+}

@@ -1,0 +1,175 @@
+//! What a council decides: each part's owner and epoch, and what is saved where.
+//!
+//! Every command names the epoch that it was meant for, so one that is late or repeated does nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hivemesh_ids::{PartId, PeerId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Warrant;
+use crate::checkpoint::{Digest, Label};
+use crate::consensus::Machine;
+use crate::limits::{COPIES_MIN, PARTNERS};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub warrant: Warrant,
+    pub lines: BTreeMap<PartId, Line>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Line {
+    pub epoch: u32,
+    pub owner: Option<Owner>,
+    /// The number of the last save that was accepted in this epoch.
+    pub serial: u32,
+    pub saved: Option<Copies>,
+    /// The council was re-founded, and has yet to learn what was saved before.
+    pub in_census: bool,
+}
+
+/// One life of a peer. A restart ends it, so no epoch is ever begun twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Owner {
+    pub peer: PeerId,
+    pub life: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copies {
+    pub label: Label,
+    /// Those who synced it and have not said that they lost it. They may be away.
+    pub holders: Vec<PeerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Ends the named epoch of each part, and begins the next.
+    Assign {
+        to: Owner,
+        parts: Vec<(PartId, u32)>,
+    },
+    Save {
+        by: Owner,
+        batch: SaveBatch,
+    },
+    /// A holder's copies are gone.
+    Strike {
+        holder: PeerId,
+        copies: Vec<(PartId, Digest)>,
+    },
+    /// Ends a census, or gives up on a save that can't be had. The part goes on from `from`.
+    Resume {
+        part: PartId,
+        epoch: u32,
+        serial: u32,
+        from: Option<Copies>,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaveBatch {
+    /// The parts of a batch mostly share their holders.
+    pub holders: Vec<PeerId>,
+    pub saves: Vec<Save>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Save {
+    pub part: PartId,
+    pub serial: u32,
+    pub label: Label,
+    /// Places in the batch's holders.
+    pub held_by: Vec<u16>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Saved(PartId, Copies),
+    Lost { part: PartId, lost: Version, resumed: Option<Version> },
+}
+
+impl Ledger {
+    pub fn new(warrant: Warrant, parts: impl Iterator<Item = PartId>) -> Self {
+        let line = Line { in_census: warrant.generation() > 0, ..Line::default() };
+        Self { warrant, lines: parts.map(|part| (part, line.clone())).collect() }
+    }
+
+    pub fn generation(&self) -> u32 {
+        self.warrant.generation()
+    }
+
+    /// The line of a part that `owner` has in `epoch`.
+    pub fn owned(&self, part: PartId, owner: Owner, epoch: u32) -> Option<&Line> {
+        self.lines.get(&part).filter(|line| line.owner == Some(owner) && line.epoch == epoch)
+    }
+
+    /// What would be saved, if the save is to be accepted.
+    pub fn judge(&self, by: Owner, holders: &[PeerId], save: &Save) -> Option<Copies> {
+        let version = save.label.version;
+        let line = self.owned(save.part, by, version.epoch)?;
+        let holders: BTreeSet<PeerId> = save
+            .held_by
+            .iter()
+            .map(|&place| holders.get(usize::from(place)).copied())
+            .collect::<Option<_>>()?;
+        let accepted = version.generation == self.generation()
+            && save.serial > line.serial
+            && line.saved.as_ref().is_none_or(|saved| version >= saved.label.version)
+            && (COPIES_MIN..=PARTNERS + 2).contains(&holders.len())
+            && save.held_by.len() == holders.len();
+        accepted.then(|| Copies { label: save.label, holders: holders.into_iter().collect() })
+    }
+
+    fn resume(line: &mut Line, part: PartId, from: Option<Copies>) -> Option<Effect> {
+        let resumed = from.as_ref().map(|copies| copies.label.version);
+        let lost = line.saved.as_ref().map(|copies| copies.label.version);
+        *line = Line { epoch: line.epoch.saturating_add(1), saved: from, ..Line::default() };
+        lost.filter(|&lost| Some(lost) != resumed).map(|lost| Effect::Lost { part, lost, resumed })
+    }
+}
+
+impl Machine for Ledger {
+    type Command = Command;
+    type Effect = Effect;
+
+    fn apply(&mut self, command: Command, effects: &mut Vec<Effect>) {
+        match command {
+            Command::Assign { to, parts } => {
+                for (part, epoch) in parts {
+                    if let Some(line) =
+                        self.lines.get_mut(&part).filter(|line| line.epoch == epoch && !line.in_census)
+                    {
+                        (line.epoch, line.owner, line.serial) = (epoch.saturating_add(1), Some(to), 0);
+                    }
+                }
+            }
+            Command::Save { by, batch } => {
+                for save in &batch.saves {
+                    if let Some(copies) = self.judge(by, &batch.holders, save)
+                        && let Some(line) = self.lines.get_mut(&save.part)
+                    {
+                        (line.serial, line.saved) = (save.serial, Some(copies.clone()));
+                        effects.push(Effect::Saved(save.part, copies));
+                    }
+                }
+            }
+            Command::Strike { holder, copies } => {
+                for (part, digest) in copies {
+                    let saved = self.lines.get_mut(&part).and_then(|line| line.saved.as_mut());
+                    if let Some(saved) = saved.filter(|saved| saved.label.digest == digest) {
+                        saved.holders.retain(|&listed| listed != holder);
+                    }
+                }
+            }
+            Command::Resume { part, epoch, serial, from } => {
+                if let Some(line) =
+                    self.lines.get_mut(&part).filter(|line| (line.epoch, line.serial) == (epoch, serial))
+                {
+                    effects.extend(Self::resume(line, part, from));
+                }
+            }
+        }
+    }
+}

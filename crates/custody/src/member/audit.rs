@@ -1,0 +1,92 @@
+//! Checking this node's copies against what a council believes it has.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use hivemesh_net::Rpc;
+
+use super::{Member, Post};
+use crate::limits::{AUDIT_EVERY, CHORES_EVERY, LEADER_MISSED, SLOW_CALL_TIME};
+use crate::wire::Audit;
+
+#[derive(Default)]
+pub(super) struct Auditing {
+    under_way: bool,
+    /// When the last whole audit began, and the vault's count of spoilt copies then.
+    last: Option<(Instant, u64)>,
+}
+
+impl Member {
+    /// The first audit of a life is what tells the council of a stale or empty disk.
+    pub(super) fn tend_audit(self: &Arc<Self>, post: &Post) {
+        let state = &mut *post.state.lock();
+        let due = state.auditing.last.is_none_or(|(began, spoilings)| {
+            self.world().since(began) >= AUDIT_EVERY || spoilings != self.vault.spoilings()
+        });
+        let led = state.polled.is_some_and(|polled| self.world().since(polled) < LEADER_MISSED);
+        // A council that this node no longer serves may still have left copies here.
+        let lingering = || {
+            self.world().since(self.started) >= AUDIT_EVERY
+                && self.vault.labels().0.iter().any(|&(part, _)| self.layout.council_of(part) == post.council)
+        };
+        if !due || state.auditing.under_way {
+            return;
+        }
+        if led || lingering() {
+            state.auditing.under_way = true;
+            self.world().spawn(self.clone().audit(post.council, led));
+        } else if state.polled.is_some() && state.brief.released {
+            state.auditing.last = Some((self.world().now(), self.vault.spoilings()));
+        }
+    }
+
+    async fn audit(self: Arc<Self>, council: u16, led: bool) {
+        let last = (self.world().now(), self.vault.spoilings());
+        let mut missing = Vec::new();
+        let whole = loop {
+            let (labels, mark) = self.vault.labels();
+            let held = labels
+                .into_iter()
+                .map(|(part, _)| part)
+                .filter(|&part| self.layout.council_of(part) == council);
+            let audit = Audit { council, held: held.collect::<BTreeSet<_>>().into_iter().collect(), missing };
+            let Some(verdicts) = self.ask_leader(council, &audit).await else { break false };
+            missing = self.vault.reconcile(&verdicts, mark).await;
+            if missing.is_empty() {
+                break true;
+            }
+        };
+        if !whole && !led {
+            self.directory.search(council, &[], true).await;
+            self.world().sleep(LEADER_MISSED).await;
+        }
+        let auditing = &mut self.posts[usize::from(council)].state.lock().auditing;
+        *auditing = Auditing { under_way: false, last: if whole { Some(last) } else { auditing.last } };
+    }
+
+    /// One attempt, which ends early if another leader takes over. A failure takes a moment, so it can be looped on.
+    pub(super) async fn ask_leader<R: Rpc<Reply = Option<T>>, T>(
+        &self,
+        council: u16,
+        request: &R,
+    ) -> Option<T> {
+        let (mandate, pause) = (self.directory.mandate(council), self.world().sleep(CHORES_EVERY));
+        let ask =
+            async { self.directory.call(mandate.as_ref()?.leader, request, SLOW_CALL_TIME).await.ok()? };
+        let succession = async {
+            while self.directory.mandate(council) == mandate {
+                self.world().sleep(CHORES_EVERY).await;
+            }
+        };
+        let reply = tokio::select! {
+            biased;
+            reply = ask => reply,
+            () = succession => None,
+        };
+        if reply.is_none() {
+            pause.await;
+        }
+        reply
+    }
+}

@@ -1,0 +1,101 @@
+//! This node as a member of councils: it does what their briefs say.
+
+mod audit;
+mod parts;
+mod polls;
+mod post;
+mod round;
+mod saver;
+mod seats;
+mod serve;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use hivemesh_ids::PeerId;
+use hivemesh_world::World;
+use parking_lot::Mutex;
+use rand::Rng as _;
+use tokio::sync::Semaphore;
+
+pub use post::Post;
+
+use crate::config::Layout;
+use crate::directory::Directory;
+use crate::limits::RESTORES_AT_ONCE;
+use crate::vault::Vault;
+use crate::{CustodyConfig, Tenant};
+
+pub struct Member {
+    pub config: CustodyConfig,
+    pub layout: Layout,
+    pub directory: Directory,
+    pub vault: Arc<Vault>,
+    pub tenant: Arc<dyn Tenant>,
+    /// One for each council, served or not.
+    pub posts: Vec<Post>,
+    pub wishes: Mutex<Wishes>,
+    /// Drawn at each start. Parts are given to a life, so none outlasts a restart.
+    life: u64,
+    started: Instant,
+    restores: Semaphore,
+}
+
+pub struct Wishes {
+    pub leaving: bool,
+    pub parts_max: Option<u32>,
+    /// How many councils to serve, once one of them has said.
+    councils: Option<u16>,
+}
+
+impl Member {
+    pub fn new(
+        config: CustodyConfig,
+        directory: Directory,
+        vault: Vault,
+        tenant: Arc<dyn Tenant>,
+    ) -> Arc<Self> {
+        let (layout, world) = (config.layout(), directory.world());
+        Arc::new(Self {
+            posts: (0..layout.councils()).map(Post::new).collect(),
+            wishes: Mutex::new(Wishes { leaving: false, parts_max: config.parts_max, councils: None }),
+            life: world.rng().random(),
+            started: world.now(),
+            restores: Semaphore::new(RESTORES_AT_ONCE),
+            vault: Arc::new(vault),
+            config,
+            layout,
+            directory,
+            tenant,
+        })
+    }
+
+    /// Starts answering, and starts the tasks that last as long as the node.
+    pub fn run(self: &Arc<Self>) {
+        self.serve();
+        self.world().spawn(self.vault.clone().keep_scrubbing());
+        self.world().spawn(self.clone().keep_posts());
+    }
+
+    pub fn world(&self) -> &World {
+        self.directory.world()
+    }
+
+    fn id(&self) -> PeerId {
+        self.directory.net.id()
+    }
+
+    fn post(&self, council: u16) -> Option<&Post> {
+        self.posts.get(usize::from(council))
+    }
+
+    /// Whether this node wants to serve `council`; `None` if that depends on a swarm size that it doesn't know yet.
+    fn wants(&self, council: u16) -> Option<bool> {
+        let (wishes, place) = (self.wishes.lock(), self.layout.preference(self.id(), council));
+        match wishes.councils {
+            _ if wishes.leaving => Some(false),
+            Some(councils) => Some(place < councils),
+            None => (place == 0).then_some(true),
+        }
+    }
+}

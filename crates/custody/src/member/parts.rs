@@ -1,0 +1,154 @@
+//! The parts that this node owns: starting them, leasing them and letting them go.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hivemesh_ids::{PartId, Version};
+
+use super::{Member, Post};
+use crate::chair::{Duty, Task};
+use crate::checkpoint::Label;
+use crate::limits::{LEASE, RESTORE_RETRY};
+use crate::retrieve::retrieve;
+
+/// One epoch of one part. Briefs only move forward, so an epoch that has gone never comes back.
+pub(super) struct Owned {
+    pub generation: u32,
+    pub epoch: u32,
+    pub task: Task,
+    pub phase: Phase,
+    /// What the council has as saved: what the epoch began from, or its last save.
+    pub saved: Option<Label>,
+    /// The serial of that save, and of the last attempt.
+    pub saved_serial: u32,
+    pub serial: u32,
+    pub unsaved_since: Option<Instant>,
+    leased_until: Option<Instant>,
+}
+
+pub(super) enum Phase {
+    Starting {
+        _task: hivemesh_world::Task,
+    },
+    Running,
+    /// Stopped for a handover, since this time.
+    Frozen(Instant),
+    /// The council has it back.
+    Released,
+}
+
+impl Owned {
+    pub fn is_running(&self) -> bool {
+        !matches!(self.phase, Phase::Starting { .. })
+    }
+
+    pub fn is_in(&self, version: Version) -> bool {
+        (self.generation, self.epoch) == (version.generation, version.epoch)
+    }
+
+    pub fn lacks(&self, version: Version) -> bool {
+        version.step != self.saved.map_or(0, |saved| saved.version.step)
+    }
+}
+
+impl Member {
+    pub(super) fn take_duties(self: &Arc<Self>, post: &Post, generation: u32, duties: Vec<Duty>) {
+        let mut old = std::mem::take(&mut post.state.lock().parts);
+        let mut parts = BTreeMap::new();
+        for Duty { part, epoch, task } in duties {
+            let version = Version { generation, epoch, step: 0 };
+            match old.remove(&part) {
+                Some(owned) if owned.is_in(version) => _ = parts.insert(part, Owned { task, ..owned }),
+                ended => {
+                    if ended.is_some() {
+                        self.tenant.evict(part);
+                    }
+                    if part.0 < self.layout.parts && self.layout.council_of(part) == post.council {
+                        let phase = Phase::Starting {
+                            _task: self.world().spawn_owned(self.clone().start(part, version)),
+                        };
+                        let (saved, unsaved_since, leased_until) = (None, None, None);
+                        let owned = Owned {
+                            generation,
+                            epoch,
+                            task,
+                            phase,
+                            saved,
+                            saved_serial: 0,
+                            serial: 0,
+                            unsaved_since,
+                            leased_until,
+                        };
+                        parts.insert(part, owned);
+                    }
+                }
+            }
+        }
+        old.into_keys().for_each(|part| self.tenant.evict(part));
+        post.state.lock().parts = parts;
+    }
+
+    /// Runs `act` if this node still owns the part in `version`'s epoch.
+    pub(super) fn with_owned<T>(
+        &self,
+        part: PartId,
+        version: Version,
+        act: impl FnOnce(&mut Owned) -> T,
+    ) -> Option<T> {
+        let mut state = self.post(self.layout.council_of(part))?.state.lock();
+        state.parts.get_mut(&part).filter(|owned| owned.is_in(version)).map(act)
+    }
+
+    /// Waits for a holder for as long as it takes: the council decides when to give up.
+    async fn start(self: Arc<Self>, part: PartId, epoch: Version) {
+        let (saved, from, _turn) = loop {
+            let turn = self.restores.acquire().await;
+            match self.with_owned(part, epoch, |owned| owned.task.clone()) {
+                Some(Task::Start(None)) => break (None, None, turn),
+                Some(Task::Start(Some(copies))) => {
+                    let expected_bytes = self.config.checkpoint_bytes_of(part);
+                    if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await {
+                        break (Some(copies.label), Some(checkpoint.into_snapshot()), turn);
+                    }
+                }
+                _ => {}
+            }
+            drop(turn);
+            self.world().sleep(RESTORE_RETRY).await;
+        };
+        let version = Version { step: saved.map_or(0, |saved| saved.version.step), ..epoch };
+        if let Err(error) = self.tenant.install(part, version, from).await {
+            return tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");
+        }
+        self.with_owned(part, epoch, |owned| (owned.saved, owned.phase) = (saved, Phase::Running));
+        self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
+    }
+
+    /// Keeps leases in step with the council's word, and notes when parts first have something to save.
+    pub(super) fn tend_parts(&self, post: &Post) {
+        if post.state.lock().parts.is_empty() {
+            return;
+        }
+        let (now, generation) = (self.world().now(), self.directory.generation(post.council));
+        // A node that may have slept can't tell how old its lease is. One that is alone has nobody to fear.
+        let in_touch_since = self.directory.net.in_touch_since();
+        let state = &mut *post.state.lock();
+        let alone = state.brief.voters == [self.id()];
+        let slack = Duration::from_millis(1);
+        let trusted = state
+            .leased_from
+            .filter(|&from| alone || in_touch_since.is_some_and(|since| since <= from + slack));
+        for (&part, owned) in state.parts.iter_mut().filter(|(_, owned)| owned.is_running()) {
+            let until = trusted.filter(|_| owned.generation == generation).map(|from| from + LEASE);
+            if until != std::mem::replace(&mut owned.leased_until, until) {
+                self.tenant.lease(part, until.unwrap_or(now));
+            }
+            if owned.unsaved_since.is_none()
+                && self.tenant.version(part).is_some_and(|version| owned.lacks(version))
+            {
+                owned.unsaved_since = Some(now);
+            }
+        }
+    }
+}

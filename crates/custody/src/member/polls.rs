@@ -1,0 +1,103 @@
+//! Answering a leader's poll.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_ids::PeerId;
+use hivemesh_net::Reachability;
+
+use super::{Member, Post};
+use crate::chair::{Brief, Report};
+use crate::limits::{COPIES, MEMBERS_MAX};
+use crate::wire::{Poll, Polled};
+
+impl Member {
+    pub(super) fn answer_poll(self: &Arc<Self>, from: PeerId, poll: Poll) -> Option<Polled> {
+        let Poll { council, rank, mandate, echo, brief, contacts } = poll;
+        let post = self.post(council)?;
+        if let Some(mandate) = mandate {
+            self.directory.learn(mandate);
+        }
+        match self.directory.mandate(council) {
+            Some(known) if known.rank() > rank => return Some(Polled::Superseded(known)),
+            Some(known) if known.rank() == rank && known.leader == from => {}
+            _ => return Some(Polled::ShowMandate),
+        }
+
+        post.state.lock().polled = Some(self.world().now());
+        contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = self.directory.net.learn(contact));
+        if let Some((edition, brief)) = brief
+            && brief.life == self.life
+            && (rank, edition) > post.state.lock().briefed
+        {
+            self.follow(post, (rank, edition), brief);
+        }
+        // A poll that sat in a buffer while this node slept must not count as fresh, so the lease runs
+        // from the report that the poll answers.
+        if let Some((_, clock_ms)) = echo.filter(|&(life, _)| life == self.life) {
+            let reported =
+                self.started + Duration::from_millis(clock_ms).min(self.world().since(self.started));
+            let state = &mut *post.state.lock();
+            if state.briefed.0 == rank {
+                state.leased_from = state.leased_from.max(Some(reported));
+            }
+        }
+        self.tend_parts(post);
+        Some(Polled::Report(self.report(post, rank)))
+    }
+
+    fn follow(self: &Arc<Self>, post: &Post, briefed: ((u32, u64), u64), mut brief: Brief) {
+        let generation = briefed.0.0;
+        self.take_duties(post, generation, std::mem::take(&mut brief.duties));
+        post.offer_seat(generation, &brief, self.world().now());
+        // The first council in a node's row speaks for all, unless it hasn't yet.
+        let wishes = &mut *self.wishes.lock();
+        if self.layout.preference(self.id(), post.council) == 0 || wishes.councils.is_none() {
+            wishes.councils = brief.councils_each.map(|each| each.max(1)).or(wishes.councils);
+        }
+        let state = &mut *post.state.lock();
+        let electors = brief.voters.iter().filter(|_| brief.seat.is_some());
+        let holders = brief.partners.iter().take(COPIES - 1).filter(|_| !state.parts.is_empty());
+        electors
+            .chain(holders)
+            .filter(|&&peer| peer != self.id())
+            .for_each(|&peer| self.directory.net.warm(peer));
+        (state.brief, state.briefed) = (brief, briefed);
+    }
+
+    fn report(&self, post: &Post, rank: (u32, u64)) -> Report {
+        let net = &self.directory.net;
+        let count = |test: &dyn Fn(&Post) -> bool| self.posts.iter().filter(|post| test(post)).count() as u16;
+        let others = self.posts.iter().filter(|other| other.council != post.council);
+        let parts_elsewhere: usize = others.map(|other| other.state.lock().parts.len()).sum();
+        let (parts_max, councils) = {
+            let wishes = self.wishes.lock();
+            (wishes.parts_max, wishes.councils)
+        };
+        let (edition, running) = {
+            let state = post.state.lock();
+            let running = state.parts.iter().filter(|(_, owned)| owned.is_running());
+            let edition = if state.briefed.0 == rank { state.briefed.1 } else { 0 };
+            (edition, running.map(|(&part, owned)| (part, owned.epoch)).collect())
+        };
+        let address = net.contact().address().map(|address| address.ip().to_string()).unwrap_or_default();
+        let site = blake3::hash(address.as_bytes());
+        Report {
+            life: self.life,
+            clock_ms: self.world().since(self.started).as_millis() as u64,
+            edition,
+            running,
+            leaving: self.wants(post.council) == Some(false),
+            writable: self.vault.is_writable(),
+            has_room: self.vault.has_room(),
+            open: net.reachability() == Reachability::Open,
+            site: u16::from_le_bytes([site.as_bytes()[0], site.as_bytes()[1]]),
+            councils_served: councils.unwrap_or(1),
+            councils_led: count(&|post| post.seat().is_some_and(|seat| seat.leads())),
+            seats: count(&Post::is_seated),
+            load: self.posts.iter().flat_map(Post::running).map(|part| self.tenant.load(part)).sum(),
+            parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
+            uplink_bytes_per_s: net.uplink_bytes_per_s(),
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! This node's standing with one council, and the chores that keep it up.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use hivemesh_ids::PartId;
+use parking_lot::Mutex;
+
+use super::Member;
+use super::audit::Auditing;
+use super::parts::Owned;
+use super::saver::Saving;
+use super::seats::Sitting;
+use crate::chair::Brief;
+use crate::limits::*;
+
+pub struct Post {
+    pub council: u16,
+    pub(super) state: Mutex<State>,
+    pub(super) sitting: Mutex<Sitting>,
+    /// Held by whoever may write the council's files.
+    pub(super) pen: Arc<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// The last brief, without its duties, and the leader's rank and edition.
+    pub brief: Brief,
+    pub briefed: ((u32, u64), u64),
+    pub polled: Option<Instant>,
+    /// When this node made the last report that a leader has answered.
+    pub leased_from: Option<Instant>,
+    pub parts: BTreeMap<PartId, Owned>,
+    pub seeking: bool,
+    pub saving: Saving,
+    pub auditing: Auditing,
+}
+
+impl Post {
+    pub fn new(council: u16) -> Self {
+        Self { council, state: Mutex::default(), sitting: Mutex::default(), pen: Arc::default() }
+    }
+
+    /// Whether the council still expects anything of this node.
+    pub fn is_engaged(&self) -> bool {
+        let state = self.state.lock();
+        state.polled.is_some() && !state.brief.released
+    }
+
+    pub fn running(&self) -> Vec<PartId> {
+        self.state
+            .lock()
+            .parts
+            .iter()
+            .filter(|(_, owned)| owned.is_running())
+            .map(|(&part, _)| part)
+            .collect()
+    }
+
+    /// When the oldest update that is not saved was made.
+    pub fn unsaved_since(&self) -> Option<Instant> {
+        self.state.lock().parts.values().filter_map(|owned| owned.unsaved_since).min()
+    }
+
+    /// Why saving is not possible, if it is not.
+    pub fn save_trouble(&self) -> Option<&'static str> {
+        let state = self.state.lock();
+        if state.parts.is_empty() {
+            None
+        } else if state.brief.partners.len() + 1 < COPIES_MIN {
+            Some("nothing can be saved until three nodes with room on their disks have joined")
+        } else {
+            state
+                .saving
+                .failing_since
+                .map(|_| "the last save did not reach three nodes; it is being tried again")
+        }
+    }
+}
+
+impl Member {
+    /// One timer for all chores. Each starts a task only when there is something to do.
+    pub(super) async fn keep_posts(self: Arc<Self>) {
+        loop {
+            for post in &self.posts {
+                self.tend_seat(post);
+                self.tend_parts(post);
+                self.tend_saves(post);
+                self.tend_audit(post);
+                self.tend_leader(post);
+            }
+            self.world().sleep(CHORES_EVERY).await;
+        }
+    }
+
+    /// How long ago a leader last polled this node, if one should be doing so.
+    pub fn leaderless_for(&self, post: &Post) -> Option<Duration> {
+        let involved = self.wants(post.council) == Some(true) || post.is_engaged() || post.is_seated();
+        involved.then(|| self.world().since(post.state.lock().polled.unwrap_or(self.started)))
+    }
+
+    fn tend_leader(self: &Arc<Self>, post: &Post) {
+        let Some(silence) = self.leaderless_for(post) else { return };
+        let state = &mut *post.state.lock();
+        if (silence >= LEADER_MISSED || state.polled.is_none()) && !state.seeking {
+            state.seeking = true;
+            self.world().spawn(self.clone().seek_leader(post.council));
+        }
+    }
+
+    /// A new leader polls those whom its ledger names. This is for the rest, and for whom it can't find.
+    async fn seek_leader(self: Arc<Self>, council: u16) {
+        let (post, directory) = (&self.posts[usize::from(council)], &self.directory);
+        let (voters, polled) = {
+            let state = post.state.lock();
+            (state.brief.voters.clone(), state.polled)
+        };
+        let silence = self.world().since(polled.unwrap_or(self.started));
+        let pause = self.world().sleep((silence / 10).clamp(SEEK_EVERY_MIN, SEEK_EVERY_MAX));
+        let known = directory.mandate(council);
+        let search = async {
+            directory.search(council, &voters, polled.is_none() || silence >= 2 * LEADER_MISSED).await;
+            directory.mandate(council) != known
+        };
+        // The last known leader may be well, and have forgotten this node. If it is dead, don't wait for it.
+        if let Some(leader) = known.as_ref().map(|mandate| mandate.leader) {
+            let directory = directory.clone();
+            self.world().spawn(async move { _ = directory.inquire(leader, council, true).await });
+        }
+        if self.world().within(SEEK_EVERY_MAX, search).await == Some(true)
+            && let Some(leader) = directory.leader(council)
+        {
+            directory.inquire(leader, council, true).await;
+        }
+        pause.await;
+        post.state.lock().seeking = false;
+    }
+}

@@ -1,0 +1,91 @@
+//! What this node answers, and to whom.
+
+use std::sync::Arc;
+
+use hivemesh_ids::PeerId;
+use hivemesh_net::{Contact, Rpc};
+
+use super::Member;
+use crate::checkpoint::hashing;
+use crate::limits::BUNDLE_PARTS_MAX;
+use crate::seat::Seat;
+use crate::warrant::Mandate;
+use crate::wire::*;
+
+impl Member {
+    pub(super) fn serve(self: &Arc<Self>) {
+        self.on(|member, from, consent: Consent| async move {
+            member.post(consent.council).is_some_and(|post| post.receive(from, consent))
+        });
+        self.on(|member, from, inquire| async move { member.name_leader(from, inquire) });
+        self.on(|member, from, poll| async move { member.answer_poll(from, poll) });
+        self.on(|member, from, commit: Commit| async move {
+            member.seat(commit.council)?.commit(from, commit).await
+        });
+        self.on(
+            |member, from, audit: Audit| async move { member.seat(audit.council)?.audit(from, audit).await },
+        );
+        self.on(|member, _, survey: Survey| async move { member.seat(survey.council)?.survey(survey).await });
+        self.on(|member, from, search| async move { member.take_stock(from, search) });
+        self.on(|member, from, store| async move { member.store(from, store).await });
+        self.on(|member, _, fetch: Fetch| async move { member.vault.fetch(fetch.part, fetch.digest).await });
+    }
+
+    /// The net outlives nothing that it serves: a handler holds this node weakly.
+    fn on<R, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, PeerId, R) -> F + Send + Sync + 'static)
+    where
+        R: Rpc<Reply: Default>,
+        F: Future<Output = R::Reply> + Send + 'static,
+    {
+        let weak = Arc::downgrade(self);
+        self.directory.net.serve(move |from, request: R| {
+            let reply = weak.upgrade().map(|member| handler(member, from, request));
+            async move { futures::future::OptionFuture::from(reply).await.unwrap_or_default() }
+        });
+    }
+
+    /// The seat, unless its generation has been replaced.
+    fn seat(&self, council: u16) -> Option<Arc<Seat>> {
+        self.post(council)?.seat().filter(|seat| seat.generation >= self.directory.generation(council))
+    }
+
+    fn name_leader(&self, from: PeerId, Inquire { council, enrol }: Inquire) -> Option<(Mandate, Contact)> {
+        if let Some(seat) = self.seat(council).filter(|_| enrol) {
+            seat.enrol(from);
+        }
+        let mandate = self.directory.mandate(council)?;
+        let contact = self.directory.contacts([mandate.leader]).pop()?;
+        Some((mandate, contact))
+    }
+
+    /// Once this has answered a new generation, it stores nothing more for the old.
+    fn take_stock(self: &Arc<Self>, from: PeerId, Search { mandate }: Search) -> Option<Inventory> {
+        let post = self.post(mandate.council)?;
+        self.directory.learn(mandate);
+        self.directory.leader(post.council).filter(|&leader| leader == from)?;
+        self.tend_seat(post);
+        let (mut held, _) = self.vault.labels();
+        held.retain(|&(part, _)| self.layout.council_of(part) == post.council);
+        Some(Inventory { held, remembered: post.remembered() })
+    }
+
+    async fn store(&self, from: PeerId, Store { deposits }: Store) -> bool {
+        let is_current = |deposit: &Deposit| {
+            let (part, version) = (deposit.checkpoint.part, deposit.checkpoint.label.version);
+            part.0 < self.layout.parts
+                && version.generation == self.directory.generation(self.layout.council_of(part))
+        };
+        if !(1..=BUNDLE_PARTS_MAX).contains(&deposits.len()) || !deposits.iter().all(is_current) {
+            return false;
+        }
+        let bytes = deposits.iter().map(|deposit| deposit.checkpoint.bytes.len()).sum();
+        let copies = deposits.clone();
+        let intact = from == self.id()
+            || hashing(self.world(), bytes, move || {
+                copies.iter().all(|deposit| deposit.checkpoint.is_intact())
+            })
+            .await;
+        // Checked again, since a new generation may have taken stock while this was being written.
+        intact && self.vault.store(from, deposits.clone()).await && deposits.iter().all(is_current)
+    }
+}

@@ -1,0 +1,233 @@
+//! This node's seat on one council: a replica, with a clock, a disk and a network to drive it.
+
+mod office;
+mod requests;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hivemesh_ids::PeerId;
+use hivemesh_world::{Disk, Task, World};
+use parking_lot::Mutex;
+use rand::Rng as _;
+use tokio::sync::Notify;
+
+use crate::SeatStatus;
+use crate::config::Layout;
+use crate::consensus::{Envelope, Image, Output, Replica, SeatId, Write};
+use crate::directory::Directory;
+use crate::ledger::Ledger;
+use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
+use crate::wire::Consent;
+use office::Office;
+
+pub struct Seat {
+    pub council: u16,
+    pub generation: u32,
+    pub id: SeatId,
+    layout: Layout,
+    directory: Directory,
+    state: Mutex<State>,
+    has_writes: Notify,
+    /// Set when a write fails or the seat is given up. To the council, that is a crash.
+    stopped: AtomicBool,
+}
+
+struct State {
+    replica: Replica<Ledger>,
+    writes: VecDeque<Write>,
+    /// While this seat leads.
+    office: Option<Office>,
+    /// Who last spoke for a seat that the roster doesn't have yet, so that it can be answered.
+    stranger: Option<(SeatId, PeerId)>,
+}
+
+/// Keeps a seat running.
+pub struct Occupied {
+    pub seat: Arc<Seat>,
+    _ticking: Task,
+}
+
+impl Drop for Occupied {
+    fn drop(&mut self) {
+        self.seat.stop();
+    }
+}
+
+fn file_name(council: u16) -> String {
+    format!("council-{council}")
+}
+
+/// What the disk has of this node's last seat on `council`.
+pub async fn read(disk: &dyn Disk, council: u16) -> io::Result<Option<Image<Ledger>>> {
+    Ok(disk.read(&file_name(council)).await?.and_then(|file| Image::read(&file)))
+}
+
+impl Seat {
+    /// `pen` is held for as long as the seat may write, so that two never share the council's file.
+    pub fn take(
+        directory: Directory,
+        layout: Layout,
+        council: u16,
+        image: Image<Ledger>,
+        pen: tokio::sync::OwnedMutexGuard<()>,
+    ) -> Occupied {
+        let world = directory.world().clone();
+        let (generation, id) = (image.generation, image.seat);
+        let replica = Replica::new(image, world.rng().random());
+        let state = Mutex::new(State { replica, writes: VecDeque::new(), office: None, stranger: None });
+        let (has_writes, stopped) = Default::default();
+        let seat = Arc::new(Self { council, generation, id, layout, directory, state, has_writes, stopped });
+        seat.with(|_| ());
+        let writer = seat.clone();
+        world.spawn(async move {
+            if let Err(error) = writer.keep_writing().await {
+                tracing::warn!(council, %error, "can't write the council's log");
+                writer.stop();
+            }
+            drop(pen);
+        });
+        Occupied { seat: seat.clone(), _ticking: world.spawn_owned(seat.keep_ticking()) }
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.stopped.load(Ordering::Relaxed)
+    }
+
+    pub fn leads(&self) -> bool {
+        self.state.lock().office.is_some()
+    }
+
+    pub fn ledger(&self) -> Option<Ledger> {
+        self.state.lock().replica.state().map(|(_, ledger)| ledger.clone())
+    }
+
+    pub fn status(&self) -> (SeatStatus, usize) {
+        let State { replica, office, .. } = &*self.state.lock();
+        let voters: Vec<(SeatId, PeerId)> =
+            replica.state().iter().flat_map(|(roster, _)| roster.voters()).collect();
+        let status = SeatStatus {
+            council: self.council,
+            generation: self.generation,
+            leads: office.is_some(),
+            votes: replica.is_sure() && voters.iter().any(|&(seat, _)| seat == self.id),
+            voters: voters.into_iter().map(|(_, peer)| peer).collect(),
+            settled: office.as_ref().is_some_and(|office| office.chair.is_settled()) && replica.can_reseat(),
+        };
+        let waiting = office
+            .as_ref()
+            .zip(replica.state())
+            .map_or(0, |(office, (_, ledger))| office.chair.waiting(ledger));
+        (status, waiting)
+    }
+
+    /// Takes a message for this seat. Returns true if the seat is still blank.
+    pub fn receive(self: &Arc<Self>, from: PeerId, consent: Consent) -> bool {
+        let Consent { pass, envelope, .. } = consent;
+        let blank = self.with(|state| {
+            let blank = state.replica.state().is_none();
+            let may_speak = match state.replica.state() {
+                Some((roster, ledger)) => roster.peer(envelope.from).map_or_else(
+                    || pass == Some(ledger.warrant.pass(self.council, from, self.directory.net.id())),
+                    |sitter| sitter == from,
+                ),
+                None => envelope.blank_vote().is_none() && self.directory.leader(self.council) == Some(from),
+            };
+            if may_speak {
+                if state.replica.peer(envelope.from).is_none() {
+                    state.stranger = Some((envelope.from, from));
+                }
+                state.replica.receive(envelope);
+            }
+            blank
+        });
+        blank.unwrap_or(false)
+    }
+
+    fn world(&self) -> &World {
+        self.directory.world()
+    }
+
+    fn stop(&self) {
+        self.stopped.store(true, Ordering::Relaxed);
+        self.has_writes.notify_one();
+        if self.state.lock().office.take().is_some() {
+            self.directory.announce(self.council, None);
+        }
+    }
+
+    /// Changes the state, and then does all that the replica asks for. `None` if the seat has stopped.
+    fn with<T>(self: &Arc<Self>, change: impl FnOnce(&mut State) -> T) -> Option<T> {
+        let state = &mut *self.state.lock();
+        if self.has_stopped() {
+            return None;
+        }
+        let result = change(state);
+        let Output { messages, writes, effects } = state.replica.take_output();
+        if !writes.is_empty() {
+            state.writes.extend(writes);
+            self.has_writes.notify_one();
+        }
+        self.follow_office(state, effects);
+        messages.into_iter().for_each(|envelope| self.send(state, envelope));
+        Some(result)
+    }
+
+    fn send(self: &Arc<Self>, state: &State, envelope: Envelope) {
+        let stranger = state.stranger.filter(|&(seat, _)| seat == envelope.to).map(|(_, peer)| peer);
+        let Some(peer) = state.replica.peer(envelope.to).or(stranger) else { return };
+        let (to, is_snapshot) = (envelope.to, envelope.is_snapshot());
+        let me = self.directory.net.id();
+        let pass = state.replica.state().map(|(_, ledger)| ledger.warrant.pass(self.council, me, peer));
+        let consent = Consent { council: self.council, generation: self.generation, pass, envelope };
+        let seat = self.clone();
+        self.world().spawn(async move {
+            let limit = if is_snapshot { SLOW_CALL_TIME } else { CALL_TIME };
+            let reply = seat.directory.call(peer, &consent, limit).await;
+            seat.with(|state| {
+                state.replica.sent(to, is_snapshot, reply.is_ok());
+                if let Some(vote) = consent.envelope.blank_vote().filter(|_| reply == Ok(true)) {
+                    state.replica.receive(vote);
+                }
+            });
+        });
+    }
+
+    async fn keep_ticking(self: Arc<Self>) {
+        loop {
+            self.world().sleep(TICK).await;
+            self.with(|state| {
+                state.replica.tick();
+                self.tick_office(state);
+            });
+        }
+    }
+
+    /// Whatever has piled up during one sync shares the next.
+    async fn keep_writing(self: &Arc<Self>) -> io::Result<()> {
+        let (disk, name) = (self.world().disk(), file_name(self.council));
+        while !self.has_stopped() {
+            let writes = std::mem::take(&mut self.state.lock().writes);
+            if writes.is_empty() {
+                self.has_writes.notified().await;
+                continue;
+            }
+            let afresh = writes.iter().rposition(|write| matches!(write, Write::Replace(_)));
+            let needed = writes.iter().skip(afresh.unwrap_or(0));
+            let bytes = needed
+                .map(|(Write::Replace(bytes) | Write::Append(bytes))| &bytes[..])
+                .collect::<Vec<_>>()
+                .concat();
+            if afresh.is_some() {
+                disk.replace(&name, bytes.into()).await?;
+            } else {
+                disk.append(&name, bytes.into()).await?;
+                disk.sync(&name).await?;
+            }
+            self.with(|state| writes.iter().for_each(|_| state.replica.synced()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,222 @@
+//! What a seat does while it leads: it batches proposals, polls its members and acts for the chair.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use futures::future::join_all;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_world::history::Event;
+
+use super::{Seat, State};
+use crate::chair::{Brief, Chair, Findings, Move, Summons, Task};
+use crate::ledger::{Command, Copies, Effect, Line};
+use crate::limits::*;
+use crate::warrant::Mandate;
+use crate::wire::{Poll, Polled, Search};
+
+pub struct Office {
+    pub chair: Chair,
+    mandate: Mandate,
+    ticks: u64,
+    /// The next entry, and those who wait for it.
+    batch: Vec<Command>,
+    batch_waiters: Vec<oneshot::Sender<()>>,
+    /// By index. Dropping the office tells them all that nothing is certain.
+    waiters: VecDeque<(u64, oneshot::Sender<()>)>,
+    /// The chair's last assignments, which it must see applied before it plans more.
+    planned: Option<oneshot::Receiver<()>>,
+    /// In time in office. `None` while a search is under way.
+    next_search: Option<Duration>,
+}
+
+impl Office {
+    /// Resolves once the commands are applied, and with them all that was decided before this call.
+    pub fn submit(&mut self, commands: Vec<Command>) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        if self.waiters.len() + self.batch_waiters.len() < WAITERS_MAX {
+            self.batch.extend(commands);
+            self.batch_waiters.push(sender);
+        }
+        receiver
+    }
+
+    fn is_due(&self, every: Duration) -> bool {
+        self.ticks.is_multiple_of((every.as_millis() / TICK.as_millis()) as u64)
+    }
+}
+
+impl Seat {
+    /// Opens or closes the office as the replica's role changes, and reports what it has applied.
+    pub(super) fn follow_office(&self, state: &mut State, mut effects: Vec<Effect>) {
+        let State { replica, office, .. } = state;
+        let term = replica.term_led();
+        if office.take_if(|office| Some(office.mandate.term) != term).is_some() {
+            self.directory.announce(self.council, None);
+        }
+        if let (None, Some(term), Some((_, ledger))) = (&office, term, replica.state()) {
+            let me = self.directory.net.id();
+            let mandate = ledger.warrant.mandate(self.council, term, me);
+            tracing::info!(council = self.council, generation = self.generation, term, "leading a council");
+            self.directory.learn(mandate.clone());
+            self.directory.announce(self.council, Some(&mandate));
+            *office = Some(Office {
+                chair: Chair::new(self.layout, self.council, me),
+                mandate,
+                ticks: 0,
+                batch: Vec::new(),
+                batch_waiters: Vec::new(),
+                waiters: VecDeque::new(),
+                planned: None,
+                next_search: Some(Duration::ZERO),
+            });
+            // The last leader may have died between a commit and its report.
+            effects.retain(|effect| matches!(effect, Effect::Lost { .. }));
+            effects.extend(
+                ledger
+                    .lines
+                    .iter()
+                    .filter_map(|(&part, line)| Some(Effect::Saved(part, line.saved.clone()?))),
+            );
+        }
+        for effect in effects {
+            self.report(effect, office.is_some());
+        }
+        if let Some(Office { waiters, .. }) = office {
+            while let Some((_, waiter)) = waiters.pop_front_if(|(index, _)| *index <= replica.applied_index())
+            {
+                waiter.send(()).unwrap_or_default();
+            }
+        }
+    }
+
+    /// Every voter reports a loss, so that no crash can hide one.
+    fn report(&self, effect: Effect, leads: bool) {
+        match effect {
+            Effect::Saved(part, Copies { label, holders }) if leads && holders.len() >= COPIES_MIN => {
+                let (version, weights) = (label.version, label.weights);
+                self.world().record(Event::Saved { part, version, weights, holders: &holders });
+            }
+            Effect::Saved(..) => {}
+            Effect::Lost { part, lost, resumed } => {
+                tracing::error!(part = part.0, %lost, ?resumed, "every copy of a saved version is gone");
+                self.world().meter().count("parts_lost", "", 1);
+                self.world().record(Event::Lost { part, lost, resumed });
+            }
+        }
+    }
+
+    pub(super) fn tick_office(self: &Arc<Self>, state: &mut State) {
+        let State { replica, office: Some(office), .. } = state else { return };
+        let Some((roster, ledger)) = replica.state() else { return };
+        office.chair.tick();
+        office.chair.observe(roster, ledger);
+        office.chair.brief(roster, ledger);
+        for summons in office.chair.take_summonses() {
+            self.world().spawn(self.clone().poll(office.mandate.clone(), summons));
+        }
+        if office.is_due(RIVAL_SOUGHT_EVERY) {
+            let (directory, council) = (self.directory.clone(), self.council);
+            self.world().spawn(async move { directory.look_up(council).await });
+        }
+        office.ticks += 1;
+        if !office.ticks.is_multiple_of(BATCH_TICKS) {
+            return;
+        }
+
+        office.planned.take_if(|planned| planned.try_recv() != Ok(None));
+        if office.planned.is_none() {
+            let commands = office.chair.plan_owners(ledger);
+            office.planned = (!commands.is_empty()).then(|| office.submit(commands));
+        }
+        if office.next_search.is_some_and(|due| due <= office.chair.in_office()) {
+            let strays = office.chair.strays(ledger);
+            if !strays.is_empty() {
+                office.next_search = None;
+                self.world().spawn(self.clone().search(
+                    office.mandate.clone(),
+                    office.chair.live_members(),
+                    strays,
+                ));
+            }
+        }
+        let next_move =
+            replica.can_reseat().then(|| office.chair.plan_seats(roster, |seat| replica.keeps_up(seat)));
+
+        if !office.batch_waiters.is_empty() {
+            let (index, waiters) =
+                (replica.propose(&std::mem::take(&mut office.batch)), office.batch_waiters.drain(..));
+            office.waiters.extend(waiters.filter_map(|waiter| Some((index?, waiter))));
+        }
+        match next_move.flatten() {
+            Some(Move::Reseat(reseat)) => {
+                tracing::debug!(council = self.council, ?reseat, "changing the roster");
+                replica.reseat(&reseat);
+            }
+            Some(Move::HandLeadTo(seat)) => replica.hand_lead_to(seat),
+            None => {}
+        }
+    }
+
+    /// Runs `act` if the office that `mandate` opened is still open.
+    fn in_office<T>(&self, mandate: &Mandate, act: impl FnOnce(&mut Office) -> T) -> Option<T> {
+        self.state.lock().office.as_mut().filter(|office| office.mandate.term == mandate.term).map(act)
+    }
+
+    async fn poll(self: Arc<Self>, mandate: Mandate, summons: Summons) {
+        let Summons { peer, echo, acquainted, brief } = summons;
+        let poll = Poll {
+            council: self.council,
+            rank: mandate.rank(),
+            mandate: (!acquainted).then(|| mandate.clone()),
+            echo,
+            contacts: self.directory.contacts(brief.iter().flat_map(|(_, brief)| peers_named(brief))),
+            brief,
+        };
+        match self.directory.call(peer, &poll, CALL_TIME).await {
+            Ok(Some(Polled::Report(report))) if report.running.len() <= self.layout.parts as usize => {
+                self.in_office(&mandate, |office| office.chair.hear(peer, report));
+            }
+            Ok(Some(Polled::ShowMandate)) if acquainted => {
+                self.in_office(&mandate, |office| office.chair.reintroduce(peer));
+            }
+            Ok(Some(Polled::Superseded(newer))) => _ = self.directory.learn(newer),
+            _ => {}
+        }
+    }
+
+    async fn search(self: Arc<Self>, mandate: Mandate, members: Vec<PeerId>, strays: Vec<(PartId, Line)>) {
+        let search = Search { mandate: mandate.clone() };
+        let ask = async |&member: &PeerId| {
+            let first = self.directory.call(member, &search, SLOW_CALL_TIME).await;
+            if first.is_ok() { first } else { self.directory.call(member, &search, SLOW_CALL_TIME).await }
+        };
+        let mut findings = Findings::default();
+        for (reply, &member) in join_all(members.iter().map(ask)).await.into_iter().zip(&members) {
+            findings.add(member, reply.ok().flatten().unwrap_or_default());
+        }
+        self.with(|state| {
+            let (office, (_, ledger)) = (state.office.as_mut()?, state.replica.state()?);
+            // A holder may have come back meanwhile.
+            let still = office.chair.strays(ledger);
+            let in_office = office.chair.in_office();
+            let strays = strays.iter().filter(|stray| still.contains(stray));
+            let commands =
+                strays.filter_map(|(part, line)| findings.resume(*part, line, self.generation, in_office));
+            drop(office.submit(commands.collect()));
+            office.next_search = Some(in_office + SEARCH_EVERY);
+            Some(())
+        });
+    }
+}
+
+/// The peers that a member may have to call because of its brief.
+fn peers_named(brief: &Brief) -> BTreeSet<PeerId> {
+    let of_duty = brief.duties.iter().flat_map(|duty| match &duty.task {
+        Task::Start(Some(copies)) => &copies.holders[..],
+        Task::HandTo(heir) => std::slice::from_ref(heir),
+        _ => &[],
+    });
+    of_duty.chain(&brief.partners).chain(&brief.voters).copied().collect()
+}

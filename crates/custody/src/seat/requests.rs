@@ -1,0 +1,112 @@
+//! What a leader answers. Each answer waits for an entry to commit, so none comes from a deposed leader.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use hivemesh_ids::{PartId, PeerId};
+
+use super::Seat;
+use crate::chair::Chair;
+use crate::ledger::{Command, Ledger, Owner, SaveBatch};
+use crate::limits::{COPIES_MIN, SLOW_CALL_TIME};
+use crate::wire::{Audit, Commit, Survey, Surveyed, Verdict};
+
+impl Seat {
+    pub fn enrol(&self, peer: PeerId) {
+        if let Some(office) = &mut self.state.lock().office {
+            office.chair.enrol(peer);
+        }
+    }
+
+    /// Returns the parts whose saves were refused.
+    pub async fn commit(self: &Arc<Self>, from: PeerId, commit: Commit) -> Option<Vec<PartId>> {
+        let Commit { life, batch, released, .. } = commit;
+        let by = Owner { peer: from, life };
+        let propose = |chair: &Chair, ledger: &Ledger| {
+            // Only what the ledger would accept goes into the log, so a stranger can't fill it.
+            let mut seen = BTreeSet::new();
+            let mut saves = batch.saves.clone();
+            saves.retain(|save| ledger.judge(by, &batch.holders, save).is_some() && seen.insert(save.part));
+            let used =
+                saves.iter().flat_map(|save| &save.held_by).max().map_or(0, |&last| usize::from(last) + 1);
+            let holders = batch.holders[..used].to_vec();
+            let save =
+                (!saves.is_empty()).then_some(Command::Save { by, batch: SaveBatch { holders, saves } });
+            let released: Vec<_> = released.iter().copied().collect::<BTreeSet<_>>().into_iter().collect();
+            save.into_iter().chain(chair.pass_on(ledger, by, &released)).collect()
+        };
+        let answer = |_: &Chair, ledger: &Ledger| {
+            let is_saved = |part, label| {
+                ledger
+                    .lines
+                    .get(&part)
+                    .and_then(|line| line.saved.as_ref())
+                    .is_some_and(|saved| saved.label == label)
+            };
+            batch.saves.iter().filter(|save| !is_saved(save.part, save.label)).map(|save| save.part).collect()
+        };
+        self.decide(propose, answer).await
+    }
+
+    pub async fn audit(self: &Arc<Self>, holder: PeerId, audit: Audit) -> Option<Vec<Verdict>> {
+        let missing: BTreeSet<_> = audit.missing.into_iter().collect();
+        let held: BTreeSet<_> = audit.held.into_iter().collect();
+        let propose = |_: &Chair, ledger: &Ledger| {
+            let is_listed = |&(part, digest): &(PartId, _)| {
+                let saved = ledger.lines.get(&part).and_then(|line| line.saved.as_ref());
+                saved.is_some_and(|saved| saved.label.digest == digest && saved.holders.contains(&holder))
+            };
+            let copies: Vec<_> = missing.into_iter().filter(is_listed).collect();
+            Vec::from_iter((!copies.is_empty()).then_some(Command::Strike { holder, copies }))
+        };
+        let answer = |_: &Chair, ledger: &Ledger| {
+            let verdicts =
+                ledger.lines.iter().filter(|(_, line)| !line.in_census).map(|(&part, line)| Verdict {
+                    part,
+                    current: (ledger.generation(), line.epoch),
+                    saved: line.saved.as_ref().map(|saved| saved.label),
+                    listed: line.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
+                    safe: line.saved.as_ref().is_some_and(|saved| saved.holders.len() >= COPIES_MIN),
+                });
+            verdicts.filter(|verdict| verdict.listed || held.contains(&verdict.part)).collect()
+        };
+        self.decide(propose, answer).await
+    }
+
+    pub async fn survey(self: &Arc<Self>, survey: Survey) -> Option<Surveyed> {
+        let answer = |chair: &Chair, ledger: &Ledger| {
+            let asked =
+                || ledger.lines.iter().filter(|&(&part, _)| survey.part.is_none_or(|asked| asked == part));
+            let lines: Vec<_> = asked()
+                .map(|(&part, line)| {
+                    (
+                        part,
+                        line.owner.map(|owner| owner.peer),
+                        line.saved.clone().map(|saved| chair.likeliest_first(saved)),
+                    )
+                })
+                .collect();
+            // "Nothing is saved" would be a wrong answer while the census lasts.
+            asked().all(|(_, line)| !line.in_census).then_some(lines)
+        };
+        let lines = self.decide(|_, _| Vec::new(), answer).await??;
+        let holders: BTreeSet<_> =
+            lines.iter().flat_map(|(.., saved)| saved).flat_map(|saved| saved.holders.clone()).collect();
+        Some(Surveyed { lines, contacts: self.directory.contacts(holders) })
+    }
+
+    /// `None` if this seat doesn't lead, or stops leading before the commands are applied.
+    async fn decide<T>(
+        self: &Arc<Self>,
+        propose: impl FnOnce(&Chair, &Ledger) -> Vec<Command>,
+        answer: impl FnOnce(&Chair, &Ledger) -> T,
+    ) -> Option<T> {
+        let applied = self.with(|state| {
+            let (office, (_, ledger)) = (state.office.as_mut()?, state.replica.state()?);
+            Some(office.submit(propose(&office.chair, ledger)))
+        });
+        self.world().within(SLOW_CALL_TIME, applied??).await?.ok()?;
+        let state = self.state.lock();
+        Some(answer(&state.office.as_ref()?.chair, state.replica.state()?.1))
+    }
+}

@@ -1,0 +1,58 @@
+//! A file of checkpoints that arrived together, and so cost one sync.
+//!
+//! Its name lists its parts, so that one can be found without reading the others' files.
+
+use bytes::Bytes;
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_world::Disk;
+use serde::{Deserialize, Serialize};
+
+use crate::Snapshot;
+use crate::codec::decode;
+use crate::wire::Deposit;
+
+pub const PREFIX: &str = "copies-";
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    pub sender: PeerId,
+    pub deposits: Vec<Deposit>,
+}
+
+impl Bundle {
+    pub fn name(&self, unique: u64) -> String {
+        let parts = self.deposits.iter().map(|deposit| format!("-{}", deposit.checkpoint.part.0));
+        format!("{PREFIX}{unique:016x}{}", parts.collect::<String>())
+    }
+
+    /// Whatever in the file is intact.
+    pub fn read(file: &Bytes) -> Option<Self> {
+        let mut bundle: Self = decode(file)?;
+        bundle.deposits.retain(|deposit| deposit.checkpoint.is_intact());
+        Some(bundle)
+    }
+}
+
+/// A checkpoint from a node's folder, if it is there and intact. The node may be running.
+pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) -> Option<Snapshot> {
+    let number = part.0.to_string();
+    for name in disk
+        .list(PREFIX)
+        .await
+        .ok()?
+        .iter()
+        .filter(|name| name.split('-').skip(2).any(|listed| listed == number))
+    {
+        let Some(bundle) = disk.read(name).await.ok().flatten().and_then(|file| decode::<Bundle>(&file))
+        else {
+            continue;
+        };
+        let mut checkpoints = bundle.deposits.into_iter().map(|deposit| deposit.checkpoint);
+        if let Some(found) =
+            checkpoints.find(|one| (one.part, one.label.version) == (part, version) && one.is_intact())
+        {
+            return Some(found.into_snapshot());
+        }
+    }
+    None
+}

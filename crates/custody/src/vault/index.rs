@@ -1,0 +1,133 @@
+//! Which copies this node has, in which files, and which it may drop. Nothing here does I/O.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use hivemesh_ids::{PartId, PeerId};
+
+use super::bundle::Bundle;
+use crate::checkpoint::{Digest, Label};
+use crate::wire::{Deposit, Verdict};
+
+#[derive(Default)]
+pub struct Index {
+    copies: BTreeMap<PartId, Vec<Held>>,
+    files: BTreeMap<Arc<str>, File>,
+    /// How many bundles have been added.
+    added: u64,
+}
+
+struct Held {
+    label: Label,
+    serial: u32,
+    sender: PeerId,
+    file: Arc<str>,
+    number: u64,
+}
+
+struct File {
+    sender: PeerId,
+    bytes: u64,
+    verified: Instant,
+}
+
+impl Index {
+    pub fn add(&mut self, name: &str, bundle: &Bundle, bytes: u64, now: Instant) {
+        let (file, sender) = (Arc::<str>::from(name), bundle.sender);
+        self.added += 1;
+        for Deposit { checkpoint, serial, .. } in &bundle.deposits {
+            let held = Held {
+                label: checkpoint.label,
+                serial: *serial,
+                sender,
+                file: file.clone(),
+                number: self.added,
+            };
+            self.copies.entry(checkpoint.part).or_default().push(held);
+        }
+        self.files.insert(file, File { sender, bytes, verified: now });
+    }
+
+    /// Drops what `deposit` makes needless: an owner settles each save before it begins the next.
+    /// A sender can drop only what it sent, so nobody but a part's owner can harm its saved copies.
+    pub fn withdraw(&mut self, sender: PeerId, deposit: &Deposit) {
+        let Deposit { checkpoint, serial, keep } = deposit;
+        let Some(copies) = self.copies.get_mut(&checkpoint.part) else { return };
+        let mut kept = false;
+        copies.retain(|held| {
+            held.sender != sender
+                || (held.label.version, held.serial) >= (checkpoint.label.version, *serial)
+                || (Some(held.label.digest) == *keep && !std::mem::replace(&mut kept, true))
+        });
+    }
+
+    /// Marks the present, so that a verdict is not applied to copies that came after it was asked for.
+    pub fn mark(&self) -> u64 {
+        self.added
+    }
+
+    pub fn apply(&mut self, verdict: &Verdict, mark: u64) {
+        let Some(copies) = self.copies.get_mut(&verdict.part) else { return };
+        copies.retain(|held| {
+            let version = held.label.version;
+            let outdated = verdict.safe && verdict.saved.is_some_and(|saved| version < saved.version);
+            let forged = version.generation == verdict.current.0 && version.epoch > verdict.current.1;
+            held.number > mark || !(outdated || forged)
+        });
+    }
+
+    /// Forgets what a file has turned out not to hold. Returns whether that was anything.
+    pub fn verify(&mut self, name: &str, found: Option<&Bundle>, now: Instant) -> bool {
+        let intact = |label| {
+            found.is_some_and(|bundle| bundle.deposits.iter().any(|one| one.checkpoint.label == label))
+        };
+        let before = self.len();
+        for copies in self.copies.values_mut() {
+            copies.retain(|held| &*held.file != name || intact(held.label));
+        }
+        if let Some(file) = self.files.get_mut(name) {
+            file.verified = now;
+        }
+        self.len() < before
+    }
+
+    /// The files that hold nothing any more, which are then forgotten.
+    pub fn take_empty_files(&mut self) -> Vec<Arc<str>> {
+        self.copies.retain(|_, copies| !copies.is_empty());
+        let used: std::collections::BTreeSet<&str> =
+            self.copies.values().flatten().map(|held| &*held.file).collect();
+        self.files.extract_if(.., |name, _| !used.contains(&**name)).map(|(name, _)| name).collect()
+    }
+
+    pub fn file_of(&self, part: PartId, digest: Digest) -> Option<Arc<str>> {
+        self.copies.get(&part)?.iter().find(|held| held.label.digest == digest).map(|held| held.file.clone())
+    }
+
+    /// The file that has gone unchecked the longest, with its size and when it was checked.
+    pub fn least_verified(&self) -> Option<(Arc<str>, u64, Instant)> {
+        let oldest = self.files.iter().min_by_key(|(_, file)| file.verified);
+        oldest.map(|(name, file)| (name.clone(), file.bytes, file.verified))
+    }
+
+    pub fn labels(&self) -> impl Iterator<Item = (PartId, Label)> + '_ {
+        self.copies.iter().flat_map(|(&part, copies)| copies.iter().map(move |held| (part, held.label)))
+    }
+
+    pub fn len(&self) -> usize {
+        self.copies.values().map(Vec::len).sum()
+    }
+
+    pub fn copies_from(&self, sender: PeerId, part: PartId) -> usize {
+        self.copies.get(&part).map_or(0, |copies| copies.iter().filter(|held| held.sender == sender).count())
+    }
+
+    /// On the disk: from one sender, or from all.
+    pub fn bytes(&self, sender: Option<PeerId>) -> u64 {
+        self.files
+            .values()
+            .filter(|file| sender.is_none_or(|sender| sender == file.sender))
+            .map(|file| file.bytes)
+            .sum()
+    }
+}

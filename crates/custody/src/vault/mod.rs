@@ -1,0 +1,206 @@
+//! The checkpoints on this node's disk, its own and other owners'.
+
+mod bundle;
+mod index;
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_world::history::Event;
+use hivemesh_world::{Rng, World};
+use parking_lot::Mutex;
+use rand::Rng as _;
+
+#[cfg(test)]
+pub use bundle::Bundle;
+#[cfg(not(test))]
+use bundle::Bundle;
+pub use bundle::read_checkpoint;
+
+use crate::checkpoint::{Digest, Label, hashing};
+use crate::codec::encode;
+use crate::limits::*;
+use crate::wire::{Deposit, Verdict};
+use index::Index;
+
+pub struct Vault {
+    world: World,
+    checkpoint_bytes_max: u64,
+    state: Mutex<State>,
+}
+
+struct State {
+    index: Index,
+    limit_bytes: u64,
+    /// Of writes that are under way.
+    promised_bytes: u64,
+    failed: Option<Instant>,
+    /// How often a copy has been found spoilt.
+    spoilings: u64,
+    rng: Rng,
+}
+
+impl Vault {
+    /// Reads every file, so that nothing is offered that is not intact.
+    pub async fn open(
+        world: World,
+        checkpoint_bytes_max: usize,
+        limit_bytes: Option<u64>,
+    ) -> io::Result<Self> {
+        let limit_bytes = limit_bytes.unwrap_or(DISK_BYTES_DEFAULT);
+        let (index, rng) = (Index::default(), world.rng());
+        let state =
+            Mutex::new(State { index, limit_bytes, promised_bytes: 0, failed: None, spoilings: 0, rng });
+        let vault = Self { world, checkpoint_bytes_max: checkpoint_bytes_max as u64, state };
+        for name in vault.world.disk().list(bundle::PREFIX).await? {
+            let (bundle, bytes) = vault.read(&name).await?;
+            let bundle = bundle.unwrap_or(Bundle { sender: PeerId([0; 32]), deposits: Vec::new() });
+            vault.state.lock().index.add(&name, &bundle, bytes, vault.world.now());
+        }
+        vault.remove_empty_files().await;
+        Ok(vault)
+    }
+
+    pub fn set_limit(&self, bytes: Option<u64>) {
+        self.state.lock().limit_bytes = bytes.unwrap_or(DISK_BYTES_DEFAULT);
+    }
+
+    pub fn note_failure(&self) {
+        self.state.lock().failed = Some(self.world.now());
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.state.lock().failed.is_none_or(|failed| self.world.since(failed) >= DISK_RESTED)
+    }
+
+    pub fn has_room(&self) -> bool {
+        let state = self.state.lock();
+        state.index.bytes(None) + self.checkpoint_bytes_max <= state.limit_bytes
+    }
+
+    /// How many copies there are, and their size.
+    pub fn usage(&self) -> (usize, u64) {
+        let index = &self.state.lock().index;
+        (index.len(), index.bytes(None))
+    }
+
+    pub fn spoilings(&self) -> u64 {
+        self.state.lock().spoilings
+    }
+
+    /// All copies, and a mark for [`Vault::reconcile`].
+    pub fn labels(&self) -> (Vec<(PartId, Label)>, u64) {
+        let index = &self.state.lock().index;
+        (index.labels().collect(), index.mark())
+    }
+
+    /// Returns true once all the deposits, which must be intact, are synced.
+    pub async fn store(&self, sender: PeerId, deposits: Vec<Deposit>) -> bool {
+        let bundle = Bundle { sender, deposits };
+        let file = Bytes::from(encode(&bundle));
+        let bytes = file.len() as u64;
+        let name = self.admit(&bundle, bytes);
+        self.remove_empty_files().await;
+        let Some(name) = name else { return false };
+
+        let disk = self.world.disk();
+        let written = async { disk.write(&name, file).await.and(disk.sync(&name).await) }.await;
+        self.state.lock().promised_bytes -= bytes;
+        if let Err(error) = written {
+            tracing::warn!(%error, "can't write a checkpoint");
+            self.note_failure();
+            disk.remove(&name).await.unwrap_or_default();
+            return false;
+        }
+        self.state.lock().index.add(&name, &bundle, bytes, self.world.now());
+        for Deposit { checkpoint, .. } in &bundle.deposits {
+            let Label { version, weights, .. } = checkpoint.label;
+            self.world.record(Event::Stored { part: checkpoint.part, version, weights });
+        }
+        true
+    }
+
+    /// Makes room for the bundle and names its file, if it is within every limit.
+    fn admit(&self, bundle: &Bundle, bytes: u64) -> Option<String> {
+        let State { index, limit_bytes, promised_bytes, rng, .. } = &mut *self.state.lock();
+        bundle.deposits.iter().for_each(|deposit| index.withdraw(bundle.sender, deposit));
+        let is_modest = |deposit: &Deposit| {
+            index.copies_from(bundle.sender, deposit.checkpoint.part) < COPIES_PER_SENDER_AND_PART_MAX
+        };
+        let sender_bytes_max = (self.checkpoint_bytes_max * SENDER_CHECKPOINTS_MAX).max(SENDER_BYTES_MIN);
+        let fits = bundle.deposits.iter().all(is_modest)
+            && index.bytes(Some(bundle.sender)) + bytes <= sender_bytes_max
+            && index.bytes(None) + *promised_bytes + bytes <= *limit_bytes;
+        fits.then(|| {
+            *promised_bytes += bytes;
+            bundle.name(rng.random())
+        })
+    }
+
+    /// The checkpoint's bytes, checked just now.
+    pub async fn fetch(&self, part: PartId, digest: Digest) -> Option<Bytes> {
+        let name = self.state.lock().index.file_of(part, digest)?;
+        let checkpoints = self.verify(&name).await?.deposits.into_iter().map(|deposit| deposit.checkpoint);
+        checkpoints
+            .into_iter()
+            .find(|checkpoint| checkpoint.label.digest == digest)
+            .map(|checkpoint| checkpoint.bytes)
+    }
+
+    /// Drops what the council no longer needs. Returns what it counts on this node for, in vain.
+    pub async fn reconcile(&self, verdicts: &[Verdict], mark: u64) -> Vec<(PartId, Digest)> {
+        let missing = {
+            let index = &mut self.state.lock().index;
+            verdicts.iter().for_each(|verdict| index.apply(verdict, mark));
+            let expected = verdicts
+                .iter()
+                .filter(|verdict| verdict.listed)
+                .filter_map(|one| Some((one.part, one.saved?.digest)));
+            expected.filter(|&(part, digest)| index.file_of(part, digest).is_none()).collect()
+        };
+        self.remove_empty_files().await;
+        missing
+    }
+
+    /// Reads old files again, slowly, for ever.
+    pub async fn keep_scrubbing(self: Arc<Self>) {
+        loop {
+            let oldest = self.state.lock().index.least_verified();
+            let pause = match oldest {
+                Some((name, bytes, verified)) if self.world.since(verified) >= SCRUB_AFTER => {
+                    self.verify(&name).await;
+                    Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S).max(TICK)
+                }
+                _ => SCRUB_AFTER / 6,
+            };
+            self.world.sleep(pause).await;
+        }
+    }
+
+    /// A file that can't be read is as good as lost.
+    async fn verify(&self, name: &str) -> Option<Bundle> {
+        let bundle = self.read(name).await.ok().and_then(|(bundle, _)| bundle);
+        let state = &mut *self.state.lock();
+        if state.index.verify(name, bundle.as_ref(), self.world.now()) {
+            tracing::warn!(name, "a checkpoint on this disk is corrupt, and will be replaced");
+            state.spoilings += 1;
+        }
+        bundle
+    }
+
+    async fn read(&self, name: &str) -> io::Result<(Option<Bundle>, u64)> {
+        let file = self.world.disk().read(name).await?.unwrap_or_default();
+        Ok(hashing(&self.world, file.len(), move || (Bundle::read(&file), file.len() as u64)).await)
+    }
+
+    /// A file that outlives this is found again at the next start.
+    async fn remove_empty_files(&self) {
+        let empty = self.state.lock().index.take_empty_files();
+        for name in empty {
+            self.world.disk().remove(&name).await.unwrap_or_default();
+        }
+    }
+}

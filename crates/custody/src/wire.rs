@@ -1,0 +1,162 @@
+//! Custody's calls.
+
+use bytes::Bytes;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::{Class, Contact, Purpose, Rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::chair::{Brief, Report};
+use crate::checkpoint::{Checkpoint, Digest, Label};
+use crate::consensus::Envelope;
+use crate::ledger::{Copies, SaveBatch};
+use crate::limits::CHECKPOINT_BYTES_MAX;
+use crate::warrant::Mandate;
+
+const SMALL: usize = 2 << 10;
+/// Room for a line or so for each of a council's parts, if it has eight times the usual number.
+const LIST: usize = 1 << 20;
+const LARGE: usize = CHECKPOINT_BYTES_MAX + SMALL;
+
+macro_rules! calls {
+    ($($method:literal: $request:ty [$bytes:expr] => $reply:ty [$reply_bytes:expr], $class:ident, $purpose:ident;)*) => {$(
+        impl Rpc for $request {
+            type Reply = $reply;
+            const METHOD: u8 = $method;
+            const CLASS: Class = Class::$class;
+            const PURPOSE: Purpose = Purpose::$purpose;
+            const BYTES_MAX: usize = $bytes;
+            const REPLY_BYTES_MAX: usize = $reply_bytes;
+        }
+    )*};
+}
+
+calls! {
+    32: Consent [2 * LIST] => bool [SMALL], Control, Custody;
+    33: Inquire [SMALL] => Option<(Mandate, Contact)> [SMALL], Control, Custody;
+    34: Poll [LIST] => Option<Polled> [LIST], Control, Custody;
+    35: Commit [LIST] => Option<Vec<PartId>> [LIST], Control, Custody;
+    36: Audit [LIST] => Option<Vec<Verdict>> [LIST], Control, Custody;
+    37: Search [SMALL] => Option<Inventory> [4 * LIST], Call, Custody;
+    38: Survey [SMALL] => Option<Surveyed> [2 * LIST], Call, Custody;
+    39: Store [LARGE] => bool [SMALL], Bulk, Saves;
+    40: Fetch [SMALL] => Option<Bytes> [LARGE], Bulk, Saves;
+}
+
+/// Seat to seat: one of Raft's messages. The reply is true if the receiver has no trace of the seat's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Consent {
+    pub council: u16,
+    pub generation: u32,
+    /// Shows that the sender knows the council's secret.
+    pub pass: Option<[u8; 16]>,
+    pub envelope: Envelope,
+}
+
+/// Anyone to anyone: who leads this council? If the one who is asked does, it may `enrol` the caller.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inquire {
+    pub council: u16,
+    pub enrol: bool,
+}
+
+/// Leader to member, every few seconds and whenever the member's brief changes.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Poll {
+    pub council: u16,
+    pub rank: (u32, u64),
+    /// Left out once the member has shown that it has it.
+    pub mandate: Option<Mandate>,
+    /// The life and the clock in the member's last report. Its lease runs from then.
+    pub echo: Option<(u64, u64)>,
+    /// With its edition. Left out once the member has it.
+    pub brief: Option<(u64, Brief)>,
+    /// For the peers that the brief names.
+    pub contacts: Vec<Contact>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Polled {
+    Report(Report),
+    /// The member has restarted.
+    ShowMandate,
+    Superseded(Mandate),
+}
+
+/// Owner to leader. Once the council has decided, the reply names the parts that it refused.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub council: u16,
+    pub life: u64,
+    pub batch: SaveBatch,
+    /// Parts that the owner has stopped, with their epochs, for the council to give to others.
+    pub released: Vec<(PartId, u32)>,
+}
+
+/// Holder to leader: what should I have, and what may I drop?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Audit {
+    pub council: u16,
+    pub held: Vec<PartId>,
+    pub missing: Vec<(PartId, Digest)>,
+}
+
+/// A council's word on one part, from after the audit arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub part: PartId,
+    /// The generation and epoch. A copy from a later one is forged.
+    pub current: (u32, u32),
+    pub saved: Option<Label>,
+    /// Whether the council counts on the caller for it.
+    pub listed: bool,
+    /// Whether enough peers have it for older copies to go.
+    pub safe: bool,
+}
+
+/// Leader to member: all that you have, since the council doesn't know where to look.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Search {
+    pub mandate: Mandate,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    pub held: Vec<(PartId, Label)>,
+    /// What an earlier generation had saved, if the member sat on it.
+    pub remembered: Option<Vec<(PartId, Copies)>>,
+}
+
+/// Anyone to leader: one part's line, or all.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub council: u16,
+    pub part: Option<PartId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Surveyed {
+    /// Each part's owner, and its copies with the likeliest holders first.
+    pub lines: Vec<(PartId, Option<PeerId>, Option<Copies>)>,
+    pub contacts: Vec<Contact>,
+}
+
+/// Owner to holder. The reply is true once all of it is synced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Store {
+    pub deposits: Vec<Deposit>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deposit {
+    pub checkpoint: Checkpoint,
+    pub serial: u32,
+    /// The saved copy. The sender's other earlier ones will never be needed.
+    pub keep: Option<Digest>,
+}
+
+/// Anyone to holder.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Fetch {
+    pub part: PartId,
+    pub digest: Digest,
+}
