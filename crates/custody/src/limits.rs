@@ -141,10 +141,15 @@ pub const SEARCH_EVERY: Duration = seconds(10);
 
 // Saves.
 
-/// A save takes about 3 s, so a shorter interval would buy little.
-pub const SAVE_EVERY_MIN: Duration = seconds(6);
+/// A save takes 2 to 3 s: a round trip to the holders, and two to commit.
+pub const SAVE_EVERY_MIN: Duration = seconds(2);
+/// For small parts that are no longer young. At 1,000 nodes on one machine, that is 400 syncs a second.
+pub const SAVE_EVERY: Duration = seconds(10);
+/// A young part is saved each time that it has grown older by a tenth.
+pub const SAVES_PER_AGE: u32 = 10;
 /// The share of its uplink that a node spends on saves, unless that leaves work unsaved too long.
 pub const SAVE_UPLINK_SHARE: f64 = 0.03;
+pub const SAVE_UPLINK_SHARE_YOUNG: f64 = 0.08;
 /// Leaves slack under the 120 s that full-size parts are allowed.
 pub const UNSAVED_AGE_AIM: Duration = seconds(85);
 /// How long a save that has its three copies waits for the rest, beyond half the time they took.

@@ -32,7 +32,7 @@ struct Seal {
 
 /// Says who led a council in one term. Anyone may pass it on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Mandate {
+pub struct Mandate {
     pub council: u16,
     pub term: u64,
     pub leader: PeerId,

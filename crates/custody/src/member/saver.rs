@@ -15,6 +15,8 @@ use crate::limits::*;
 #[derive(Default)]
 pub(super) struct Saving {
     pub under_way: bool,
+    /// When a part first stepped here that had never been saved.
+    pub born: Option<Instant>,
     /// When the last round that took everything began, and how long the last round took.
     pub began: Option<Instant>,
     pub took: Duration,
@@ -35,11 +37,14 @@ pub(super) struct Job {
     pub repair: bool,
 }
 
-/// As often as the uplink's share allows, but never so seldom that work stays unsaved too long.
-pub(super) fn save_interval(upload_bytes: usize, uplink_bytes_per_s: u64, last_took: Duration) -> Duration {
-    let affordable_s = upload_bytes as f64 / (SAVE_UPLINK_SHARE * uplink_bytes_per_s.max(1) as f64);
-    let longest = UNSAVED_AGE_AIM.saturating_sub(last_took);
-    Duration::from_secs_f64(affordable_s.min(longest.as_secs_f64())).max(SAVE_EVERY_MIN)
+/// A part learns fastest at first, so saves begin back to back and then slow down. They keep within
+/// their share of the uplink, unless that would leave work unsaved for too long.
+fn save_interval(upload_s: f64, age: Duration, last_took: Duration) -> Duration {
+    let grown_s = (upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
+    let young_s = (upload_s / SAVE_UPLINK_SHARE_YOUNG).max((age / SAVES_PER_AGE).as_secs_f64());
+    Duration::from_secs_f64(grown_s.min(young_s))
+        .min(UNSAVED_AGE_AIM.saturating_sub(last_took))
+        .max(SAVE_EVERY_MIN)
 }
 
 impl Member {
@@ -50,14 +55,19 @@ impl Member {
         if post.state.lock().parts.is_empty() {
             return;
         }
-        let upload_bytes = self.posts.iter().flat_map(Post::running).map(upload_bytes).sum();
+        let upload_bytes: usize = self.posts.iter().flat_map(Post::running).map(upload_bytes).sum();
         let state = &mut *post.state.lock();
         let (saving, world) = (&mut state.saving, self.world());
         let pause = if saving.failing_since.is_some() { SAVE_RETRY } else { Duration::ZERO };
         if saving.under_way || saving.ended.is_some_and(|ended| world.since(ended) < pause) {
             return;
         }
-        let interval = save_interval(upload_bytes, self.directory.net.uplink_bytes_per_s(), saving.took);
+        if state.parts.values().any(|owned| owned.saved.is_none() && owned.unsaved_since.is_some()) {
+            saving.born.get_or_insert(world.now());
+        }
+        let upload_s = upload_bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64;
+        let interval =
+            save_interval(upload_s, saving.born.map_or(Duration::MAX, |born| world.since(born)), saving.took);
         let is_time = leaving || saving.began.is_none_or(|began| world.since(began) >= interval);
         let can_save = state.brief.partners.len() + usize::from(self.vault.is_writable()) >= COPIES_MIN;
         let is_saving = can_save && saving.failing_since.is_none();

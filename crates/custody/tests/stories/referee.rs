@@ -1,0 +1,111 @@
+//! Watches every node's events, and fails the test the moment that one breaks a promise.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+use hivemesh_world::history::{Event, Recorder};
+use parking_lot::Mutex;
+
+pub type Referee = Arc<Mutex<BTreeMap<PartId, History>>>;
+
+#[derive(Clone, Debug, Default)]
+pub struct History {
+    weights: BTreeMap<Version, Fingerprint>,
+    stored: BTreeSet<(Version, PeerId)>,
+    /// For each epoch: its first version, and the one that it was restored from.
+    pub epochs: BTreeMap<Version, Option<Version>>,
+    pub saved: Option<Version>,
+    pub holders: Vec<PeerId>,
+    /// Each loss that was reported, and what the part went on from.
+    pub lost: BTreeMap<Version, Option<Version>>,
+}
+
+pub struct Witness(pub Referee, pub PeerId);
+
+impl History {
+    fn descends(&self, mut version: Option<Version>, ancestor: Version) -> bool {
+        while let Some(later) = version.filter(|later| !later.same_epoch(ancestor)) {
+            version =
+                self.epochs.iter().find(|(first, _)| first.same_epoch(later)).and_then(|(_, &parent)| parent);
+        }
+        version >= Some(ancestor)
+    }
+
+    /// The steps that were made and then done without.
+    pub fn steps_dropped(&self) -> usize {
+        let newest = self.weights.keys().last().copied();
+        let made = self.weights.keys().filter(|version| !self.epochs.contains_key(version));
+        made.filter(|&&version| !self.descends(newest, version)).count()
+    }
+
+    fn name(&mut self, version: Version, weights: Fingerprint) {
+        assert_eq!(
+            *self.weights.entry(version).or_insert(weights),
+            weights,
+            "{version} names two sets of weights"
+        );
+    }
+}
+
+impl Recorder for Witness {
+    fn record(&self, event: Event<'_>) {
+        let parts = &mut *self.0.lock();
+        match event {
+            Event::Step { part, version, weights, .. } => {
+                parts.entry(part).or_default().name(version, weights)
+            }
+            Event::Own { part, parent, version, weights } => {
+                let history = parts.entry(part).or_default();
+                assert!(
+                    !history.epochs.keys().any(|first| first.same_epoch(version)),
+                    "{part:?} began {version} twice"
+                );
+                assert!(parent < Some(version), "{part:?} went back from {parent:?} to {version}");
+                // An owner that was slow to start may have been overtaken; it can't save.
+                if let Some(saved) = history.saved.filter(|&saved| saved < version) {
+                    assert!(
+                        history.descends(parent, saved),
+                        "{part:?} began from {parent:?}, but {saved} was saved"
+                    );
+                }
+                parent.into_iter().chain([version]).for_each(|version| history.name(version, weights));
+                history.epochs.insert(version, parent);
+            }
+            Event::Stored { part, version, weights } => {
+                let history = parts.entry(part).or_default();
+                history.name(version, weights);
+                history.stored.insert((version, self.1));
+            }
+            Event::Saved { part, version, weights, holders } => {
+                let history = parts.entry(part).or_default();
+                history.name(version, weights);
+                let synced: BTreeSet<_> =
+                    holders.iter().filter(|&&peer| history.stored.contains(&(version, peer))).collect();
+                assert!(
+                    synced.len() >= 3 && synced.len() == holders.len(),
+                    "{part:?} {version} lacks copies"
+                );
+                let (older, newer) = (history.saved.min(Some(version)), history.saved.max(Some(version)));
+                assert!(
+                    older.is_none_or(|older| history.descends(newer, older)),
+                    "{part:?}: {newer:?} forks {older:?}"
+                );
+                let mut later = history.epochs.keys().filter(|&&first| first > version);
+                assert!(
+                    later.all(|&first| history.descends(Some(first), version)),
+                    "{part:?}: a deposed owner saved"
+                );
+                if Some(version) == newer && !history.lost.contains_key(&version) {
+                    (history.saved, history.holders) = (newer, holders.to_vec());
+                }
+            }
+            Event::Lost { part, lost, resumed } => {
+                let history = parts.entry(part).or_default();
+                history.lost.insert(lost, resumed);
+                history.saved.take_if(|saved| *saved == lost);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Real custody, DHT and net on the testbed's home links, around a fake tenant.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use hivemesh_custody::{Archive, Custody, CustodyConfig, SeatStatus, Warrant, councils};
+use hivemesh_dht::{Dht, DhtConfig};
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_net::{Identity, Net, NetConfig};
+use hivemesh_testbed::{Machine, Nat, Testbed};
+
+use crate::referee::{History, Referee, Witness};
+use crate::tenant::Learner;
+
+pub const PART: PartId = PartId(0);
+
+pub struct Swarm {
+    pub bed: Testbed,
+    pub nodes: Vec<Node>,
+    pub organiser: Identity,
+    pub config: CustodyConfig,
+    referee: Referee,
+    training: Arc<AtomicBool>,
+}
+
+pub struct Node {
+    pub machine: Machine,
+    identity: Identity,
+    life: Option<Life>,
+}
+
+#[derive(Clone)]
+pub struct Life {
+    pub custody: Custody,
+    pub learner: Arc<Learner>,
+    pub archive: Archive,
+}
+
+pub fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+impl Swarm {
+    /// No nodes yet. The last two parts are shards.
+    pub fn new(bed: Testbed, parts: u32) -> Self {
+        let organiser = Identity::generate(&mut bed.rng());
+        let config = CustodyConfig {
+            parts,
+            vital_from: parts - 2,
+            checkpoint_bytes: (2000, 2000),
+            organiser: organiser.id(),
+            found: None,
+            disk_bytes_max: None,
+            parts_max: None,
+        };
+        Self {
+            bed,
+            nodes: Vec::new(),
+            organiser,
+            config,
+            referee: Referee::default(),
+            training: Arc::default(),
+        }
+    }
+
+    /// A swarm that has formed, and has trained for long enough to save every part.
+    pub async fn training(bed: Testbed, nodes: usize, parts: u32) -> Self {
+        let mut swarm = Self::new(bed, parts);
+        swarm.grow(nodes).await;
+        swarm.settle(60).await;
+        swarm.train(true);
+        swarm.save_all(30).await;
+        swarm
+    }
+
+    pub async fn grow(&mut self, count: usize) {
+        for _ in 0..count {
+            self.grow_behind(Nat::Open).await;
+        }
+    }
+
+    pub async fn grow_behind(&mut self, nat: Nat) {
+        let (node, identity) = (self.nodes.len(), Identity::generate(&mut self.bed.rng()));
+        self.nodes.push(Node { machine: self.bed.machine(), identity, life: None });
+        self.machine(node).set_nat(nat);
+        self.boot(node, (node == 0).then(|| Warrant::founding(&self.organiser))).await;
+        self.bed.sleep(Duration::from_millis(30)).await;
+    }
+
+    pub async fn restart(&mut self, node: usize) {
+        self.boot(node, None).await;
+    }
+
+    async fn boot(&mut self, node: usize, found: Option<Warrant>) {
+        let others = self.up().into_iter().chain(0..self.nodes.len());
+        let others =
+            others.filter(|&other| other != node && self.machine(other).access().nat == Nat::Open).take(3);
+        let addresses: Vec<_> = others.map(|other| self.nodes[other].machine.address()).collect();
+        let Node { machine, identity, .. } = &self.nodes[node];
+        let (world, socket) = machine.boot_with(Arc::new(Witness(self.referee.clone(), identity.id())));
+        let (config, training) = (CustodyConfig { found, ..self.config.clone() }, self.training.clone());
+        let life = machine.run(async {
+            let net = Net::start(world.clone(), socket, NetConfig::new(identity.clone(), [7; 32])).unwrap();
+            let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
+            let (joining, deadline) = (dht.clone(), world.now() + seconds(10));
+            world.spawn(async move { _ = joining.join(&addresses, deadline).await });
+            let learner = Learner::start(world.clone(), config.checkpoint_bytes.0, training);
+            let archive = Archive::new(net.clone(), dht.clone(), config.parts, config.organiser);
+            Life {
+                custody: Custody::start(net, dht, config, learner.clone()).await.unwrap(),
+                learner,
+                archive,
+            }
+        });
+        let life = life.await;
+        self.nodes[node].life = life;
+    }
+
+    pub fn train(&self, on: bool) {
+        self.training.store(on, Ordering::Relaxed);
+    }
+
+    pub fn machine(&self, node: usize) -> &Machine {
+        &self.nodes[node].machine
+    }
+
+    pub fn life(&self, node: usize) -> &Life {
+        self.nodes[node].life.as_ref().unwrap()
+    }
+
+    pub fn kill(&self, nodes: &[usize]) {
+        nodes.iter().for_each(|&node| self.machine(node).power_loss());
+    }
+
+    /// Cuts `side` off from all the others.
+    pub fn isolate(&self, side: &[usize]) {
+        let machines = |inside| {
+            (0..self.nodes.len())
+                .filter(move |node| side.contains(node) == inside)
+                .map(|node| self.machine(node).clone())
+        };
+        self.bed.partition(&machines(true).collect::<Vec<_>>(), &machines(false).collect::<Vec<_>>());
+    }
+
+    /// The nodes that are running and not paused.
+    pub fn up(&self) -> Vec<usize> {
+        let runs = |node: &Node| node.machine.is_up() && !node.machine.is_paused() && node.life.is_some();
+        (0..self.nodes.len()).filter(|&node| runs(&self.nodes[node])).collect()
+    }
+
+    fn index(&self, peer: PeerId) -> usize {
+        self.nodes.iter().position(|node| node.identity.id() == peer).unwrap()
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
+        (0..self.config.parts).map(PartId)
+    }
+
+    pub fn history(&self, part: PartId) -> History {
+        self.referee.lock().get(&part).cloned().unwrap_or_default()
+    }
+
+    pub fn saved(&self, part: PartId) -> Option<Version> {
+        self.referee.lock().get(&part)?.saved
+    }
+
+    pub fn holders(&self, part: PartId) -> Vec<usize> {
+        self.history(part).holders.into_iter().map(|peer| self.index(peer)).collect()
+    }
+
+    pub fn epochs(&self) -> usize {
+        self.referee.lock().values().map(|history| history.epochs.len()).sum()
+    }
+
+    pub fn losses(&self) -> usize {
+        self.referee.lock().values().map(|history| history.lost.len()).sum()
+    }
+
+    /// For each part that is served: the newest version on offer, and where.
+    pub fn served(&self) -> BTreeMap<PartId, (Version, usize)> {
+        let offers = self.up().into_iter().flat_map(|node| {
+            self.life(node).learner.served().into_iter().map(move |(part, version)| (part, (version, node)))
+        });
+        let mut offers: Vec<_> = offers.collect();
+        offers.sort();
+        offers.into_iter().collect()
+    }
+
+    pub fn owner(&self, part: PartId) -> usize {
+        self.served()[&part].1
+    }
+
+    pub fn leaders(&self) -> Vec<(usize, SeatStatus)> {
+        let seats = self.up().into_iter().flat_map(|node| {
+            self.life(node).custody.status().seats.into_iter().map(move |seat| (node, seat))
+        });
+        seats.filter(|(_, seat)| seat.leads).collect()
+    }
+
+    /// Of the first council that is found: the leader, and then the others.
+    pub fn voters(&self) -> Vec<usize> {
+        let (leader, seat) = self.leaders().remove(0);
+        let mut voters: Vec<usize> = seat.voters.into_iter().map(|peer| self.index(peer)).collect();
+        voters.sort_by_key(|&voter| voter != leader);
+        voters
+    }
+
+    pub fn has_trouble(&self, node: usize, words: &str) -> bool {
+        self.life(node).custody.status().troubles.iter().any(|trouble| trouble.contains(words))
+    }
+
+    pub async fn wait(&self, count: u64) {
+        self.bed.sleep(seconds(count)).await;
+    }
+
+    /// Fails the test unless `holds` comes true in time. Returns how long it took.
+    pub async fn until(&self, what: &str, limit_s: u64, holds: impl Fn(&Self) -> bool) -> Duration {
+        let began = self.bed.now();
+        while !holds(self) {
+            assert!(
+                self.bed.now() - began < seconds(limit_s),
+                "waited {limit_s} s until {what}\n{}",
+                self.describe()
+            );
+            self.bed.sleep(Duration::from_millis(200)).await;
+        }
+        self.bed.now() - began
+    }
+
+    fn describe(&self) -> String {
+        let describe = |node| {
+            let status = self.life(node).custody.status();
+            let seats: Vec<_> = status
+                .seats
+                .iter()
+                .map(|seat| (seat.council, seat.leads, seat.votes, seat.voters.len(), seat.settled))
+                .collect();
+            let served = self.life(node).learner.served().len();
+            format!(
+                "{node}: owns {}, serves {served}, seats {seats:?} {:?}\n",
+                status.owned.len(),
+                status.troubles
+            )
+        };
+        self.up().into_iter().map(describe).collect()
+    }
+
+    pub async fn serve_all(&self, limit_s: u64) -> Duration {
+        self.until("every part is served", limit_s, |swarm| swarm.served().len() == swarm.parts().count())
+            .await
+    }
+
+    /// Until every council is full of running voters, and the parts are spread over all running nodes.
+    pub async fn settle(&self, limit_s: u64) -> Duration {
+        let settled = |swarm: &Self| {
+            let (up, leaders, served) = (swarm.up(), swarm.leaders(), swarm.served());
+            let is_whole = |seat: &SeatStatus| {
+                seat.settled && seat.voters.iter().all(|&peer| up.contains(&swarm.index(peer)))
+            };
+            let owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
+            leaders.len() == usize::from(councils(swarm.config.parts))
+                && leaders.iter().all(|(_, seat)| is_whole(seat))
+                && served.len() == swarm.parts().count()
+                && owners.len() >= up.len().min(swarm.config.vital_from as usize)
+        };
+        self.until("the swarm has settled", limit_s, settled).await
+    }
+
+    /// Until every part has been saved again.
+    pub async fn save_all(&self, limit_s: u64) -> Duration {
+        let before: Vec<_> = self.parts().map(|part| (part, self.saved(part))).collect();
+        self.until("every part is saved again", limit_s, |swarm| {
+            before.iter().all(|&(part, old)| swarm.saved(part) > old)
+        })
+        .await
+    }
+
+    /// Stops training, and waits until nothing is unsaved.
+    pub async fn rest(&self) {
+        self.train(false);
+        let is_saved = |swarm: &Self| {
+            swarm.served().iter().all(|(&part, (version, _))| {
+                swarm.saved(part).is_some_and(|saved| saved.step == version.step)
+            })
+        };
+        self.until("nothing is unsaved", 30, is_saved).await;
+        self.wait(2).await;
+    }
+}

@@ -1,0 +1,116 @@
+//! A tenant whose parts "learn" by hashing, so that no two histories give the same weights.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use hivemesh_custody::{InstallError, Snapshot, Tenant};
+use hivemesh_ids::{Fingerprint, PartId, Version};
+use hivemesh_world::World;
+use hivemesh_world::history::Event;
+use parking_lot::Mutex;
+use rand::Rng as _;
+
+pub struct Learner {
+    world: World,
+    checkpoint_bytes: usize,
+    parts: Mutex<BTreeMap<PartId, Part>>,
+    pub load_per_part: Mutex<f32>,
+}
+
+struct Part {
+    version: Version,
+    weights: Fingerprint,
+    lease: Option<Instant>,
+    frozen: bool,
+}
+
+impl Learner {
+    /// Every part that is served steps once a second while `training`.
+    pub fn start(world: World, checkpoint_bytes: usize, training: Arc<AtomicBool>) -> Arc<Self> {
+        let (parts, load_per_part) = Default::default();
+        let learner = Arc::new(Self { world: world.clone(), checkpoint_bytes, parts, load_per_part });
+        let (this, mut rng) = (learner.clone(), world.rng());
+        world.spawn(async move {
+            loop {
+                this.world.sleep(Duration::from_secs(1)).await;
+                for (part, parent) in this.served().into_iter().filter(|_| training.load(Ordering::Relaxed)) {
+                    let (version, weights) = (parent.next(), Fingerprint(rng.random()));
+                    this.parts
+                        .lock()
+                        .entry(part)
+                        .and_modify(|state| (state.version, state.weights) = (version, weights));
+                    this.world.record(Event::Step {
+                        part,
+                        parent,
+                        version,
+                        weights,
+                        gradients: &[],
+                        visits: 1,
+                    });
+                }
+            }
+        });
+        learner
+    }
+
+    pub fn served(&self) -> Vec<(PartId, Version)> {
+        let serves = |part: &Part| !part.frozen && part.lease.is_some_and(|until| self.world.now() < until);
+        self.parts
+            .lock()
+            .iter()
+            .filter(|(_, part)| serves(part))
+            .map(|(&id, part)| (id, part.version))
+            .collect()
+    }
+}
+
+#[async_trait]
+impl Tenant for Learner {
+    async fn install(
+        &self,
+        part: PartId,
+        version: Version,
+        from: Option<Snapshot>,
+    ) -> Result<(), InstallError> {
+        self.world.sleep(Duration::from_millis(5)).await;
+        if let Some(from) = &from {
+            assert!(
+                from.bytes.chunks(8).all(|chunk| chunk == from.weights.0),
+                "a corrupt checkpoint was served"
+            );
+        }
+        let weights = from.as_ref().map_or(Fingerprint::default(), |from| from.weights);
+        self.world.record(Event::Own { part, parent: from.map(|from| from.version), version, weights });
+        self.parts.lock().insert(part, Part { version, weights, lease: None, frozen: false });
+        Ok(())
+    }
+
+    fn version(&self, part: PartId) -> Option<Version> {
+        Some(self.parts.lock().get(&part)?.version)
+    }
+
+    async fn snapshot(&self, part: PartId) -> Option<Snapshot> {
+        let &Part { version, weights, .. } = self.parts.lock().get(&part)?;
+        Some(Snapshot { version, weights, bytes: weights.0.repeat(self.checkpoint_bytes / 8).into() })
+    }
+
+    async fn freeze(&self, part: PartId) -> Option<Snapshot> {
+        self.parts.lock().get_mut(&part)?.frozen = true;
+        self.snapshot(part).await
+    }
+
+    fn evict(&self, part: PartId) {
+        self.parts.lock().remove(&part);
+    }
+
+    fn lease(&self, part: PartId, until: Instant) {
+        self.parts.lock().entry(part).and_modify(|part| part.lease = Some(until));
+    }
+
+    fn load(&self, _: PartId) -> f32 {
+        *self.load_per_part.lock()
+    }
+}
