@@ -22,6 +22,8 @@ pub const PARITY_GROUP: usize = 16;
 pub const PARITY_MEMORY: usize = 192;
 /// From this many packets on, a message always gets parity (journal/tail-loss.md).
 pub const PARITY_PACKETS_MIN: usize = 3;
+/// Behind this backlog the link has nothing to spare, and only groups of half the size or more get it.
+pub const PARITY_BACKLOG_MAX: Duration = ms(300);
 /// Last packets that are repeated if they go unacknowledged. Bursts of loss average three.
 pub const TAIL_PACKETS: usize = 3;
 /// QUIC's default, which the peer allows for.
@@ -45,8 +47,13 @@ pub const ROUND_TRIP_GUESS: Duration = ms(500);
 pub const HANDSHAKE_TIME: Duration = s(10);
 /// How often a dial that somebody waits for is repeated; just over the longest usual round trip.
 pub const REDIAL_PERIOD: Duration = ms(1100);
-/// Connecting ahead at this pace takes 4% of a core and a quarter of the slowest uplink.
-pub const WARM_PERIOD: Duration = ms(10);
+/// What the side that dials sends in all, as measured.
+pub const HANDSHAKE_BYTES: usize = 3300;
+/// Of the uplink, what dials may take: those that a call waits for, and those made ahead.
+pub const DIAL_SHARE: f64 = 0.75;
+pub const WARM_SHARE: f64 = 0.25;
+/// As many as leave in half a second on the slowest link.
+pub const HURRIED_DIALS: usize = 64;
 /// Two dials this close are a crossing, not a restart.
 pub const CROSSING_TIME: Duration = s(5);
 /// A connection that hears nothing for this long, though it asks, is given up.
@@ -70,6 +77,8 @@ pub const NOTE_BYTES: usize = 512;
 pub const WINDOW_FIRST_BYTES: u32 = 1 << 20;
 /// Two and a half round trips of 1 s at 50 Mbps.
 pub const WINDOW_BYTES: u32 = 16 << 20;
+/// All connections together: twice what a gigabit link has in flight.
+pub const WIDENED_BYTES: usize = 256 << 20;
 /// Requests being read or served, and replies waiting to leave. A full expert with Adam is 35 MB.
 pub const HELD_BYTES_PER_PEER: usize = 48 << 20;
 pub const HELD_BYTES: usize = 192 << 20;
@@ -79,6 +88,8 @@ pub const HANDLER_BYTES: usize = 16 << 10;
 pub const CALLS: usize = 32_768;
 /// No exchange is kept for longer, whatever time its caller claims to have.
 pub const CALL_TIME: Duration = s(600);
+/// A backlog must leave this much of a call's time to spare, or the call is refused.
+pub const DEADLINE_MARGIN: Duration = ms(200);
 /// Replies this short, such as refusals, overtake their class.
 pub const SHORT_REPLY_BYTES: usize = 160;
 
@@ -88,16 +99,20 @@ pub const SHORT_REPLY_BYTES: usize = 160;
 pub const RATE_GUESS: f64 = 1_250_000.0;
 pub const RATE_MIN: f64 = 16_000.0;
 /// Of the estimate, so that a small error drains rather than builds a queue.
-pub const RATE_USED: f64 = 0.96;
-/// How much may stand in the link's queue, usually and while probing. Routers hold 200 ms or more.
+pub const RATE_USED: f64 = 0.98;
+/// How much may stand in the link's queue, usually, while probing and at most. Routers hold 200 ms.
 pub const QUEUE: Duration = ms(20);
 pub const QUEUE_PROBING: Duration = ms(110);
+pub const QUEUE_MAX: Duration = ms(150);
 pub const PROBE_TIME: Duration = ms(160);
 pub const PROBE_PERIOD: Duration = ms(640);
-/// Replies are spread out by their different round trips, so more may be due at once than would fit.
-pub const BOOKING_SLACK: Duration = ms(250);
+/// How long a booked reply may stand in the downlink's queue, and how far ahead bookings go.
+pub const BOOKING_SLACK: Duration = ms(100);
+pub const BOOKING_HORIZON: Duration = s(10);
 /// Shares of a full link for control, calls and bulk.
 pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 1.0];
+/// So that a peer which delays its acknowledgements can't buy the front of the queue.
+pub const HEAD_START_MAX: Duration = s(1);
 /// What one message may send in a turn: one parity group.
 pub const TURN_BYTES: usize = (PARITY_GROUP - 1) * (QUIC_PACKET_BYTES - 32);
 /// What a message of each class may send before it has to keep to the pace that its receiver grants.

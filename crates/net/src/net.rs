@@ -77,8 +77,8 @@ impl Net {
             });
             None
         } else {
-            let call = Call::new(peer, kind, body, deadline, caller);
-            Some(Pending(&self.0.shared, self.0.shared.change(|engine| engine.call(call, reply_bytes))?))
+            let call = Call::new(peer, kind, body, reply_bytes, deadline, caller);
+            Some(Pending(&self.0.shared, self.0.shared.change(|engine| engine.call(call))?))
         };
         self.world().before(deadline, reply).await.ok_or(CallError::Timeout)?.or(Err(CallError::Closed))?
     }
@@ -141,6 +141,11 @@ impl Net {
     /// Those connected now.
     pub fn peers(&self) -> Vec<PeerId> {
         self.0.shared.engine().connected_peers()
+    }
+
+    /// How many connections exist, finished handshakes or not.
+    pub fn connections(&self) -> usize {
+        self.0.shared.engine().connections()
     }
 
     /// Connects ahead of need, when the link has room, and keeps the connection for some minutes.

@@ -1,4 +1,7 @@
-//! This node's own calls, from being asked for to being answered.
+//! This node's own calls, from being asked for until they get a stream, and their ends.
+//!
+//! A call waits first for a connection, then for its turn on the uplink, then for room on the
+//! downlink. Only then does it take a stream, so that a backlog uses up none of the peer's.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +13,8 @@ use quinn_proto::Dir;
 use super::Engine;
 use super::connection::ConnectionNumber;
 use super::exchange::{Exchange, Key, Outgoing};
+use super::write::Sender;
+use crate::pace::{Place, with_parity};
 use crate::rpc::Kind;
 use crate::{CallError, Class, limits};
 
@@ -24,20 +29,43 @@ pub struct Call {
     body: Bytes,
     deadline: Instant,
     caller: Caller,
-    /// When the downlink will have room for the reply, if it has none now.
-    not_before: Option<Instant>,
-    exchange: Option<Key>,
+    /// The size of the reply, until room has been found for it.
+    unbooked_bytes: usize,
+    stage: Stage,
     retried: bool,
 }
 
+#[derive(Clone, Copy)]
+enum Stage {
+    /// For a connection or a stream.
+    Waiting,
+    Queued {
+        place: Place,
+        since: Instant,
+    },
+    Begun(Key),
+}
+
 impl Call {
-    pub fn new(peer: PeerId, kind: Kind, body: Bytes, deadline: Instant, caller: Caller) -> Self {
-        Self { peer, kind, body, deadline, caller, not_before: None, exchange: None, retried: false }
+    pub fn new(
+        peer: PeerId,
+        kind: Kind,
+        body: Bytes,
+        reply_bytes: usize,
+        deadline: Instant,
+        caller: Caller,
+    ) -> Self {
+        // The rest of a long reply comes at the pace that we grant, and needs no booking.
+        let unbooked_bytes = match kind.class {
+            Class::Control => 0,
+            class => reply_bytes.min(limits::UNSCHEDULED_BYTES[class as usize]),
+        };
+        Self { peer, kind, body, deadline, caller, unbooked_bytes, stage: Stage::Waiting, retried: false }
     }
 }
 
 impl Engine {
-    pub fn call(&mut self, mut call: Call, reply_bytes: usize) -> Result<CallNumber, CallError> {
+    pub fn call(&mut self, call: Call) -> Result<CallNumber, CallError> {
         if self.closed {
             return Err(CallError::Closed);
         }
@@ -50,80 +78,86 @@ impl Engine {
         if call.deadline <= self.now {
             return Err(CallError::Timeout);
         }
-        // The rest of a long reply comes at the pace that we grant, and needs no booking.
-        let booked = reply_bytes.min(limits::UNSCHEDULED_BYTES[call.kind.class as usize]);
-        let books = booked > 0 && call.kind.class != Class::Control;
-        let room_in = if books { self.link.down.wait(self.now) } else { Duration::ZERO };
         let trip = self.connection_to(call.peer).map(|connection| connection.round_trip.floor());
         let time_left = (call.deadline - self.now).saturating_sub(trip.unwrap_or_default());
         if self.calls.len() >= limits::CALLS
-            || room_in > time_left
             || !self.can_leave_within(time_left, call.kind.class, call.body.len())
         {
             return Err(CallError::Busy);
         }
-        self.link.down.book(self.now, booked);
-        call.not_before = (!room_in.is_zero()).then(|| self.now + room_in);
         let number = CallNumber(self.next_serial());
         self.calls.insert(number, call);
         self.place_call(number);
         Ok(number)
     }
 
-    /// A link with no backlog refuses nothing, since it may be faster than we know.
-    pub(super) fn can_leave_within(&self, time: Duration, class: Class, bytes: usize) -> bool {
-        self.queue.bytes_through(class, 0) == 0
-            || self.link.up.delay(self.now, self.queue.bytes_through(class, bytes)) <= time
-    }
-
-    pub fn backlog(&self, class: Class) -> Duration {
-        let up = self.link.up.delay(self.now, self.queue.bytes_through(class, 0));
-        if class == Class::Control { up } else { up.max(self.link.down.wait(self.now)) }
-    }
-
-    /// Puts a call on its peer's connection, or has one made.
+    /// Queues a call, or has a connection made for it.
     pub(super) fn place_call(&mut self, number: CallNumber) {
-        let Some(&Call { peer: id, kind, .. }) = self.calls.get(&number) else { return };
-        let peer = self.peer_entry(id);
-        let Some(chosen) = peer.connection else {
-            peer.waiting.push(number);
-            return self.hurry(id);
-        };
-        if let Some(connection) = self.connections.get_mut(&chosen) {
-            match kind.class {
-                Class::Control => connection.waiting.push_front(number),
-                _ => connection.waiting.push_back(number),
+        let Some(&Call { peer: id, .. }) = self.calls.get(&number) else { return };
+        match self.connection_to(id) {
+            Some(connection) => self.queue_call(number, Place::new(self.now, connection.round_trip.floor())),
+            None => {
+                self.peer_entry(id).waiting.push(number);
+                self.hurry(id);
             }
-            self.open_waiting(chosen);
         }
     }
 
-    pub(super) fn open_waiting(&mut self, number: ConnectionNumber) {
-        while let Some(connection) = self.connections.get_mut(&number)
-            && let Some(&next) = connection.waiting.front()
-        {
-            let Some(call) = self.calls.get_mut(&next) else {
-                connection.waiting.pop_front();
-                continue;
-            };
-            let Some(stream) = connection.quic.streams().open(Dir::Bi) else { return };
-            connection.waiting.pop_front();
-            let key = (number, stream);
-            call.exchange = Some(key);
-            // A round of calls ends with its slowest, so the farthest peer goes first.
-            let head_start = connection.round_trip.usual().min(limits::TICK);
-            let place = call.not_before.or(self.now.checked_sub(head_start)).unwrap_or(self.now);
-            let exchange = Exchange {
-                call: Some(next),
-                kind: Some(call.kind),
-                outgoing: Some(Outgoing::new(call.kind.class, call.body.clone())),
-                ..Exchange::new(call.peer, call.deadline)
-            };
-            self.add_exchange(key, exchange);
-            self.enqueue(key, place);
+    fn queue_call(&mut self, number: CallNumber, place: Place) {
+        let Some(call) = self.calls.get_mut(&number) else { return };
+        call.stage = Stage::Queued { place, since: self.now };
+        self.queue.insert(call.kind.class, place, Sender::Call(number), call.body.len());
+    }
+
+    /// It is this call's turn. Returns its exchange if it can begin.
+    pub(super) fn begin_call(&mut self, number: CallNumber) -> Option<Key> {
+        let call = self.calls.get_mut(&number)?;
+        let Stage::Queued { place, since } = std::mem::replace(&mut call.stage, Stage::Waiting) else {
+            return None;
+        };
+        self.queue.remove(call.kind.class, place, Sender::Call(number), call.body.len());
+        let Some(chosen) = self.peers.get(&call.peer).and_then(|peer| peer.connection) else {
+            self.place_call(number);
+            return None;
+        };
+        let connection = self.connections.get_mut(&chosen)?;
+        let trip = connection.round_trip.floor();
+        let spare =
+            (call.deadline - self.now).checked_sub(trip + self.link.up.delay(self.now, call.body.len()));
+        let delay = match std::mem::take(&mut call.unbooked_bytes) {
+            _ if spare.is_none() && self.now - since > limits::DEADLINE_MARGIN => None,
+            0 => Some(Duration::ZERO),
+            bytes => self.link.down.book_reply(self.now, trip, with_parity(bytes), spare.unwrap_or_default()),
+        };
+        match delay {
+            None => self.finish_call(number, Err(CallError::Busy)),
+            Some(delay) if !delay.is_zero() => self.queue_call(number, Place::Ahead(self.now + delay)),
+            Some(_) => match connection.quic.streams().open(Dir::Bi) {
+                None => connection.waiting.push(number),
+                Some(stream) => {
+                    call.stage = Stage::Begun((chosen, stream));
+                    let exchange = Exchange {
+                        call: Some(number),
+                        kind: Some(call.kind),
+                        outgoing: Some(Outgoing::new(call.kind.class, call.body.clone(), self.now)),
+                        ..Exchange::new(call.peer, call.deadline)
+                    };
+                    self.add_exchange((chosen, stream), exchange);
+                    return Some((chosen, stream));
+                }
+            },
+        }
+        None
+    }
+
+    pub(super) fn streams_available(&mut self, number: ConnectionNumber) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        for call in std::mem::take(&mut connection.waiting) {
+            self.queue_call(call, Place::Ahead(self.now));
         }
     }
 
+    /// For a call that is not in the queue.
     pub(super) fn finish_call(&mut self, number: CallNumber, outcome: Result<Bytes, CallError>) {
         if let Some(call) = self.calls.remove(&number) {
             let _ = call.caller.send(outcome);
@@ -133,7 +167,7 @@ impl Engine {
     /// The call's connection has gone, but its peer may not have.
     pub(super) fn retry_call(&mut self, number: CallNumber) {
         let Some(call) = self.calls.get_mut(&number) else { return };
-        call.exchange = None;
+        call.stage = Stage::Waiting;
         if std::mem::replace(&mut call.retried, true) {
             self.finish_call(number, Err(CallError::Unreachable));
         } else {
@@ -147,21 +181,26 @@ impl Engine {
         }
     }
 
-    /// A short exchange that has left is allowed to finish, which is cheaper than stopping it.
+    /// The caller has stopped waiting.
     pub fn withdraw(&mut self, number: CallNumber) {
         let Some(call) = self.calls.remove(&number) else { return };
-        let unsent = |key: &Key| self.exchanges.get(key).is_some_and(|exchange| exchange.outgoing.is_some());
-        match call.exchange {
-            Some(key) if unsent(&key) || call.kind.class == Class::Bulk || call.deadline <= self.now => {
-                self.abandon(key);
-            }
-            Some(_) => {}
-            None => {
+        match call.stage {
+            Stage::Waiting => {
                 let Some(peer) = self.peers.get_mut(&call.peer) else { return };
                 peer.waiting.retain(|other| *other != number);
                 if let Some(connection) = peer.connection.and_then(|chosen| self.connections.get_mut(&chosen))
                 {
                     connection.waiting.retain(|other| *other != number);
+                }
+            }
+            Stage::Queued { place, .. } => {
+                self.queue.remove(call.kind.class, place, Sender::Call(number), call.body.len())
+            }
+            Stage::Begun(key) => {
+                // Letting a short exchange finish is cheaper than stopping it.
+                let unsent = self.exchanges.get(&key).is_some_and(|exchange| exchange.outgoing.is_some());
+                if unsent || call.kind.class == Class::Bulk || call.deadline <= self.now {
+                    self.abandon(key);
                 }
             }
         }

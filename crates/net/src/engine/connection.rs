@@ -1,6 +1,5 @@
 //! One QUIC connection, and what the engine knows about it.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
@@ -9,7 +8,7 @@ use quinn_proto::{ConnectionHandle, StreamId};
 
 use super::CallNumber;
 use super::dial::Dial;
-use crate::pace::{RoundTrip, Shaper};
+use crate::pace::{RoundTrip, TransferPace};
 use crate::wire::envelope::Route;
 use crate::{Purpose, limits};
 
@@ -56,14 +55,15 @@ pub struct Connection {
 
     pub exchanges: usize,
     /// Calls that wait for the peer to allow another stream.
-    pub waiting: VecDeque<CallNumber>,
+    pub waiting: Vec<CallNumber>,
     /// The part of each note that has arrived so far.
     pub notes: Vec<(StreamId, Vec<u8>)>,
     pub window_bytes: u32,
-    /// Bytes a second for long messages: what the peer grants us, and what we last granted it.
-    pub grant: f64,
+    /// The bodies that have begun to arrive since the last tick.
+    pub agreed_bytes: usize,
+    pub transfers: TransferPace,
+    /// Bytes a second that we last granted the peer.
     pub granted: f64,
-    pub shaper: Shaper,
 }
 
 /// QUIC takes two round trips or more to mend the loss of a message's last packets, since no later
@@ -101,12 +101,12 @@ impl Connection {
             dirty: false,
             timer: None,
             exchanges: 0,
-            waiting: VecDeque::new(),
+            waiting: Vec::new(),
             notes: Vec::new(),
             window_bytes: limits::WINDOW_FIRST_BYTES,
-            grant: limits::RATE_GUESS * limits::RATE_USED,
+            agreed_bytes: 0,
+            transfers: TransferPace::new(now),
             granted: 0.0,
-            shaper: Shaper::new(now),
         }
     }
 

@@ -10,6 +10,7 @@ use hivemesh_ids::PeerId;
 use super::Engine;
 use super::connection::{Connection, ConnectionNumber};
 use super::lifecycle::Ending;
+use crate::pace::Shaper;
 use crate::quic::ANYWHERE;
 use crate::wire::envelope::{PROTOCOL_VERSION, Route, Seal};
 use crate::{CallError, DialError, limits};
@@ -31,14 +32,15 @@ pub enum Target {
 pub struct Dials {
     called: BTreeSet<PeerId>,
     warmed: BTreeSet<PeerId>,
-    warm_due: Instant,
+    /// Most of a handshake follows a round trip after its first packet, and can't be held back then.
+    shaper: Shaper,
     /// Unfinished handshakes that others have begun.
     pub arrivals: usize,
 }
 
 impl Dials {
     pub fn new(now: Instant) -> Self {
-        Self { called: BTreeSet::new(), warmed: BTreeSet::new(), warm_due: now, arrivals: 0 }
+        Self { called: BTreeSet::new(), warmed: BTreeSet::new(), shaper: Shaper::new(now), arrivals: 0 }
     }
 }
 
@@ -77,18 +79,18 @@ impl Engine {
     /// Returns when to come back.
     pub(super) fn start_dials(&mut self) -> Option<Instant> {
         while !self.dials.called.is_empty() || !self.dials.warmed.is_empty() {
-            let wait = self.link.up.wait(self.now);
-            if let Some(id) = self.dials.called.first().copied() {
-                // Dials may overtake a full link by a little, or a long transfer would starve them.
-                if wait > limits::QUEUE {
-                    return Some(self.now + wait - limits::QUEUE);
-                }
-                self.dials.called.remove(&id);
-                self.dial_peer(id, true);
-            } else if self.dials.warm_due > self.now || wait > limits::QUEUE {
-                return Some(self.dials.warm_due.max(self.now + wait.saturating_sub(limits::QUEUE)));
-            } else if self.dials.warmed.pop_first().is_some_and(|id| self.dial_peer(id, false)) {
-                self.dials.warm_due = self.now + limits::WARM_PERIOD;
+            let wait = self.dials.shaper.wait(self.now);
+            if !wait.is_zero() {
+                return Some(self.now + wait);
+            }
+            let called = self.dials.called.pop_first();
+            // In a crowd of dials, sending each twice would delay more than it saves.
+            let hurried = called.is_some() && self.dials.called.len() < limits::HURRIED_DIALS;
+            if called.or_else(|| self.dials.warmed.pop_first()).is_some_and(|id| self.dial_peer(id, hurried))
+            {
+                let share = if called.is_some() { limits::DIAL_SHARE } else { limits::WARM_SHARE };
+                let bytes = limits::HANDSHAKE_BYTES << u8::from(hurried);
+                self.dials.shaper.charge(self.now, bytes, self.link.up.rate() * share);
             }
         }
         None
@@ -96,6 +98,10 @@ impl Engine {
 
     fn dial_peer(&mut self, id: PeerId, hurried: bool) -> bool {
         if self.peers.get(&id).is_none_or(|peer| peer.connection.or(peer.dial).is_some()) {
+            return false;
+        }
+        if self.banned.contains(&id) {
+            self.fail_waiting(id, CallError::Banned);
             return false;
         }
         let route = self.routes_to(id).first().copied();

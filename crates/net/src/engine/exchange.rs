@@ -8,8 +8,9 @@ use quinn_proto::StreamId;
 
 use super::connection::ConnectionNumber;
 use super::{CallNumber, Engine};
-use crate::Class;
+use crate::pace::Place;
 use crate::rpc::Kind;
+use crate::{Class, limits};
 
 pub type Key = (ConnectionNumber, StreamId);
 
@@ -34,8 +35,10 @@ pub struct Outgoing {
     pub head: Option<Bytes>,
     pub body: Bytes,
     pub body_bytes: usize,
+    pub made: Instant,
+
     /// In the queue; none while the peer's window is shut.
-    pub place: Option<Instant>,
+    pub place: Option<Place>,
 }
 
 pub enum Incoming {
@@ -50,8 +53,13 @@ pub enum Incoming {
 }
 
 impl Outgoing {
-    pub fn new(class: Class, body: Bytes) -> Self {
-        Self { class, head: None, body_bytes: body.len(), body, place: None }
+    pub fn new(class: Class, body: Bytes, made: Instant) -> Self {
+        Self { class, head: None, body_bytes: body.len(), body, made, place: None }
+    }
+
+    /// Whether what is left has to keep to the receiver's pace.
+    pub fn is_scheduled(&self) -> bool {
+        self.body_bytes - self.body.len() >= limits::UNSCHEDULED_BYTES[self.class as usize]
     }
 }
 

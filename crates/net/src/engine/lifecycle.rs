@@ -88,7 +88,7 @@ impl Engine {
         let banned = self.banned.contains(&id);
         match dial.map(|dial| dial.target) {
             Some(Target::Address(dialler)) => {
-                drop(dialler.send(if banned { Err(DialError::Banned) } else { Ok(id) }))
+                let _ = dialler.send(if banned { Err(DialError::Banned) } else { Ok(id) });
             }
             Some(Target::Peer(expected)) => {
                 self.peer_entry(expected).dial = None;

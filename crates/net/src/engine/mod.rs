@@ -47,6 +47,7 @@ use peers::Peer;
 use relay::Relays;
 use serve::Service;
 use transmit::Burst;
+use write::Sender;
 
 pub struct Engine {
     /// Complete requests, for the driver to start outside the lock.
@@ -80,8 +81,10 @@ pub struct Engine {
     calls: BTreeMap<CallNumber, Call>,
     services: BTreeMap<u8, Service>,
     exchanges: BTreeMap<Key, Exchange>,
-    queue: Queue<Key>,
+    queue: Queue<Sender>,
     budget: Budget,
+    /// By how much all windows together exceed their first size.
+    widened_bytes: usize,
     /// Exchanges in which a long message is arriving at the pace that we grant.
     granted: BTreeSet<Key>,
     grant_due: Instant,
@@ -125,6 +128,7 @@ impl Engine {
             exchanges: BTreeMap::new(),
             queue: Queue::new(),
             budget: Budget::default(),
+            widened_bytes: 0,
             granted: BTreeSet::new(),
             grant_due: now,
             relays: Relays::new(now),

@@ -68,7 +68,7 @@ impl Engine {
             Note::Hello(_) => self.hang_up(number, Farewell::Misbehaved),
             Note::Outranked(contact) => drop(self.learn(*contact)),
             Note::Seen(address) => self.seen_at(id, address),
-            Note::Grant(rate) => connection.grant = f64::from(rate).max(limits::RATE_MIN),
+            Note::Grant(rate) => connection.transfers.grant(rate.into()),
             Note::Knock(nonce) => {
                 let rested = connection.knocked.is_none_or(|last| self.now - last >= limits::TICK / 2);
                 if let (Route::Direct(address), true) = (connection.route, rested) {

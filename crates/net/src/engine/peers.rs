@@ -85,6 +85,10 @@ impl Engine {
         self.connections.get(&self.peers.get(&id)?.connection?).map(Box::as_ref)
     }
 
+    pub fn connections(&self) -> usize {
+        self.connections.len()
+    }
+
     pub fn connected_peers(&self) -> Vec<PeerId> {
         self.peers.iter().filter(|(_, peer)| peer.connection.is_some()).map(|(id, _)| *id).collect()
     }

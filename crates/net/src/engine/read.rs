@@ -8,6 +8,7 @@ use quinn_proto::{Chunks, ReadError};
 
 use super::Engine;
 use super::exchange::{Incoming, Key};
+use crate::pace::with_headers;
 use crate::rpc::Kind;
 use crate::wire::message::{HEAD_BYTES_MAX, Head, Note, Refusal, Subject};
 use crate::{CallError, limits};
@@ -104,15 +105,20 @@ impl Engine {
         connection.purpose = kind.purpose;
         let unscheduled = limits::UNSCHEDULED_BYTES[kind.class as usize];
         if unbooked {
-            self.link.down.book(self.now, body_bytes.min(unscheduled));
+            self.link.down.book_request(self.now, with_headers(body_bytes.min(unscheduled)));
         }
         if body_bytes > unscheduled {
             self.granted.insert(key);
         }
-        if body_bytes > limits::TURN_BYTES {
-            let wider = (connection.window_bytes as usize + body_bytes).min(limits::WINDOW_BYTES as usize);
-            connection.window_bytes = wider as u32;
-            connection.quic.set_receive_window(connection.window_bytes.into());
+        // Credit takes a round trip to return, so the window has to hold a few seconds' worth.
+        connection.agreed_bytes = connection.agreed_bytes.saturating_add(body_bytes);
+        if connection.agreed_bytes > connection.window_bytes as usize / 3
+            && self.widened_bytes < limits::WIDENED_BYTES
+        {
+            let wider = connection.agreed_bytes.saturating_mul(6).min(limits::WINDOW_BYTES as usize) as u32;
+            self.widened_bytes += (wider - connection.window_bytes) as usize;
+            connection.window_bytes = wider;
+            connection.quic.set_receive_window(wider.into());
         }
     }
 
@@ -135,11 +141,6 @@ impl Engine {
         }
         Some(self.grant_due)
     }
-}
-
-/// What `bytes` of a long message take on the wire.
-pub fn with_headers(bytes: usize) -> usize {
-    bytes + bytes / 22
 }
 
 fn check_reply(head: Head, kind: Kind) -> Result<Kind, CallError> {

@@ -9,6 +9,7 @@ use quinn_proto::{ConnectionEvent, DatagramEvent, Dir, Event, StreamEvent};
 use super::Engine;
 use super::connection::{ConnectionNumber, Repair};
 use crate::contact::Detour;
+use crate::pace::Place;
 use crate::quic::{self, ANYWHERE};
 use crate::wire::envelope::{PROTOCOL_VERSION, Packet, Route, Unreadable};
 use crate::{Purpose, limits};
@@ -121,10 +122,15 @@ impl Engine {
         let Some(connection) = self.connections.get_mut(&number) else { return false };
         if let Some(newest) = self.news.acked.iter().map(|(sent, _)| *sent).max() {
             let round_trip = &mut connection.round_trip;
-            round_trip.sample(self.now, self.now - newest);
+            round_trip.sample(self.now, self.now - newest, self.link.up.queue_at(newest));
             let queued = |sent: Instant| (self.now - sent).saturating_sub(round_trip.floor());
             for &(sent, bytes) in &self.news.acked {
-                self.link.up.acked(self.now, sent, bytes, round_trip.is_settled().then(|| queued(sent)));
+                self.link.up.acked(
+                    self.now,
+                    sent,
+                    bytes,
+                    round_trip.floor_doubt().map(|doubt| queued(sent) + doubt),
+                );
             }
             self.link.down.acked(queued(newest));
             self.touch.acknowledged(self.now, newest);
@@ -132,7 +138,11 @@ impl Engine {
         if self.news.all_acked {
             connection.repair = Repair::default();
         }
-        self.news.lost
+        let lost_bytes = self.news.lost_bytes;
+        connection.transfers.count(self.news.acked.iter().map(|(_, bytes)| bytes).sum(), lost_bytes);
+        // What is sent again has no time to be lost again. Heavier loss is no time to send more.
+        connection.guarded |= (1..=limits::TAIL_PACKETS * limits::QUIC_PACKET_BYTES).contains(&lost_bytes);
+        lost_bytes > 0
     }
 
     pub(super) fn handle_events(&mut self, number: ConnectionNumber) {
@@ -169,9 +179,9 @@ impl Engine {
                 self.accept_requests(number);
             }
             StreamEvent::Readable { id } => self.read((number, id)),
-            StreamEvent::Writable { id } => self.enqueue((number, id), self.now),
+            StreamEvent::Writable { id } => self.enqueue((number, id), Place::Ahead(self.now)),
             StreamEvent::Stopped { id, .. } => self.stopped((number, id)),
-            StreamEvent::Available { dir: Dir::Bi } => self.open_waiting(number),
+            StreamEvent::Available { dir: Dir::Bi } => self.streams_available(number),
             StreamEvent::Available { dir: Dir::Uni } | StreamEvent::Finished { .. } => {}
         }
     }

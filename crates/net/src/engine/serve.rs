@@ -11,6 +11,7 @@ use quinn_proto::Dir;
 use super::Engine;
 use super::connection::ConnectionNumber;
 use super::exchange::{Exchange, Key, Outgoing};
+use crate::pace::Place;
 use crate::rpc::Kind;
 use crate::wire::message::{Head, Refusal, Subject, encode};
 use crate::{CallError, Class, limits};
@@ -107,9 +108,9 @@ impl Engine {
         }
         if let Some(exchange) = self.exchanges.get_mut(&key) {
             exchange.held_bytes = body.len();
-            exchange.outgoing = Some(Outgoing::new(class, body));
+            exchange.outgoing = Some(Outgoing::new(class, body, self.now));
         }
-        self.enqueue(key, self.now.checked_sub(trip.min(limits::TICK)).unwrap_or(self.now));
+        self.enqueue(key, Place::new(self.now, trip));
     }
 
     /// A refusal is smaller than what provoked it, so it skips the queue.

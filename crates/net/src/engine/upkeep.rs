@@ -20,7 +20,9 @@ impl Engine {
         if self.touch.tick(self.now, self.world.wall()) {
             self.woke();
         }
-        self.link.up.tick(self.now);
+        if self.link.up.tick(self.now) {
+            self.connections.values_mut().for_each(|connection| connection.transfers.lift_ceiling());
+        }
         self.link.down.tick();
         self.link.report(self.world.meter());
         self.expire_exchanges();
@@ -68,18 +70,19 @@ impl Engine {
                 _ => self.end(number, ending),
             }
         }
+        self.widened_bytes = 0;
         for connection in self.connections.values_mut() {
+            connection.transfers.tick();
+            connection.agreed_bytes = 0;
+            self.widened_bytes += (connection.window_bytes - limits::WINDOW_FIRST_BYTES) as usize;
             if (!open || connection.is_relayed()) && now - connection.spoke >= limits::KEEP_ALIVE_PERIOD {
                 connection.spoke = now;
                 self.link.send(now, connection.route, Packet::KeepAlive, Purpose::Relay);
             }
-            if connection.window_bytes > limits::WINDOW_FIRST_BYTES
-                && now - connection.used > limits::SILENCE_MAX
-            {
-                if connection.is_idle() {
-                    connection.window_bytes = limits::WINDOW_FIRST_BYTES;
-                    connection.quic.set_receive_window(connection.window_bytes.into());
-                }
+            let rested = connection.is_idle() && now - connection.used > limits::SILENCE_MAX;
+            if rested && connection.window_bytes > limits::WINDOW_FIRST_BYTES {
+                connection.window_bytes = limits::WINDOW_FIRST_BYTES;
+                connection.quic.set_receive_window(connection.window_bytes.into());
             }
         }
     }

@@ -1,35 +1,59 @@
 //! Handing queued messages to QUIC, a turn at a time, as fast as the uplink allows.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
+use bytes::Buf;
 use quinn_proto::WriteError;
 
-use super::Engine;
-use super::exchange::Key;
-use super::read::with_headers;
-use crate::wire::message::{Head, Subject, encode};
+use super::connection::Connection;
+use super::exchange::{Key, Outgoing};
+use super::{CallNumber, Engine};
+use crate::pace::{Place, with_headers, with_parity};
+use crate::wire::message::{Head, Refusal, Subject, encode};
 use crate::{Class, limits};
 
 /// Short messages to one peer share packets, as long as the pacer isn't left far behind.
 const UNFLUSHED_BYTES_MAX: usize = 4096;
 
+/// What stands in the queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sender {
+    Exchange(Key),
+    Call(CallNumber),
+}
+
 impl Engine {
-    pub(super) fn enqueue(&mut self, key: Key, place: Instant) {
+    /// A link with no backlog refuses nothing, since it may be faster than we know.
+    pub(super) fn can_leave_within(&self, time: Duration, class: Class, bytes: usize) -> bool {
+        self.queue.bytes_through(class, 0) == 0
+            || self.time_through(class, bytes) + limits::DEADLINE_MARGIN <= time
+    }
+
+    /// How long until `bytes` more of `class` would have left.
+    fn time_through(&self, class: Class, bytes: usize) -> Duration {
+        self.link.up.delay(self.now, with_parity(self.queue.bytes_through(class, bytes)))
+    }
+
+    pub fn backlog(&self, class: Class) -> Duration {
+        let up = self.time_through(class, 0);
+        if class == Class::Control { up } else { up.max(self.link.down.wait(self.now)) }
+    }
+
+    pub(super) fn enqueue(&mut self, key: Key, place: Place) {
         if let Some(outgoing) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.outgoing.as_mut())
             && outgoing.place.is_none()
         {
             outgoing.place = Some(place);
-            self.queue.insert(outgoing.class, place, key, outgoing.body.len());
+            self.queue.insert(outgoing.class, place, Sender::Exchange(key), outgoing.body.len());
         }
     }
 
-    /// Returns the place that it had.
-    pub(super) fn dequeue(&mut self, key: Key) -> Option<Instant> {
-        let outgoing = self.exchanges.get_mut(&key)?.outgoing.as_mut()?;
-        let place = outgoing.place.take()?;
-        self.queue.remove(outgoing.class, place, key, outgoing.body.len());
-        Some(place)
+    pub(super) fn dequeue(&mut self, key: Key) {
+        if let Some(outgoing) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.outgoing.as_mut())
+            && let Some(place) = outgoing.place.take()
+        {
+            self.queue.remove(outgoing.class, place, Sender::Exchange(key), outgoing.body.len());
+        }
     }
 
     /// Returns when to come back.
@@ -42,13 +66,18 @@ impl Engine {
             }
             let wait = self.link.up.wait(self.now);
             // Control traffic need not sit out the pause that follows a probe.
-            let lowest = if wait.is_zero() { Class::Bulk } else { Class::Control };
-            let hurry = self.link.up.delay(self.now, 0) < limits::QUEUE_PROBING / 2 + limits::QUEUE;
-            let Some(key) = self.queue.next(self.now, lowest).filter(|_| wait.is_zero() || hurry) else {
+            let next = match wait.is_zero() {
+                true => self.queue.next(self.now),
+                false => self
+                    .queue
+                    .next_urgent(self.now)
+                    .filter(|_| self.link.up.delay(self.now, 0) < limits::QUEUE_MAX),
+            };
+            let Some(sender) = next else {
                 self.link.up.press(self.now, self.now + wait);
                 return Some(self.now + wait);
             };
-            unflushed += self.write_turn(key).unwrap_or(0) + limits::HEADER_BYTES * 2;
+            unflushed += self.take_turn(sender).unwrap_or(0) + limits::HEADER_BYTES * 2;
             if unflushed >= UNFLUSHED_BYTES_MAX {
                 self.flush_dirty();
                 unflushed = 0;
@@ -56,71 +85,102 @@ impl Engine {
         }
     }
 
+    /// Gives a message its turn, if it is still worth sending and its receiver has room.
     /// Returns how many bytes were written.
-    fn write_turn(&mut self, key: Key) -> Option<usize> {
-        let (now, place) = (self.now, self.dequeue(key)?);
-        let (exchange, connection) = (self.exchanges.get_mut(&key)?, self.connections.get_mut(&key.0)?);
-        let (outgoing, kind) = (exchange.outgoing.as_mut()?, exchange.kind?);
+    fn take_turn(&mut self, sender: Sender) -> Option<usize> {
+        let key = match sender {
+            Sender::Call(number) => self.begin_call(number)?,
+            Sender::Exchange(key) => key,
+        };
+        self.dequeue(key);
+        let (exchange, connection) = (self.exchanges.get(&key)?, self.connections.get(&key.0)?);
+        let (now, outgoing) = (self.now, exchange.outgoing.as_ref()?);
         let (class, time_left) = (outgoing.class, exchange.expires - now);
-        if time_left.is_zero() {
-            self.abandon(key);
+
+        let delayed = exchange.call.is_none()
+            && outgoing.head.is_none()
+            && now - outgoing.made > limits::DEADLINE_MARGIN;
+        if delayed && time_left < connection.round_trip.floor() + self.link.up.delay(now, outgoing.body_bytes)
+        {
+            self.refuse(key, Refusal::TooLate);
             return None;
         }
-        let scheduled =
-            outgoing.body_bytes - outgoing.body.len() >= limits::UNSCHEDULED_BYTES[class as usize];
         // Pouring bytes at a silent peer only delays the others.
-        let held_up = connection.is_silent(now) && outgoing.body_bytes > limits::TURN_BYTES;
-        let wait = match (held_up, scheduled) {
-            (true, _) => limits::GRANT_PERIOD,
-            (false, true) => connection.shaper.wait(now),
-            (false, false) => Default::default(),
+        let wait = if connection.is_silent(now) && outgoing.body_bytes > limits::TURN_BYTES {
+            limits::GRANT_PERIOD
+        } else if outgoing.is_scheduled() {
+            connection.transfers.wait(now)
+        } else {
+            Duration::ZERO
         };
         if !wait.is_zero() {
-            self.enqueue(key, now + wait);
+            self.enqueue(key, Place::InLine(now + wait));
             return None;
         }
 
-        let head = outgoing.head.get_or_insert_with(|| {
-            let time_left_ms = time_left.min(limits::CALL_TIME).as_millis() as u32;
+        let guarded = self.deserves_parity(outgoing, connection, time_left);
+        let (ours, made) = (exchange.call.is_some(), outgoing.made);
+        let (bytes, outcome) = self.write(key, guarded)?;
+
+        self.mark_dirty(key.0);
+        match outcome {
+            Ok(true) if ours => self.exchanges.get_mut(&key)?.outgoing = None,
+            Ok(true) => drop(self.retire(key)),
+            // Transfers take turns; a call is finished before the next begins.
+            Ok(false) if class == Class::Bulk => self.enqueue(key, Place::InLine(now)),
+            Ok(false) => self.enqueue(key, Place::Ahead(made)),
+            Err(WriteError::Blocked) => {}
+            Err(_) => self.stopped(key),
+        }
+        self.queue.served(now, class, bytes + limits::HEADER_BYTES * 2);
+        Some(bytes)
+    }
+
+    fn deserves_parity(&self, outgoing: &Outgoing, connection: &Connection, time_left: Duration) -> bool {
+        let packets = outgoing.body_bytes.div_ceil(limits::QUIC_PACKET_BYTES - 50);
+        if outgoing.class == Class::Bulk {
+            return packets >= limits::PARITY_PACKETS_MIN && outgoing.body.len() <= limits::TURN_BYTES;
+        }
+        if self.time_through(outgoing.class, 0) > limits::PARITY_BACKLOG_MAX {
+            return packets >= limits::PARITY_GROUP / 2;
+        }
+        // Mending a loss each way takes three round trips in all.
+        packets >= limits::PARITY_PACKETS_MIN || connection.round_trip.usual() * 7 / 2 > time_left
+    }
+
+    /// Writes one turn's bytes. Returns how many, and whether they were the last.
+    fn write(&mut self, key: Key, guarded: bool) -> Option<(usize, Result<bool, WriteError>)> {
+        let (exchange, connection) = (self.exchanges.get_mut(&key)?, self.connections.get_mut(&key.0)?);
+        let (outgoing, kind) = (exchange.outgoing.as_mut()?, exchange.kind?);
+        let head = outgoing.head.take().unwrap_or_else(|| {
+            let time_left_ms = (exchange.expires - self.now).min(limits::CALL_TIME).as_millis() as u32;
             let request = Subject::Request { method: kind.method, time_left_ms };
             let subject = if exchange.call.is_some() { request } else { Subject::Reply };
-            encode(&Head { subject, stamp: self.touch.stamp(now), body_bytes: outgoing.body_bytes as u32 })
-                .into()
+            encode(&Head {
+                subject,
+                stamp: self.touch.stamp(self.now),
+                body_bytes: outgoing.body_bytes as u32,
+            })
+            .into()
         });
         // On a slow link a whole turn would fill the router's queue.
-        let turn_bytes = (self.link.up.rate() * limits::QUEUE.as_secs_f64()) as usize;
+        let granted = if outgoing.is_scheduled() { connection.transfers.rate() } else { f64::INFINITY };
+        let allowed = (self.link.up.rate().min(granted) * limits::QUEUE.as_secs_f64()) as usize;
         let turn_bytes =
-            turn_bytes.clamp(limits::QUIC_PACKET_BYTES, limits::TURN_BYTES).min(outgoing.body.len());
-        let mut pieces = [std::mem::take(head), outgoing.body.slice(..turn_bytes)];
+            allowed.clamp(limits::QUIC_PACKET_BYTES * 3, limits::TURN_BYTES).min(outgoing.body.len());
+        let mut pieces = [head, outgoing.body.slice(..turn_bytes)];
         let mut stream = connection.quic.send_stream(key.1);
         let written = stream.write_chunks(&mut pieces);
         let [head_left, turn_left] = pieces;
-        let blocked = written == Err(WriteError::Blocked);
         let bytes = turn_bytes - turn_left.len();
-        outgoing.body =
-            if bytes == outgoing.body.len() { Bytes::new() } else { outgoing.body.slice(bytes..) };
-        let done = head_left.is_empty() && outgoing.body.is_empty() && stream.finish().is_ok();
-        *head = head_left;
-
+        let last = head_left.is_empty() && bytes == outgoing.body.len() && stream.finish().is_ok();
+        if outgoing.is_scheduled() {
+            connection.transfers.sent(self.now, with_headers(bytes));
+        }
+        outgoing.head = Some(head_left);
+        outgoing.body.advance(bytes);
         connection.purpose = kind.purpose;
-        let packets = outgoing.body_bytes.div_ceil(limits::QUIC_PACKET_BYTES - 50);
-        // Mending a loss each way takes three round trips in all.
-        let no_time_to_mend = connection.round_trip.usual() * 7 / 2 > time_left;
-        connection.guarded |=
-            no_time_to_mend || packets >= limits::PARITY_PACKETS_MIN && (class != Class::Bulk || done);
-        if scheduled {
-            connection.shaper.charge(now, with_headers(bytes), connection.grant);
-        }
-        self.queue.served(class, bytes + limits::HEADER_BYTES * 2);
-        match (done, exchange.call) {
-            (true, Some(_)) => exchange.outgoing = None,
-            (true, None) => drop(self.retire(key)),
-            _ if blocked => {}
-            _ if written.is_err() => self.stopped(key),
-            // Transfers take turns; a call is finished before the next begins.
-            _ => self.enqueue(key, if class == Class::Bulk { now } else { place }),
-        }
-        self.mark_dirty(key.0);
-        Some(bytes)
+        connection.guarded |= guarded;
+        Some((bytes, written.map(|_| last)))
     }
 }

@@ -3,9 +3,9 @@
 
 use std::time::{Duration, Instant};
 
-use super::Shaper;
+use super::calendar::Calendar;
 use super::estimate::Estimate;
-use crate::limits::{BOOKING_SLACK, GRANT_SHARE_MIN, RATE_USED};
+use crate::limits::{GRANT_SHARE_MIN, RATE_USED};
 
 const SLOT: Duration = Duration::from_millis(32);
 const SLOTS: usize = 16;
@@ -17,7 +17,9 @@ const CONGESTED: Duration = Duration::from_millis(100);
 
 pub struct Downlink {
     estimate: Estimate,
-    bookings: Shaper,
+    calendar: Calendar,
+    /// When the last request that is being held back will leave.
+    held_until: Instant,
     /// Bytes that arrived, newest slot first: in all, and as part of granted transfers.
     arrived: [usize; SLOTS],
     granted: [usize; SLOTS],
@@ -39,7 +41,8 @@ impl Downlink {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: Estimate::default(),
-            bookings: Shaper::new(now),
+            calendar: Calendar::new(now),
+            held_until: now,
             arrived: [0; SLOTS],
             granted: [0; SLOTS],
             slot_ends: now + SLOT,
@@ -67,14 +70,33 @@ impl Downlink {
         self.second.late_acks += u32::from(queued > CONGESTED);
     }
 
-    /// How long a request has to wait for its reply to find room.
+    /// About how long a request would have to wait for its reply to find room.
     pub fn wait(&self, now: Instant) -> Duration {
-        self.bookings.queue(now).saturating_sub(BOOKING_SLACK)
+        self.held_until.saturating_duration_since(now)
     }
 
-    pub fn book(&mut self, now: Instant, bytes: usize) {
-        self.second.pressed |= !self.wait(now).is_zero();
-        self.bookings.charge(now, bytes, self.rate());
+    /// Books a reply that is a round trip away, and returns how long to hold its request back.
+    /// Books nothing if that is longer than `patience`.
+    pub fn book_reply(
+        &mut self,
+        now: Instant,
+        trip: Duration,
+        bytes: usize,
+        patience: Duration,
+    ) -> Option<Duration> {
+        let rate = self.rate();
+        let delay = self.calendar.delay(now, now + trip, bytes, rate);
+        self.second.pressed |= !delay.is_zero();
+        (delay <= patience).then(|| {
+            self.calendar.book(now, now + trip + delay, bytes, rate);
+            self.held_until = self.held_until.max(now + delay);
+            delay
+        })
+    }
+
+    /// A request has begun to arrive.
+    pub fn book_request(&mut self, now: Instant, bytes: usize) {
+        self.calendar.book(now, now, bytes, self.rate());
     }
 
     /// Bytes a second for each of so many senders of long messages.
@@ -90,7 +112,9 @@ impl Downlink {
     pub fn tick(&mut self) {
         let Second { bytes, best_rate, pressed, acks, late_acks } = std::mem::take(&mut self.second);
         if pressed && late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate {
-            self.estimate.trial(best_rate);
+            self.estimate.choked(best_rate);
+        } else {
+            self.estimate.coped();
         }
     }
 

@@ -1,37 +1,37 @@
 use crate::limits::{RATE_GUESS, RATE_MIN};
 
-/// Trials that must all fall short before the estimate falls.
-const TRIALS: usize = 4;
-
-/// A link's rate in bytes a second: the most that it was lately seen to carry.
+/// A link's rate in bytes a second.
 ///
-/// Every sample is a lower bound, so one is enough to raise the estimate. Only a trial, a second
-/// in which the link was offered all that the estimate allows, can lower it.
-pub struct Estimate([f64; TRIALS]);
+/// Every sample is a lower bound, so one is enough to raise the estimate. It falls only on
+/// evidence: two seconds running in which the link was offered all that it allows, and choked.
+pub struct Estimate {
+    rate: f64,
+    /// What the link carried in the last such trial, if it choked.
+    choked_at: Option<f64>,
+}
 
 impl Default for Estimate {
     fn default() -> Self {
-        Self([RATE_GUESS; TRIALS])
+        Self { rate: RATE_GUESS, choked_at: None }
     }
 }
 
 impl Estimate {
     pub fn rate(&self) -> f64 {
-        self.0.into_iter().fold(RATE_MIN, f64::max)
+        self.rate
     }
 
     pub fn sample(&mut self, rate: f64) {
-        self.0[0] = self.0[0].max(rate);
+        self.rate = self.rate.max(rate);
     }
 
-    pub fn trial(&mut self, rate: f64) {
-        let floor = self.rate() / 2.0;
-        self.0.rotate_right(1);
-        self.0[0] = rate.max(floor);
+    pub fn coped(&mut self) {
+        self.choked_at = None;
     }
 
-    /// A trial that overflowed the link, after which older samples don't count.
-    pub fn overflow(&mut self, rate: f64) {
-        self.0 = [rate.max(self.rate() / 2.0); TRIALS];
+    pub fn choked(&mut self, carried: f64) {
+        if let Some(before) = self.choked_at.replace(carried) {
+            self.rate = before.max(carried).clamp(self.rate / 8.0, self.rate).max(RATE_MIN);
+        }
     }
 }

@@ -1,23 +1,37 @@
 use std::time::{Duration, Instant};
 
-use crate::limits::ROUND_TRIP_GUESS;
+use crate::limits::{QUEUE, ROUND_TRIP_GUESS};
 
-/// Routes change, so the floor is the least of this period's samples and the last one's.
-const FLOOR_PERIOD: Duration = Duration::from_secs(20);
-/// Until then the floor itself may include a queue.
+/// The floor is reconsidered this often. A busy connection may go a whole period without meeting
+/// empty queues, so it then only creeps up, unless it is out by more than queues would explain.
+const PERIOD: Duration = Duration::from_secs(10);
+const CREEP: Duration = Duration::from_millis(2);
+const NEW_ROUTE: Duration = Duration::from_millis(150);
+/// Until then the floor may well include a peer's queue.
 const SAMPLES_TO_SETTLE: u8 = 4;
 
 /// One connection's round trip: what to expect, and what it is with empty queues.
 pub struct RoundTrip {
     usual: Duration,
-    floors: [Duration; 2],
-    floor_began: Instant,
+    floor: Duration,
+    /// The least of our own queues that a sample has stood in.
+    doubt: Duration,
+    period_began: Instant,
+    period_least: Duration,
     samples: u8,
 }
 
 impl RoundTrip {
     pub fn new(now: Instant) -> Self {
-        Self { usual: ROUND_TRIP_GUESS, floors: [Duration::MAX; 2], floor_began: now, samples: 0 }
+        let (guess, unknown) = (ROUND_TRIP_GUESS, Duration::MAX);
+        Self {
+            usual: guess,
+            floor: guess,
+            doubt: unknown,
+            period_began: now,
+            period_least: unknown,
+            samples: 0,
+        }
     }
 
     pub fn usual(&self) -> Duration {
@@ -25,29 +39,41 @@ impl RoundTrip {
     }
 
     pub fn floor(&self) -> Duration {
-        self.floors[0].min(self.floors[1]).min(self.usual)
+        self.floor
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.samples >= SAMPLES_TO_SETTLE
+    /// By how much the floor may be too high. A trainer calls its hosts in the same order every
+    /// round, so the last of them may never have been measured through an empty link.
+    pub fn floor_doubt(&self) -> Option<Duration> {
+        (self.samples >= SAMPLES_TO_SETTLE).then(|| self.doubt.saturating_sub(QUEUE))
     }
 
-    pub fn sample(&mut self, now: Instant, took: Duration) {
+    pub fn sample(&mut self, now: Instant, took: Duration, own_queue: Duration) {
+        if self.samples == 0 {
+            *self = Self { usual: took, floor: took, ..Self::new(now) };
+        }
         // A repeated packet makes a sample too long, but nothing makes one too short.
-        self.usual = match self.samples {
-            0 => took,
-            _ if took < self.usual => (self.usual + took) / 2,
-            _ => (self.usual * 3 + took.min(self.usual * 2)) / 4,
+        self.usual = match took < self.usual {
+            true => (self.usual + took) / 2,
+            false => (self.usual * 3 + took.min(self.usual * 2)) / 4,
         };
         self.samples = self.samples.saturating_add(1);
-        if now - self.floor_began > FLOOR_PERIOD {
-            (self.floors, self.floor_began) = ([took, self.floors[0]], now);
+        self.doubt = self.doubt.min(own_queue);
+        self.period_least = self.period_least.min(took);
+        self.floor = self.floor.min(took);
+        if now - self.period_began > PERIOD {
+            let least = std::mem::replace(&mut self.period_least, took);
+            self.period_began = now;
+            if least > self.floor + NEW_ROUTE {
+                (self.floor, self.samples) = (least, 1);
+            } else {
+                self.floor = least.min(self.floor + CREEP);
+            }
         }
-        self.floors[0] = self.floors[0].min(took);
     }
 
     /// After a change of route the next sample starts afresh.
     pub fn forget(&mut self) {
-        (self.floors, self.samples) = ([Duration::MAX; 2], 0);
+        self.samples = 0;
     }
 }

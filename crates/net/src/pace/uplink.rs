@@ -16,9 +16,12 @@ const SLOT: Duration = Duration::from_millis(16);
 const SLOTS: u64 = 256;
 const SLOTS_A_SECOND: u64 = 64;
 /// Short windows catch a probe; long ones are exact in spite of jitter.
-const WINDOWS: [u64; 3] = [6, 16, 48];
+const WINDOWS: [u64; 3] = [6, 16, 80];
 /// Added to every window, for the error in a shortest round trip.
-const MARGIN: Duration = Duration::from_millis(12);
+const MARGIN: Duration = Duration::from_millis(8);
+/// A queue that no packet in a whole second, to any peer, escaped is ours.
+const STANDING_QUEUE: Duration = Duration::from_millis(100);
+const TRIAL_BYTES_MIN: usize = 40_000;
 /// How often the bounds are worked out while the link is in demand.
 const REVIEW_SLOTS: u64 = 4;
 
@@ -39,9 +42,15 @@ struct Slot {
     sent: usize,
     /// Of `sent`, the bytes for which an acknowledgement is due.
     tracked: usize,
+    queue: Duration,
     acked: usize,
     /// By when the link had finished with all earlier slots.
     reached: Option<Instant>,
+    /// By when it had finished with this slot's acknowledged packets.
+    passed: Option<Instant>,
+    /// Some were acknowledged on a connection whose floor isn't known, so `passed` is no bound.
+    untimed: bool,
+    least_queued: Option<Duration>,
     /// More was waiting than the estimate allowed.
     pressed: bool,
 }
@@ -78,8 +87,17 @@ impl Uplink {
     }
 
     pub fn sent(&mut self, now: Instant, bytes: usize) {
+        let queue = self.shaper.queue(now);
         self.shaper.charge(now, bytes, self.rate());
-        self.slot_at(self.number(now)).sent += bytes;
+
+        let slot = self.slot_at(self.number(now));
+        slot.sent += bytes;
+        slot.queue = slot.queue.max(queue);
+    }
+
+    /// The longest that a packet sent at `time` can have waited in our link, if the estimate is no higher than the truth.
+    pub fn queue_at(&self, time: Instant) -> Duration {
+        self.slot(self.number(time)).queue
     }
 
     pub fn expect_ack(&mut self, now: Instant, quic_bytes: usize) {
@@ -102,7 +120,11 @@ impl Uplink {
         let slot = &mut self.slots[(number % SLOTS) as usize];
         if slot.number == number {
             slot.acked += quic_bytes + HEADER_BYTES;
-            slot.reached = [slot.reached, queued.map(|queued| sent + queued)].into_iter().flatten().min();
+            let left = queued.map(|queued| sent + queued);
+            slot.reached = slot.reached.into_iter().chain(left).min();
+            slot.passed = slot.passed.max(left);
+            slot.untimed |= left.is_none();
+            slot.least_queued = slot.least_queued.into_iter().chain(queued).min();
         }
         let in_demand = self.pressed.is_some_and(|pressed| current < pressed + SLOTS);
         if in_demand && current >= self.reviewed + REVIEW_SLOTS {
@@ -111,21 +133,27 @@ impl Uplink {
         }
     }
 
-    /// Call it once a second. It judges the second that ended two seconds ago.
-    pub fn tick(&mut self, now: Instant) {
-        let Some(first) = self.number(now).checked_sub(3 * SLOTS_A_SECOND) else { return };
+    /// Call it once a second. It judges the second that ended two seconds ago, and returns whether
+    /// the link has turned out to be slower than we thought.
+    pub fn tick(&mut self, now: Instant) -> bool {
+        let Some(first) = self.number(now).checked_sub(3 * SLOTS_A_SECOND) else { return false };
         let second = || (first..first + SLOTS_A_SECOND).map(|number| self.slot(number));
-        if (second().filter(|slot| slot.pressed).count() as u64) < SLOTS_A_SECOND * 3 / 4 {
-            return;
-        }
         let (tracked, acked) = second().fold((0, 0), |sum, slot| (sum.0 + slot.tracked, sum.1 + slot.acked));
-        let bound = self.best_bound(first, self.number(now));
-        match acked * 100 / tracked.max(1) {
-            // Cut off, which says nothing about the link's rate.
-            0..3 => {}
-            3..80 => self.estimate.overflow(bound),
-            _ => self.estimate.trial(bound),
+        // Next to nothing was sent, or we were cut off. Neither says anything about the rate.
+        if tracked < TRIAL_BYTES_MIN || acked * 30 < tracked {
+            return false;
         }
+        let pressed = second().filter(|slot| slot.pressed).count() as u64 >= SLOTS_A_SECOND * 3 / 4;
+        let standing = second().filter_map(|slot| slot.least_queued).min() > Some(STANDING_QUEUE);
+        let lossy = acked * 100 < tracked * 96;
+        // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
+        let before = self.estimate.rate();
+        if [pressed, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2 {
+            self.estimate.choked(self.best_bound(first, first + SLOTS_A_SECOND));
+        } else {
+            self.estimate.coped();
+        }
+        self.estimate.rate() < before * 0.9
     }
 
     /// The best lower bound from windows that end in these slots.
@@ -135,17 +163,22 @@ impl Uplink {
         let mut best = 0.0;
         for number in start..=last {
             let slot = self.slot(number);
-            let total = delivered_before[(number - start) as usize];
-            if let Some(reached) = slot.reached.filter(|_| number >= first) {
-                for begin in WINDOWS.iter().filter_map(|window| number.checked_sub(*window)) {
-                    let bytes = total - delivered_before[(begin - start) as usize];
-                    let began = self.origin + Duration::from_micros(SLOT.as_micros() as u64 * begin);
-                    best = f64::max(best, bytes / (reached - began + MARGIN).as_secs_f64());
-                }
-            }
             // Acknowledgements, parity and relayed packets are taken to fare as the others did.
             let share = if slot.tracked == 0 { 1.0 } else { slot.acked as f64 / slot.tracked as f64 };
-            delivered_before.push(total + slot.sent as f64 * share.min(1.0));
+            let before = delivered_before[(number - start) as usize];
+            let through = before + slot.sent as f64 * share.min(1.0);
+            delivered_before.push(through);
+            if number < first {
+                continue;
+            }
+            for begin in WINDOWS.iter().filter_map(|window| number.checked_sub(*window)) {
+                let began = self.origin + Duration::from_micros(SLOT.as_micros() as u64 * begin);
+                for (total, by) in [(before, slot.reached), (through, slot.passed.filter(|_| !slot.untimed))]
+                {
+                    let bytes = total - delivered_before[(begin - start) as usize];
+                    best = by.map_or(best, |by| f64::max(best, bytes / (by - began + MARGIN).as_secs_f64()));
+                }
+            }
         }
         best
     }

@@ -21,14 +21,14 @@ pub struct News {
     /// When each newly acknowledged packet was sent, and its size.
     pub acked: Vec<(Instant, usize)>,
     pub all_acked: bool,
-    pub lost: bool,
+    pub lost_bytes: usize,
 }
 
 impl Feedback {
     /// Swaps buffers with `news`, so that neither is allocated again.
     pub fn take(&self, news: &mut News) {
         news.acked.clear();
-        (news.all_acked, news.lost) = (false, false);
+        (news.all_acked, news.lost_bytes) = (false, 0);
         std::mem::swap(news, &mut self.0.lock());
     }
 }
@@ -48,8 +48,8 @@ impl Controller for Feedback {
         self.0.lock().all_acked = in_flight == 0;
     }
 
-    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {
-        self.0.lock().lost = true;
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
+        self.0.lock().lost_bytes += lost_bytes as usize;
     }
 
     fn on_mtu_update(&mut self, _: u16) {}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use hivemesh_links::Nat;
 use hivemesh_net::{CallError, Class, Identity, Net, NetConfig, Purpose, Rpc};
 use hivemesh_testbed::{Machine, Testbed};
 use serde::{Deserialize, Serialize};
@@ -121,4 +122,28 @@ pub fn pair(bed: &Testbed) -> (Node, Node) {
     let (a, b) = (Node::new(bed), Node::new(bed));
     a.learn(&b);
     (a, b)
+}
+
+/// Joins the way that a volunteer does: by dialling addresses.
+pub async fn join_through(bed: &Testbed, nat: Nat, members: &[Node]) -> Node {
+    let machine = bed.machine();
+    machine.set_nat(nat);
+    let node = Node::boot(bed, machine, |_| {});
+    for member in members {
+        let deadline = node.net.world().now() + s(10.0);
+        assert_eq!(node.net.dial(member.machine.address(), deadline).await, Ok(member.net.id()));
+    }
+    node
+}
+
+/// A settled swarm: 35% reachable, 10% behind symmetric routers and the rest behind ordinary ones.
+pub async fn neighbourhood(bed: &Testbed, count: usize) -> Vec<Node> {
+    let mut swarm = nodes(bed, count * 35 / 100);
+    swarm[0].meet(&swarm[1..]).await;
+    let kinds =
+        (swarm.len()..count).map(|index| if index % 7 == 0 { Nat::Symmetric } else { Nat::PortRestricted });
+    let hidden = futures::future::join_all(kinds.map(|nat| join_through(bed, nat, &swarm))).await;
+    swarm.extend(hidden);
+    bed.sleep(s(15.0)).await;
+    swarm
 }

@@ -1,0 +1,246 @@
+//! Prints the figures in the journal's entries on the transport. All but `cpu` are on virtual time.
+//!
+//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|bytes|routers|cpu]`
+
+mod cpu;
+#[allow(dead_code, reason = "shared with the tests")]
+#[path = "../../tests/net/support.rs"]
+mod support;
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use hivemesh_net::CallError;
+use hivemesh_testbed::{Links, run};
+
+use support::*;
+
+fn main() {
+    let wanted: Vec<_> = std::env::args().skip(1).collect();
+    let measures: [(&str, fn()); 7] = [
+        ("tails", tails),
+        ("bulk", bulk),
+        ("rounds", rounds),
+        ("mixed", mixed),
+        ("bytes", bytes),
+        ("routers", routers),
+        ("cpu", cpu::measure),
+    ];
+    for (name, measure) in measures {
+        if wanted.is_empty() || wanted.iter().any(|wanted| wanted == name) {
+            println!("{name}");
+            measure();
+        }
+    }
+}
+
+fn summary(outcomes: &[Result<Duration, CallError>]) -> String {
+    let mut took: Vec<_> = outcomes.iter().flatten().map(Duration::as_secs_f64).collect();
+    took.sort_by(f64::total_cmp);
+    let at = |share: f64| took.get((took.len() as f64 * share) as usize).copied().unwrap_or(f64::NAN);
+    let busy = outcomes.iter().filter(|outcome| **outcome == Err(CallError::Busy)).count();
+    eprintln!("{:?}", outcomes.iter().filter_map(|o| o.err()).take(4).collect::<Vec<_>>());
+    let (all, failed) = (outcomes.len(), outcomes.len() - took.len() - busy);
+    let [p50, p95, p99] = [0.5, 0.95, 0.99].map(at);
+    format!("p50 {p50:.2} p95 {p95:.2} p99 {p99:.2} s; of {all}, {busy} refused and {failed} failed")
+}
+
+/// Calls at the worst round trip and loss that we plan for.
+fn tails() {
+    let worst = || Links { rtt_ms: 1000.0..=1000.0, loss: 0.01, ..Links::HOME };
+    for bytes in [300, 3000, 32_000, 130_000, 300_000] {
+        let story = |seed, calls| {
+            run(seed, |bed| async move {
+                bed.set_links(worst());
+                let (a, b) = pair(&bed);
+                let mut outcomes = Vec::new();
+                for _ in 0..calls {
+                    outcomes.push(a.echo::<CALL>(&b, bytes, bytes, DEADLINE).await);
+                    bed.sleep(s(0.3)).await;
+                }
+                outcomes
+            })
+        };
+        let warm: Vec<_> = (0..10).flat_map(|seed| story(seed, 201).split_off(1)).collect();
+        println!("  {bytes:>6} B warm: {}", summary(&warm));
+        if bytes <= 3000 {
+            println!(
+                "  {bytes:>6} B cold: {}",
+                summary(&(0..1000).flat_map(|seed| story(seed, 1)).collect::<Vec<_>>())
+            );
+        }
+    }
+}
+
+/// Three transfers of 6 MB in a row, from a cold start.
+fn bulk() {
+    for (up, down, rtt_ms) in [
+        (20., 20., 500.),
+        (50., 10., 500.),
+        (10., 50., 500.),
+        (50., 50., 1000.),
+        (2., 50., 100.),
+        (50., 2., 100.),
+    ] {
+        run(1, |bed| async move {
+            bed.set_links(Links { rtt_ms: rtt_ms..=rtt_ms, loss: 0.01, ..Links::HOME });
+            let (a, b) = pair(&bed);
+            a.machine.set_mbps(up, 50.0);
+            b.machine.set_mbps(50.0, down);
+            print!("  {up} to {down} Mbps, {rtt_ms} ms:");
+            for _ in 0..3 {
+                print!(" {:.1?}", a.echo::<BULK>(&b, 6_000_000, 0, s(120.0)).await);
+            }
+            let [up, down] =
+                [a.net.uplink_bytes_per_s(), b.net.downlink_bytes_per_s()].map(|rate| rate as f64 / 125e3);
+            println!(
+                "; sent {:.2}x; believes {up:.1} up, {down:.1} down",
+                a.machine.sent_bytes() as f64 / 18e6
+            );
+        });
+    }
+}
+
+/// One trainer's rounds: a message to every host at once.
+fn rounds() {
+    for (hosts, bytes, mbps) in [
+        (64, 1000, 20.),
+        (64, 3000, 20.),
+        (64, 10_000, 20.),
+        (1000, 300, 20.),
+        (16, 130_000, 12.),
+        (16, 130_000, 45.),
+    ] {
+        run(1, |bed| async move {
+            let (trainer, hosts) = (Node::new(&bed), nodes(&bed, hosts));
+            trainer.machine.set_mbps(mbps, mbps);
+            hosts.iter().for_each(|host| trainer.learn(host));
+            println!(
+                "  first calls {}",
+                summary(
+                    &join_all(hosts.iter().map(|host| trainer.echo::<CALL>(host, 300, 300, s(60.0)))).await
+                )
+            );
+            let before = trainer.machine.sent_bytes();
+            let (mut calls, mut rounds) = (Vec::new(), Vec::new());
+            for _ in 0..50 {
+                let began = bed.now();
+                calls.extend(
+                    join_all(hosts.iter().map(|host| trainer.echo::<CALL>(host, bytes, bytes, DEADLINE)))
+                        .await,
+                );
+                rounds.push(Ok(bed.now() - began));
+            }
+            let sent = (trainer.machine.sent_bytes() - before) as f64 / (calls.len() * bytes) as f64;
+            let up = trainer.net.uplink_bytes_per_s() as f64 / 125e3;
+            println!("  {} x {bytes} B at {mbps} Mbps: sent {sent:.2}x; believes {up:.1} up", hosts.len());
+            println!("    calls  {}\n    rounds {}", summary(&calls), summary(&rounds));
+        });
+    }
+}
+
+/// Like `full-size`: 16 nodes that all train and host, while each sends a save every 10 s.
+fn mixed() {
+    run(1, |bed| async move {
+        let swarm = nodes(&bed, 16);
+        let others = |index: usize| [&swarm[index + 1..], &swarm[..index]].concat();
+        join_all((0..16).map(async |index| swarm[index].meet(&others(index)).await)).await;
+        let end = bed.now() + s(90.0);
+        let lives = (0..16).map(async |index| {
+            let (node, peers) = (&swarm[index], others(index));
+            let (mut calls, mut saves, mut pings) = (Vec::new(), Vec::new(), Vec::new());
+            let train = async {
+                while bed.now() < end {
+                    let round =
+                        join_all(peers.iter().map(|peer| node.echo::<CALL>(peer, 65_000, 65_000, DEADLINE)));
+                    calls.extend(join(round, bed.sleep(s(2.0))).await.0);
+                }
+            };
+            let save = async {
+                while bed.now() < end {
+                    let save = node.echo::<BULK>(&peers[saves.len() % 15], 3_000_000, 0, s(100.0));
+                    saves.push(join(save, bed.sleep(s(10.0))).await.0);
+                }
+            };
+            let ping = async {
+                while bed.now() < end {
+                    let peer = &peers[pings.len() % 15];
+                    let took = node.echo::<CONTROL>(peer, 100, 100, DEADLINE).await;
+                    pings.push(took.map(|took| took - bed.round_trip(&node.machine, &peer.machine)));
+                }
+            };
+            join(join(train, save), ping).await;
+            [calls, saves, pings]
+        });
+        let lives = join_all(lives).await;
+        for (kind, name) in ["calls", "saves", "control, less its round trip"].into_iter().enumerate() {
+            println!(
+                "  {name}: {}",
+                summary(&lives.iter().flat_map(|life| life[kind].clone()).collect::<Vec<_>>())
+            );
+        }
+        for Node { machine, net, .. } in &swarm {
+            let (access, up, down) = (machine.access(), net.uplink_bytes_per_s(), net.downlink_bytes_per_s());
+            let sent = machine.sent_bytes() as f64 / 90.0 / 125e3;
+            let [up, down] = [up, down].map(|rate| rate as f64 / 125e3);
+            println!(
+                "  up {:.1} (believes {up:.1}, sent {sent:.1}), down {:.1} ({down:.1})",
+                access.up_mbps, access.down_mbps
+            );
+        }
+    });
+}
+
+/// Wire bytes, both ways together.
+fn bytes() {
+    run(1, |bed| async move {
+        bed.set_links(Links::steady(500.0));
+        let (a, b) = pair(&bed);
+        let sent = || a.machine.sent_bytes() + b.machine.sent_bytes();
+        bed.sleep(s(1.0)).await;
+        a.net.warm(b.net.id());
+        bed.sleep(s(10.0)).await;
+        println!("  a first connection, with its reachability tests: {}", sent());
+        for bytes in [100, 1000, 2500, 5000, 130_000] {
+            let before = sent();
+            for _ in 0..100 {
+                a.echo::<CALL>(&b, bytes, bytes, DEADLINE).await.expect("nothing is lost");
+                bed.sleep(s(0.7)).await;
+            }
+            println!("  a call of {bytes} each way: {} more", (sent() - before) / 100 - 2 * bytes as u64);
+        }
+        let before = sent();
+        bed.sleep(s(200.0)).await;
+        println!("  200 idle seconds: {}", sent() - before);
+    });
+}
+
+/// Calls between every two kinds of router, in the mix of `routers.toml`.
+fn routers() {
+    run(1, |bed| async move {
+        let swarm = neighbourhood(&bed, 40).await;
+        let mut by_kinds = std::collections::BTreeMap::<_, [Vec<_>; 2]>::new();
+        let pairs =
+            swarm.iter().enumerate().flat_map(|(index, a)| swarm[index + 1..].iter().map(move |b| (a, b)));
+        let stories = pairs.map(async |(a, b)| {
+            a.learn(b);
+            let cold = a.call(b).await;
+            bed.sleep(s(100.0)).await;
+            a.net.warm(b.net.id());
+            bed.sleep(s(100.0)).await;
+            let mut kinds = [a, b].map(|node| format!("{:?}", node.machine.access().nat));
+            kinds.sort();
+            ((kinds, a.net.is_relayed(b.net.id())), [cold, a.call(b).await])
+        });
+        for (kinds, outcomes) in join_all(stories).await {
+            by_kinds.entry(kinds).or_default().iter_mut().zip(outcomes).for_each(|(all, one)| all.push(one));
+        }
+        for ((kinds, relayed), [cold, warm]) in by_kinds {
+            println!(
+                "  {kinds:?}, relayed {relayed}\n    cold {}\n    warm {}",
+                summary(&cold),
+                summary(&warm)
+            );
+        }
+    });
+}

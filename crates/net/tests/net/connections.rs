@@ -1,0 +1,129 @@
+use futures::future::{join, join_all};
+use hivemesh_net::CallError;
+use hivemesh_testbed::{Links, run};
+
+use crate::support::*;
+
+#[test]
+fn dials_that_cross_lose_no_call_and_then_fall_quiet() {
+    run(1, |bed| async move {
+        bed.set_links(Links::steady(300.0));
+        let (a, b) = pair(&bed);
+        b.learn(&a);
+        for _ in 0..40 {
+            let (there, back) = join(a.call(&b), b.call(&a)).await;
+            assert!(there.unwrap() < s(0.65) && back.unwrap() < s(0.65));
+        }
+        assert_eq!((a.net.connections(), b.net.connections()), (1, 1));
+        bed.sleep(s(2.0)).await;
+        let sent = a.machine.sent_bytes() + b.machine.sent_bytes();
+        bed.sleep(s(45.0)).await;
+        assert_eq!(a.machine.sent_bytes() + b.machine.sent_bytes(), sent, "an idle connection is free");
+    });
+}
+
+#[test]
+fn a_restarted_peer_answers_the_very_next_call_whichever_side_had_dialled() {
+    run(2, |bed| async move {
+        bed.set_links(Links::steady(300.0));
+        let (a, b) = pair(&bed);
+        a.meet(std::slice::from_ref(&b)).await;
+        let b = b.restart();
+        assert!(a.call(&b).await.unwrap() < s(0.95), "a reset, a handshake and the call");
+        bed.sleep(s(1.0)).await;
+        let a = a.restart();
+        assert!(b.call(&a).await.unwrap() < s(0.95));
+    });
+}
+
+#[test]
+fn a_peer_that_returns_with_a_new_address_and_an_earlier_calendar_outranks_its_old_contact() {
+    run(3, |bed| async move {
+        let (a, b) = pair(&bed);
+        a.meet(std::slice::from_ref(&b)).await;
+        let old = b.net.contact();
+        b.machine.kill();
+        b.machine.change_address();
+        b.machine.set_clock(-900.0, 0.0);
+        let b = b.restart();
+        assert!(b.net.contact().sequence() < old.sequence());
+        b.meet(std::slice::from_ref(&a)).await;
+        assert!(a.net.learn(old));
+        assert_eq!(a.net.contact_of(b.net.id()).unwrap().address(), Some(b.machine.address()));
+        a.call(&b).await.unwrap();
+    });
+}
+
+#[test]
+fn a_dead_peer_is_silent_within_three_round_trips_until_it_speaks() {
+    run(4, |bed| async move {
+        bed.set_links(Links::steady(400.0));
+        let (a, b) = pair(&bed);
+        a.meet(std::slice::from_ref(&b)).await;
+        b.machine.kill();
+        bed.sleep(s(5.0)).await;
+        let silent_after = async |wait| {
+            bed.sleep(s(wait)).await;
+            a.net.is_silent(b.net.id())
+        };
+        let (outcome, silent) = join(a.call(&b), silent_after(1.4)).await;
+        assert_eq!((outcome, silent), (Err(CallError::Timeout), true));
+        assert!(silent_after(30.0).await && !a.net.is_connected(b.net.id()));
+
+        b.restart().meet(std::slice::from_ref(&a)).await;
+        assert!(!a.net.is_silent(b.net.id()));
+    });
+}
+
+#[test]
+fn calls_work_as_soon_as_a_partition_heals() {
+    for cut_s in [4.0, 15.0, 45.0] {
+        run(5, |bed| async move {
+            let (a, b) = pair(&bed);
+            a.meet(std::slice::from_ref(&b)).await;
+            bed.partition(&[&a.machine], &[&b.machine]);
+            let healed = bed.now() + s(cut_s);
+            while bed.now() < healed {
+                assert!(join(a.call(&b), b.call(&a)).await.0.is_err());
+            }
+            bed.heal();
+            let (there, back) =
+                join(a.echo::<CALL>(&b, 50_000, 9, s(4.0)), b.echo::<CALL>(&a, 9, 9, s(4.0))).await;
+            assert!(there.is_ok() && back.is_ok(), "after {cut_s} s: {there:?}, {back:?}");
+        });
+    }
+}
+
+#[test]
+fn the_longest_idle_connection_makes_way_for_a_new_one() {
+    run(6, |bed| async move {
+        let hub = Node::boot(&bed, bed.machine(), |config| config.connections_max = 4);
+        let others = nodes(&bed, 10);
+        for other in &others {
+            other.meet(std::slice::from_ref(&hub)).await;
+            hub.call(&others[0]).await.unwrap();
+            assert!(hub.net.connections() <= 4);
+        }
+        assert!(hub.net.is_connected(others[0].net.id()) && !hub.net.is_connected(others[1].net.id()));
+        others[1].call(&hub).await.unwrap();
+    });
+}
+
+#[test]
+fn warmed_connections_come_quickly_and_outlast_those_made_for_an_errand() {
+    run(7, |bed| async move {
+        let (trainer, errand) = pair(&bed);
+        let hosts = nodes(&bed, 300);
+        trainer.call(&errand).await.unwrap();
+        for host in &hosts {
+            trainer.learn(host);
+            trainer.net.warm(host.net.id());
+        }
+        bed.sleep(s(8.0)).await;
+        assert_eq!(trainer.net.peers().len(), 301);
+        bed.sleep(s(120.0)).await;
+        assert_eq!(trainer.net.peers().len(), 300);
+        assert!(join_all(hosts.iter().map(|host| trainer.call(host))).await.iter().all(Result::is_ok));
+        assert_eq!(trainer.machine.tasks(), 1);
+    });
+}

@@ -1,0 +1,151 @@
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use hivemesh_net::{CallError, Class};
+use hivemesh_testbed::{Links, Testbed, run};
+
+use crate::support::*;
+
+fn lossy(rtt_ms: f64) -> Links {
+    Links { rtt_ms: rtt_ms..=rtt_ms, loss: 0.01, ..Links::HOME }
+}
+
+fn mbps(bytes_per_s: u64) -> f64 {
+    bytes_per_s as f64 / 125_000.0
+}
+
+/// How much longer than the bare round trip small calls take, in order, over `seconds`.
+async fn delays<const CLASS: u8>(bed: &Testbed, from: &Node, to: &Node, seconds: f64) -> Vec<Duration> {
+    let (end, mut delays) = (bed.now() + s(seconds), Vec::new());
+    while bed.now() < end {
+        let took = from.echo::<CLASS>(to, 200, 200, DEADLINE).await.unwrap();
+        delays.push(took - bed.round_trip(&from.machine, &to.machine));
+    }
+    delays.sort();
+    delays
+}
+
+#[test]
+fn calls_meet_their_deadline_at_the_worst_round_trip_and_loss() {
+    for bytes in [300, 32_000] {
+        run(1, |bed| async move {
+            bed.set_links(lossy(1000.0));
+            let (a, b) = pair(&bed);
+            let mut failed = 0;
+            for _ in 0..400 {
+                failed += usize::from(a.echo::<CALL>(&b, bytes, bytes, DEADLINE).await.is_err());
+            }
+            assert!(failed <= 2, "{failed} calls of {bytes} bytes failed");
+        });
+    }
+}
+
+#[test]
+fn a_fan_out_that_would_flood_the_uplink_is_paced_into_its_deadline() {
+    run(2, |bed| async move {
+        let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 150));
+        trainer.machine.set_mbps(10.0, 10.0);
+        trainer.meet(&hosts).await;
+        let outcomes =
+            join_all(hosts.iter().map(|host| trainer.echo::<CALL>(host, 8000, 8000, DEADLINE))).await;
+        assert!(outcomes.iter().flatten().count() >= 148);
+    });
+}
+
+#[test]
+fn a_long_transfer_fills_the_slower_link_and_keeps_its_queue_short() {
+    for (up, down) in [(20.0, 50.0), (50.0, 20.0), (4.0, 50.0), (50.0, 4.0)] {
+        run(3, |bed| async move {
+            bed.set_links(lossy(300.0));
+            let (a, b) = pair(&bed);
+            a.machine.set_mbps(up, 50.0);
+            b.machine.set_mbps(50.0, down);
+            let bytes = (f64::min(up, down) * 125_000.0 * 12.0) as usize;
+            a.echo::<BULK>(&b, bytes, 0, s(30.0)).await.unwrap();
+
+            let (took, delays) =
+                join(a.echo::<BULK>(&b, bytes, 0, s(30.0)), delays::<CALL>(&bed, &a, &b, 12.0)).await;
+            assert!(took.unwrap() < s(12.0 / 0.75), "{up} to {down} Mbps: {took:?}");
+            assert!(delays[delays.len() / 2] < s(0.12), "{up} to {down} Mbps: {delays:?}");
+        });
+    }
+}
+
+#[test]
+fn the_uplink_is_learned_and_followed_down_and_up() {
+    run(4, |bed| async move {
+        let (node, peers) = (Node::new(&bed), nodes(&bed, 8));
+        node.meet(&peers).await;
+        for rate in [40.0, 8.0, 25.0] {
+            node.machine.set_mbps(rate, 50.0);
+            bed.within(
+                s(12.0),
+                join_all(peers.iter().map(|peer| node.echo::<BULK>(peer, 20 << 20, 0, s(600.0)))),
+            )
+            .await;
+            let believed = mbps(node.net.uplink_bytes_per_s());
+            assert!((0.85..1.05).contains(&(believed / rate)), "believes {believed} of {rate} Mbps");
+        }
+    });
+}
+
+#[test]
+fn an_overloaded_link_refuses_at_once_and_starves_no_class() {
+    run(5, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let (a, b) = pair(&bed);
+        a.machine.set_mbps(10.0, 50.0);
+        a.meet(std::slice::from_ref(&b)).await;
+        let flood = join_all((0..2000).map(async |index| {
+            bed.sleep(s(f64::from(index) / 100.0)).await;
+            a.echo::<CALL>(&b, 30_000, 0, DEADLINE).await
+        }));
+        let others = async {
+            bed.sleep(s(5.0)).await;
+            assert!(a.net.backlog(Class::Call) > s(2.0) && a.net.backlog(Class::Control) < s(0.15));
+            join(a.echo::<BULK>(&b, 1_000_000, 0, s(10.0)), delays::<CONTROL>(&bed, &a, &b, 10.0)).await
+        };
+        let (calls, (bulk, control)) = join(flood, others).await;
+        let count = |error| calls.iter().filter(|outcome| outcome.err() == error).count();
+        let (answered, refused, late) =
+            (count(None), count(Some(CallError::Busy)), count(Some(CallError::Timeout)));
+        assert!(answered > 650 && refused > 10 * late, "{answered} answered, {refused} refused, {late} late");
+        assert!(bulk.is_ok() && control[control.len() - 1] < s(0.3), "{bulk:?} {control:?}");
+    });
+}
+
+#[test]
+fn short_replies_leave_promptly_while_a_storm_asks_for_more_than_the_uplink_has() {
+    run(6, |bed| async move {
+        let (host, clients) = (Node::new(&bed), nodes(&bed, 9));
+        host.machine.set_mbps(10.0, 45.0);
+        host.meet(&clients).await;
+        let storm = join_all((0..18_000).map(async |index| {
+            bed.sleep(s(index as f64 / 1800.0)).await;
+            clients[1 + index % 8].echo::<CALL>(&host, 2100, 2100, DEADLINE).await
+        }));
+        let short = async {
+            let mut slow = 0;
+            for _ in 0..100 {
+                let took =
+                    join(clients[0].echo::<CALL>(&host, 2100, 20, DEADLINE), bed.sleep(s(0.1))).await.0;
+                slow +=
+                    usize::from(took.unwrap() > bed.round_trip(&host.machine, &clients[0].machine) + s(0.3));
+            }
+            slow
+        };
+        let (storm, slow) = join(storm, short).await;
+        assert!(slow <= 5, "{slow} were slow");
+        assert!(storm.iter().flatten().count() > 4000, "{} answered", storm.iter().flatten().count());
+    });
+}
+
+#[test]
+fn the_upload_limit_holds() {
+    run(7, |bed| async move {
+        let (a, b) = pair(&bed);
+        a.net.set_upload_limit(Some(100_000));
+        bed.within(s(30.0), a.echo::<BULK>(&b, 9_000_000, 0, s(600.0))).await;
+        assert!((2_700_000..3_050_000).contains(&a.machine.sent_bytes()), "{}", a.machine.sent_bytes());
+    });
+}

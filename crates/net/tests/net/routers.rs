@@ -1,0 +1,130 @@
+use futures::future::{join, join_all};
+use hivemesh_links::Nat;
+use hivemesh_net::Reachability;
+use hivemesh_testbed::{Links, Testbed, run};
+
+use crate::support::*;
+
+const KINDS: [Nat; 3] = [Nat::Open, Nat::PortRestricted, Nat::Symmetric];
+
+/// Three reachable nodes, and two more that have met only those, and have each other's contact.
+async fn two_behind(bed: &Testbed, one: Nat, other: Nat) -> (Vec<Node>, Node, Node) {
+    let open = nodes(bed, 3);
+    open[0].meet(&open[1..]).await;
+    let (a, b) = join(join_through(bed, one, &open), join_through(bed, other, &open)).await;
+    bed.sleep(s(10.0)).await;
+    a.learn(&b);
+    b.learn(&a);
+    (open, a, b)
+}
+
+/// How long until calls succeed both ways.
+async fn time_to_heal(bed: &Testbed, a: &Node, b: &Node) -> std::time::Duration {
+    let began = bed.now();
+    while !matches!(join(a.call(b), b.call(a)).await, (Ok(_), Ok(_))) && bed.now() < began + s(60.0) {}
+    bed.now() - began
+}
+
+#[test]
+fn a_node_learns_its_public_address_and_its_kind_of_router() {
+    run(1, |bed| async move {
+        let (_open, restricted, symmetric) = two_behind(&bed, Nat::PortRestricted, Nat::Symmetric).await;
+        assert_eq!(restricted.net.reachability(), Reachability::BehindNat { symmetric: false, relays: 2 });
+        assert_eq!(symmetric.net.reachability(), Reachability::BehindNat { symmetric: true, relays: 2 });
+        for node in [restricted, symmetric] {
+            assert_eq!(node.net.contact().address().unwrap().ip(), node.machine.address().ip());
+            assert!(!node.net.contact().is_open());
+        }
+    });
+}
+
+#[test]
+fn any_two_routers_connect_and_stay_connected_directly_where_they_can() {
+    for (one, other) in KINDS.into_iter().flat_map(|one| KINDS.map(|other| (one, other))) {
+        run(2, |bed| async move {
+            let (_open, a, b) = two_behind(&bed, one, other).await;
+            a.net.warm(b.net.id());
+            // Long enough for every idle mapping to expire.
+            bed.sleep(s(100.0)).await;
+            b.echo::<CALL>(&a, 20_000, 20_000, DEADLINE).await.unwrap();
+            let unpunchable = [one, other].contains(&Nat::Symmetric) && ![one, other].contains(&Nat::Open);
+            let relayed = (a.net.is_relayed(b.net.id()), b.net.is_relayed(a.net.id()));
+            assert_eq!(relayed, (unpunchable, unpunchable), "{one:?} to {other:?}");
+        });
+    }
+}
+
+#[test]
+fn a_new_client_behind_a_router_reaches_a_host_behind_another_in_one_relayed_handshake() {
+    run(3, |bed| async move {
+        bed.set_links(Links::steady(1000.0));
+        let (_open, host, _) = two_behind(&bed, Nat::PortRestricted, Nat::Open).await;
+        let machine = bed.machine();
+        machine.set_nat(Nat::PortRestricted);
+        let client = Node::boot(&bed, machine, |config| config.listens = false);
+        client.learn(&host);
+        assert!(client.call(&host).await.unwrap() < s(2.6), "three legs to connect, two to call");
+    });
+}
+
+#[test]
+fn a_change_of_address_heals_by_itself() {
+    for (one, other) in KINDS.into_iter().flat_map(|one| KINDS.map(|other| (one, other))) {
+        run(4, |bed| async move {
+            bed.set_links(Links { rtt_ms: 100.0..=600.0, ..Links::HOME });
+            let (open, a, b) = two_behind(&bed, one, other).await;
+            a.meet(std::slice::from_ref(&b)).await;
+            a.machine.change_address();
+            let took = time_to_heal(&bed, &a, &b).await;
+            assert!(took < s(12.0), "{one:?} moved away from {other:?}: {took:?}");
+
+            bed.sleep(s(10.0)).await;
+            assert_eq!(a.net.contact().address().unwrap().ip(), a.machine.address().ip());
+            let newcomer = join_through(&bed, Nat::Open, &open[..1]).await;
+            newcomer.meet(&[a]).await;
+        });
+    }
+}
+
+#[test]
+fn a_relayed_connection_outlives_each_of_its_relays() {
+    for survivor in 0..3 {
+        run(5, |bed| async move {
+            bed.set_links(Links { rtt_ms: 100.0..=600.0, ..Links::HOME });
+            let (open, a, b) = two_behind(&bed, Nat::Symmetric, Nat::Symmetric).await;
+            a.meet(std::slice::from_ref(&b)).await;
+            for victim in [1, 2].map(|step| &open[(survivor + step) % 3]) {
+                victim.machine.kill();
+                let took = time_to_heal(&bed, &a, &b).await;
+                assert!(took < s(8.0), "{took:?}");
+                bed.sleep(s(15.0)).await;
+            }
+            assert_eq!(a.net.reachability(), Reachability::BehindNat { symmetric: true, relays: 1 });
+        });
+    }
+}
+
+#[test]
+fn a_relay_keeps_to_its_budget_and_a_transfer_still_gets_through() {
+    run(6, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let (open, a, b) = two_behind(&bed, Nat::Symmetric, Nat::Symmetric).await;
+        open.iter().for_each(|relay| relay.machine.set_mbps(10.0, 50.0));
+        let took = a.echo::<BULK>(&b, 6_000_000, 0, s(30.0)).await.unwrap();
+        let relayed = open.iter().map(|relay| relay.machine.sent_bytes()).max().unwrap();
+        assert!(relayed as f64 / took.as_secs_f64() < 0.45 * 1_250_000.0);
+        assert!(a.machine.sent_bytes() < 9_000_000, "{} sent", a.machine.sent_bytes());
+    });
+}
+
+#[test]
+fn everyone_in_a_mixed_swarm_can_call_everyone() {
+    run(7, |bed| async move {
+        let swarm = neighbourhood(&bed, 20).await;
+        let meetings = swarm.iter().enumerate().map(async |(index, node)| {
+            node.meet(&[&swarm[..index], &swarm[index + 1..]].concat()).await;
+        });
+        join_all(meetings).await;
+        assert!(swarm.iter().all(|node| node.net.peers().len() == 19));
+    });
+}

@@ -1,0 +1,108 @@
+use std::sync::Arc;
+
+use futures::future::{join, join_all};
+use hivemesh_testbed::{Links, Testbed, run};
+use parking_lot::Mutex;
+
+use crate::support::*;
+
+/// Has each of `callers` call `node` twice a second, for good.
+fn keep_calling(bed: &Testbed, callers: &[Node], node: &Node) {
+    for caller in callers {
+        let (bed, caller, node) = (bed.clone(), caller.clone(), node.clone());
+        drop(bed.clone().spawn(async move {
+            loop {
+                let (caller, node) = (caller.clone(), node.clone());
+                drop(bed.spawn(async move { caller.call(&node).await }));
+                bed.sleep(s(0.5)).await;
+            }
+        }));
+    }
+}
+
+#[test]
+fn a_sleeper_knows_that_it_slept_before_it_serves_anything_new() {
+    for (seed, (freeze_clock, sleep_s)) in
+        [(true, 5.0), (true, 60.0), (false, 5.0), (false, 60.0)].into_iter().enumerate()
+    {
+        run(seed as u64, |bed| async move {
+            let (sleeper, peers) = (Node::new(&bed), nodes(&bed, 4));
+            sleeper.meet(&peers).await;
+            keep_calling(&bed, &peers[1..], &sleeper);
+            let (net, beliefs) = (sleeper.net.clone(), Arc::new(Mutex::new(Vec::new())));
+            let noted = beliefs.clone();
+            sleeper.net.serve(move |_, _: Echo<CONTROL>| {
+                noted.lock().push(net.in_touch_since());
+                async { pattern(0) }
+            });
+            bed.sleep(s(5.0)).await;
+            let before = sleeper.net.in_touch_since().unwrap();
+
+            sleeper.machine.pause(freeze_clock);
+            bed.sleep(s(sleep_s)).await;
+            sleeper.machine.resume();
+            let woke = sleeper.net.world().now();
+            peers[0].echo::<CONTROL>(&sleeper, 0, 0, s(10.0)).await.unwrap();
+            assert_ne!(beliefs.lock()[0], Some(before));
+
+            bed.sleep(s(6.0)).await;
+            let since = sleeper.net.in_touch_since();
+            assert!(since.unwrap() >= woke);
+            bed.sleep(s(30.0)).await;
+            assert_eq!(sleeper.net.in_touch_since(), since);
+            assert!(
+                peers.iter().all(|peer| peer.net.in_touch_since().unwrap() <= before),
+                "the others did not sleep"
+            );
+        });
+    }
+}
+
+#[test]
+fn a_sleeper_that_nobody_calls_learns_of_it_from_its_first_reply() {
+    run(1, |bed| async move {
+        let (sleeper, peer) = pair(&bed);
+        sleeper.meet(std::slice::from_ref(&peer)).await;
+        let before = sleeper.net.in_touch_since();
+        sleeper.machine.pause(true);
+        bed.sleep(s(40.0)).await;
+        sleeper.machine.resume();
+        sleeper.echo::<CALL>(&peer, 1, 1, s(10.0)).await.unwrap();
+        assert_ne!(sleeper.net.in_touch_since(), before);
+    });
+}
+
+#[test]
+fn loss_drift_and_the_death_of_a_peer_raise_no_false_alarm() {
+    run(2, |bed| async move {
+        bed.set_links(Links { loss: 0.02, jitter_ms: 30.0, ..Links::HOME });
+        let (node, peers) = (Node::new(&bed), nodes(&bed, 4));
+        node.machine.set_clock(900.0, -200.0);
+        peers[1].machine.set_clock(-900.0, 200.0);
+        node.meet(&peers).await;
+        let since = node.net.in_touch_since();
+        keep_calling(&bed, &peers[1..], &node);
+        peers[0].machine.kill();
+        for _ in 0..100 {
+            let _ = join(node.call(&peers[0]), bed.sleep(s(5.0))).await;
+            assert!(since.is_some() && node.net.in_touch_since() == since);
+        }
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_says_so_until_it_is_answered() {
+    run(3, |bed| async move {
+        let (node, peers) = (Node::new(&bed), nodes(&bed, 3));
+        node.meet(&peers).await;
+        bed.partition(&[&node.machine], &peers.iter().map(|peer| &peer.machine).collect::<Vec<_>>());
+        for round in 0..15 {
+            join_all(peers.iter().map(|peer| node.call(peer))).await;
+            assert!(round < 3 || node.net.in_touch_since().is_none());
+        }
+        bed.heal();
+        let healed = node.net.world().now();
+        node.meet(&peers).await;
+        assert!(node.net.in_touch_since().unwrap() >= healed);
+    });
+}
