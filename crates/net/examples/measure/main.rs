@@ -39,7 +39,7 @@ fn summary(outcomes: &[Result<Duration, CallError>]) -> String {
     took.sort_by(f64::total_cmp);
     let at = |share: f64| took.get((took.len() as f64 * share) as usize).copied().unwrap_or(f64::NAN);
     let busy = outcomes.iter().filter(|outcome| **outcome == Err(CallError::Busy)).count();
-    eprintln!("{:?}", outcomes.iter().filter_map(|o| o.err()).take(4).collect::<Vec<_>>());
+
     let (all, failed) = (outcomes.len(), outcomes.len() - took.len() - busy);
     let [p50, p95, p99] = [0.5, 0.95, 0.99].map(at);
     format!("p50 {p50:.2} p95 {p95:.2} p99 {p99:.2} s; of {all}, {busy} refused and {failed} failed")

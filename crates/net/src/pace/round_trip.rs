@@ -45,7 +45,7 @@ impl RoundTrip {
     /// By how much the floor may be too high. A trainer calls its hosts in the same order every
     /// round, so the last of them may never have been measured through an empty link.
     pub fn floor_doubt(&self) -> Option<Duration> {
-        (self.samples >= SAMPLES_TO_SETTLE).then(|| self.doubt.saturating_sub(QUEUE))
+        (self.samples >= SAMPLES_TO_SETTLE).then(|| self.doubt.saturating_sub(QUEUE / 2))
     }
 
     pub fn sample(&mut self, now: Instant, took: Duration, own_queue: Duration) {

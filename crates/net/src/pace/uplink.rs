@@ -134,7 +134,7 @@ impl Uplink {
     }
 
     /// Call it once a second. It judges the second that ended two seconds ago, and returns whether
-    /// the link has turned out to be slower than we thought.
+    /// our own link's queue was full then.
     pub fn tick(&mut self, now: Instant) -> bool {
         let Some(first) = self.number(now).checked_sub(3 * SLOTS_A_SECOND) else { return false };
         let second = || (first..first + SLOTS_A_SECOND).map(|number| self.slot(number));
@@ -147,13 +147,13 @@ impl Uplink {
         let standing = second().filter_map(|slot| slot.least_queued).min() > Some(STANDING_QUEUE);
         let lossy = acked * 100 < tracked * 96;
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
-        let before = self.estimate.rate();
-        if [pressed, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2 {
+        let choked = [pressed, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;
+        if choked {
             self.estimate.choked(self.best_bound(first, first + SLOTS_A_SECOND));
         } else {
             self.estimate.coped();
         }
-        self.estimate.rate() < before * 0.9
+        choked && standing
     }
 
     /// The best lower bound from windows that end in these slots.
