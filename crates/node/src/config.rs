@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hivemesh_corpus::{Batches, Mirror};
 use hivemesh_net::Identity;
 use hivemesh_run::{Invite, Organiser, RunFile};
+use hivemesh_train::TrainConfig;
 use hivemesh_world::Disk;
 
 use crate::limits::{CORPUS_DISK_BYTES, CORPUS_DISK_PERCENT, CPU_CORES};
@@ -21,6 +22,7 @@ pub struct NodeConfig {
     pub train: bool,
     /// Hosts at once, but trains only after [`crate::Node::set_training`].
     pub start_paused: bool,
+    pub steps: TrainConfig,
     /// Text of the node's own. Without it the node shares the run's corpus with its peers.
     pub batches: Option<Arc<dyn Batches>>,
     /// The organiser's folder of corpus files, on the machine that has it.
@@ -39,6 +41,7 @@ impl NodeConfig {
             founding: None,
             train: true,
             start_paused: false,
+            steps: TrainConfig::default(),
             batches: None,
             corpus_originals: None,
             mirror: None,

@@ -11,7 +11,7 @@ use hivemesh_host::{Host, HostConfig, HostStatus};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Net, NetConfig, Reachability};
 use hivemesh_run::{Invite, OrderBook, RunFile};
-use hivemesh_train::{TrainConfig, TrainStatus, Trainer};
+use hivemesh_train::{TrainStatus, Trainer};
 use hivemesh_world::{Socket, World};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -88,7 +88,7 @@ impl Node {
         let batches = config.batches.or_else(|| Some(library.clone()? as Arc<dyn Batches>));
         let trainer = batches
             .filter(|_| config.train && spec.dense_params.is_none())
-            .map(|batches| Trainer::start(client.clone(), batches, TrainConfig::default()));
+            .map(|batches| Trainer::start(client.clone(), batches, config.steps));
 
         world.spawn(address_book::keep(net.clone(), dht.clone(), remembered));
         let node = Self(Arc::new(Organs {

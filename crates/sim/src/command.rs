@@ -31,7 +31,7 @@ pub struct Args {
     /// Leaves out churn and faults.
     #[arg(long)]
     calm: bool,
-    /// Writes each seed's scenario, history and report into DIR/SEED.
+    /// Writes each seed's scenario, history and report into DIR/SEED; of many drawn seeds, only those that fail.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Seeds to run at once [default: one a core].
@@ -86,6 +86,11 @@ impl Args {
         Ok(Trial { scenario, text: text.clone(), drawn: self.scenario.is_none() })
     }
 
+    /// Among many drawn seeds, only failures are of interest.
+    fn is_verbose(&self) -> bool {
+        self.scenario.is_some() || self.seeds.end - self.seeds.start == 1
+    }
+
     /// Prints what there is to say about the seed, and returns whether it passed.
     fn try_seed(&self, seed: u64, text: &Text) -> bool {
         let attempt = || -> Result<Outcome, Box<dyn Error>> {
@@ -95,14 +100,14 @@ impl Args {
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
                 format!("panicked: {}", message.unwrap_or_default())
             })?;
-            self.out.iter().try_for_each(|out| keep(&trial, &outcome, &out.join(seed.to_string())))?;
+            let mut out = self.out.iter().filter(|_| self.is_verbose() || !outcome.passed());
+            out.try_for_each(|out| keep(&trial, &outcome, &out.join(seed.to_string())))?;
             Ok(outcome)
         };
         let outcome = attempt();
         let passed = outcome.as_ref().is_ok_and(Outcome::passed);
-        let alone = self.seeds.end - self.seeds.start == 1;
         let mut lines = String::new();
-        if let Some(outcome) = outcome.as_ref().ok().filter(|_| alone || self.scenario.is_some()) {
+        if let Some(outcome) = outcome.as_ref().ok().filter(|_| self.is_verbose()) {
             lines += &format!("{}\nhistory {}\n", outcome.report, outcome.digest());
         }
         if !passed {
@@ -120,5 +125,6 @@ impl Args {
 fn keep(trial: &Trial, outcome: &Outcome, dir: &Path) -> Result<(), Box<dyn Error>> {
     outcome.witness.save(dir)?;
     outcome.report.write(dir)?;
+    std::fs::write(dir.join("hosts.json"), serde_json::to_string_pretty(&outcome.hosts)?)?;
     Ok(std::fs::write(dir.join("scenario.toml"), toml::to_string(&trial.scenario)?)?)
 }

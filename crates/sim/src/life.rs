@@ -8,13 +8,14 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Identity;
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
 use hivemesh_run::{Invite, Organiser, RunFile};
+use hivemesh_train::TrainConfig;
 use hivemesh_weather::{Member, Role, Scenario, Storm, probe};
 use hivemesh_witness::{Scribe, Witness};
 use hivemesh_world::{Socket, World};
 use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 
-use crate::limits::LOOK_EVERY;
+use crate::limits::{LOOK_EVERY, TOY_STEP_TOKENS, TOY_WIDTH};
 
 /// What all lives of a run share.
 pub struct Stage {
@@ -74,16 +75,15 @@ impl Life {
 
     async fn volunteer(&self, trains: bool) -> Result<(), String> {
         let Stage { scenario, organiser, witness, text, begun } = &*self.stage;
-        let run = RunFile {
-            train_s: Some(scenario.train_s),
-            ..RunFile::new(&scenario.name, witness.setup().spec.clone())
-        };
+        let spec = &witness.setup().spec;
+        let run = RunFile { train_s: Some(scenario.train_s), ..RunFile::new(&scenario.name, spec.clone()) };
         let cpu_cores = scenario.swarm.cores_per_node.map(|cores| cores as f32);
         let disk_bytes = scenario.swarm.disk_mb.map(|mb| (mb * 1e6) as u64);
         let config = NodeConfig {
             founding: self.founds.then(|| Founding { organiser: organiser.clone(), run }),
             train: trains,
             start_paused: true,
+            steps: TrainConfig { step_tokens_max: (spec.width <= TOY_WIDTH).then_some(TOY_STEP_TOKENS) },
             batches: Some(Arc::new(text.clone())),
             allowance: Allowance { cpu_cores, disk_bytes, ..Allowance::default() },
             ..NodeConfig::new(Identity::from_seed(self.member.key), self.invite.clone())

@@ -28,3 +28,8 @@ pub const FORGETFUL_MAX: usize = 2;
 /// How long a swarm must have looked whole before a forgetful node no longer counts against the bound.
 /// A leader takes about 10 s to notice that a voter has gone or changed.
 pub const WHOLE_FOR: Duration = Duration::from_secs(15);
+
+/// A model this narrow is there for its calls, and not to learn. With steps as large as its links allow,
+/// a drawn seed took 13 s, mostly in arithmetic.
+pub const TOY_WIDTH: usize = 8;
+pub const TOY_STEP_TOKENS: usize = 16;

@@ -73,6 +73,7 @@ impl Swarm {
 
     /// Time 0: training and probing start.
     pub fn begin(&self) {
+        tracing::info!("time 0");
         self.witness().begin(self.bed().now().as_secs_f64());
         let _only_once = self.0.stage.begun.set(());
     }
@@ -255,7 +256,7 @@ impl Swarm {
         &self.0.stage.organiser
     }
 
-    pub(crate) fn log(&self) -> &Log {
+    pub fn log(&self) -> &Log {
         &self.0.log
     }
 }

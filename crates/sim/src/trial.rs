@@ -23,6 +23,8 @@ pub struct Outcome {
     /// What went wrong, other than a broken promise.
     pub failures: Vec<String>,
     pub witness: Witness,
+    /// Each machine's id, by its number in the log.
+    pub hosts: Vec<String>,
 }
 
 impl Trial {
@@ -109,7 +111,8 @@ impl Outcome {
         let report = Report::of(swarm.witness()).expect("the simulator's own record can be read");
         let exits = report.figures.iter().flat_map(|figures| &figures.unplanned_exit_reasons);
         let failures = exits.map(|why| format!("unplanned exit of {why}")).collect();
-        Self { report, failures, witness: swarm.witness().clone() }
+        let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
+        Self { report, failures, hosts, witness: swarm.witness().clone() }
     }
 
     pub fn passed(&self) -> bool {
