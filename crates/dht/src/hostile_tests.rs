@@ -129,8 +129,13 @@ fn a_reader_takes_only_what_is_signed_from_a_lying_keeper_and_for_no_longer_than
         let stage = Stage::set(&bed).await;
         let page: Vec<_> = [stage.genuine()].into_iter().chain(stage.forgeries()).collect();
         let roster = Some(page.iter().map(Sealed::tag).chain([Tag(9)]).collect());
-        let listing =
-            Some(Listing { complete: true, roster, lives: vec![Life(u8::MAX); 9], page: page.clone() });
+        let listing = Some(Listing {
+            complete: true,
+            roster,
+            departed: vec![],
+            lives: vec![Life(u8::MAX); 9],
+            page: page.clone(),
+        });
         let found = Found { role: Role::Keeper, referrals: vec![], listing };
         stage.liar.serve(move |_, _: Find| std::future::ready(found.clone()));
         stage.liar.serve(move |_, _: Fetch| std::future::ready(page.clone()));
@@ -150,9 +155,10 @@ fn a_flood_of_writers_fills_the_store_and_no_more() {
         let stage = Stage::set(&bed).await;
         let (now, mut store) = (stage.honest.world().now(), Store::new(stage.honest.id()));
         let huge: BTreeMap<_, _> = (0..200).map(|key| (Key(key), vec![0; VALUE_BYTES_MAX].into())).collect();
-        for _ in 0..2 * STORE_BYTES_MAX / ANNOUNCEMENT_BYTES_MAX {
+        for life in 0..2 * STORE_BYTES_MAX / ANNOUNCEMENT_BYTES_MAX {
             let writer = Identity::generate(&mut bed.rng());
-            store.offer(Announcement::sign(&writer, stage.liar.contact(), EDITION, &huge), now + LEASE);
+            let edition = Edition { life: life as u32, number: 1 };
+            store.offer(Announcement::sign(&writer, stage.liar.contact(), edition, &huge), now + LEASE);
         }
         let bytes: usize = store.live(now).map(Announcement::footprint_bytes).sum();
         assert!((STORE_BYTES_MAX / 2..=STORE_BYTES_MAX).contains(&bytes));
@@ -201,7 +207,7 @@ proptest! {
             let find = Find { role: Role::Keeper, horizon, want: Want::Records { have: None, hops: 2 } };
             let renew = stage.dated(&stage.writer, Subject::New(genuine.clone())).await;
             let (roster, referrals) = (Some(vec![genuine.tag()]), vec![stage.writer.contact()]);
-            let listing = Some(Listing { complete: true, roster, lives: vec![Life(99)], page: vec![genuine] });
+            let listing = Some(Listing { complete: true, roster, departed: vec![], lives: vec![Life(99)], page: vec![genuine] });
             let found = Found { role: Role::Keeper, referrals: referrals.clone(), listing };
             let renewed = Renewed { role: Role::Keeper, clock_ms: u64::MAX, granted: Some(Life(200)), referrals };
             let turn = |edits: Vec<Vec<(usize, u8)>>| parking_lot::Mutex::new(edits.into_iter().cycle());

@@ -4,8 +4,8 @@
 //! the reachable nodes nearest to each of its keys. A reader copies the announcement and what is left of
 //! the lease. So wherever a record has got to, it is gone 26 s after its writer last spoke.
 //!
-//! The decisions are in modules without I/O: `lookup`, `table`, `store` and `watchlist`. Three tasks drive
-//! them, in `publish`, `read` and `upkeep`, and `serve` answers other nodes.
+//! The decisions are in modules without I/O: `lookup`, `table`, `store`, `watchlist` and `vigil`. Three
+//! tasks drive them, in `publish`, `read` and `upkeep`, and `serve` answers other nodes.
 
 mod announcement;
 mod doors;
@@ -21,6 +21,7 @@ mod shared;
 mod store;
 mod table;
 mod upkeep;
+mod vigil;
 mod watchlist;
 mod wire;
 

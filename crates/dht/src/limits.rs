@@ -62,6 +62,8 @@ pub const HOPS_MAX: u8 = 4;
 pub const RELAY_HEAD_START: Duration = Duration::from_millis(2500);
 /// How long a node works on a question that was passed to it, before it answers with what it has.
 pub const RELAY_LIMIT: Duration = seconds(4);
+/// How long a stranger's question may be put off, while this node makes sure that it has not just woken.
+pub const WITNESS_LIMIT: Duration = seconds(2);
 
 // Patience.
 
@@ -114,6 +116,9 @@ pub const ANNOUNCEMENT_BYTES_MAX: usize = 96 << 10;
 pub const KEY_WRITERS_MAX: usize = 8192;
 /// Everything that a node keeps and caches, indexes included. 4,000 usual writers take 6 MB.
 pub const STORE_BYTES_MAX: usize = 32 << 20;
+/// Withdrawals remembered at once: every host of the planned swarm dropping all its keys. Readers learn
+/// of any more when the old records expire.
+pub const DEPARTURES_MAX: usize = 32_768;
 /// Announcements in one reply: about 45 usual ones, so that it fits a new connection's first flight.
 pub const PAGE_BYTES: usize = 16 << 10;
 /// Enough to fetch a first-axis key of 1,000 hosts in one round trip.

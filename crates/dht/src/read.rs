@@ -125,12 +125,14 @@ impl Shared {
     async fn read_from(&self, peer: PeerId, key: Key, hops: u8) -> Option<Visit> {
         let asked = self.world.now();
         let mine: Vec<_> = self.state().store.listed(key, asked).map(|(listed, _)| listed.tag).collect();
-        let (found, referrals) = self.find(peer, key, Want::Records { have: digest(&mine), hops }).await?;
-        let Listing { complete, roster, lives, page } = found.listing?;
+        // Somebody is waiting for a question that is passed on, and fetching afterwards would double each hop.
+        let have = digest(&mine).filter(|_| hops == 0);
+        let (found, referrals) = self.find(peer, key, Want::Records { have, hops }).await?;
+        let Listing { complete, roster, lives, departed, page } = found.listing?;
         // A keeper that was across a partition, say, can't know that it lacks many writers.
-        let plausible = 5 * lives.len() >= 4 * mine.len();
+        let plausible = 5 * (lives.len() + departed.len()) >= 4 * mine.len();
 
-        let leases = roster.unwrap_or(mine).into_iter().zip(lives).take(KEY_WRITERS_MAX);
+        let leases = roster.unwrap_or(mine).into_iter().zip(lives).chain(departed).take(2 * KEY_WRITERS_MAX);
         let mut leases: Vec<_> = leases.map(|(tag, life)| (tag, asked + life.left())).collect();
         leases.sort_unstable();
         self.take_page(page, &leases, asked).await;

@@ -8,7 +8,10 @@ use hivemesh_net::{Contact, Rpc};
 
 use crate::Key;
 use crate::announcement::{Announcement, Sealed, Tag};
-use crate::limits::{HOPS_MAX, HORIZONS_MAX, LEASE, PAGE_BYTES, RELAY_LIMIT, SETTLED_AFTER, SHORTLIST, TICK};
+use crate::limits::{
+    HOPS_MAX, HORIZONS_MAX, LEASE, PAGE_BYTES, PATIENCE_SLACK, RELAY_LIMIT, SETTLED_AFTER, SHORTLIST, TICK,
+    WITNESS_LIMIT,
+};
 use crate::shared::Shared;
 use crate::table::nearest;
 use crate::wire::{Fetch, Find, Found, Horizon, Life, Listing, Renew, Renewed, Role, Subject, Want, digest};
@@ -34,19 +37,49 @@ impl Shared {
     }
 
     async fn on_find(&self, from: PeerId, Find { role, horizon, want }: Find) -> Found {
-        self.state().table.heard(from, role, self.world.now());
-        let key = horizon.key;
+        let asked = self.world.now();
+        self.state().heard(from, role, asked);
         let listing = match want {
             Want::Peers => None,
-            Want::Records { have, hops: 0 } => Some(self.listing(key, have, self.keeps_all_of(key))),
-            Want::Records { have, hops } => {
-                let complete = self.keeps_all_of(key)
-                    || self.has_fresh(key)
-                    || self.world.within(RELAY_LIMIT, self.relay(from, key, hops)).await.unwrap_or(false);
-                Some(self.listing(key, have, complete))
-            }
+            Want::Records { have, hops } => self.answer_read(from, horizon.key, have, hops, asked).await,
         };
         Found { role: self.role(), referrals: self.referrals(from, &[horizon]), listing }
+    }
+
+    async fn answer_read(
+        &self,
+        asker: PeerId,
+        key: Key,
+        have: Option<Tag>,
+        hops: u8,
+        asked: Instant,
+    ) -> Option<Listing> {
+        let mut complete = self.keeps_all_of(key) || (hops > 0 && self.has_fresh(key));
+        if !complete && hops > 0 {
+            complete = self.world.within(RELAY_LIMIT, self.relay(asker, key, hops)).await.unwrap_or(false);
+        }
+        if self.state().store.listed(key, asked).next().is_some() {
+            self.world.within(WITNESS_LIMIT, self.make_sure_awake_at(asked)).await?;
+        }
+        Some(self.listing(key, have, complete))
+    }
+
+    /// Greets the nearest witness, unless one has spoken since `time`.
+    async fn make_sure_awake_at(&self, time: Instant) {
+        while !self.state().vigil.covers(time) {
+            let witnesses: Vec<_> = {
+                let state = self.state();
+                state.table.members().filter(|peer| state.vigil.is_witness(*peer)).collect()
+            };
+            let Some(witness) =
+                witnesses.into_iter().min_by_key(|peer| (self.net.is_silent(*peer), self.patience(*peer)))
+            else {
+                return self.state().vigil.begin_again(self.world.now());
+            };
+            if self.world.within(self.patience(witness), self.greet(witness)).await == Some(false) {
+                self.world.sleep(PATIENCE_SLACK).await;
+            }
+        }
     }
 
     /// Finds the answer on another's behalf, over connections that are open already.
@@ -85,7 +118,11 @@ impl Shared {
         let (roster, lives): (Vec<_>, Vec<_>) =
             listed().map(|(announcement, expires)| (announcement.tag, Life::of(expires - now))).unzip();
         let page = if have.is_none() { page(listed().map(|(announcement, _)| announcement)) } else { vec![] };
-        Listing { complete, roster: (digest(&roster) != have).then_some(roster), lives, page }
+        let roster = (digest(&roster) != have).then_some(roster);
+        let departed = state.store.departed(key, now).filter(|_| roster.is_some());
+        let departed =
+            departed.map(|(announcement, expires)| (announcement.tag, Life::of(expires - now))).collect();
+        Listing { complete, roster, lives, departed, page }
     }
 
     fn on_fetch(&self, Fetch { tags }: Fetch) -> Vec<Sealed> {
@@ -95,7 +132,7 @@ impl Shared {
 
     fn on_renew(&self, from: PeerId, Renew { role, sent_ms, subject, horizons }: Renew) -> Renewed {
         let now = self.world.now();
-        self.state().table.heard(from, role, now);
+        self.state().heard(from, role, now);
         // Drift may put the writer's estimate a little ahead. More is a time from another life or a sleep.
         let sent = sent_ms.and_then(|ms| self.instant_at(ms)).filter(|sent| *sent < now + TICK);
         let expires = sent.and_then(|sent| self.lease(from, subject, sent.min(now)));

@@ -17,6 +17,7 @@ use crate::lookup::{Lookup, Step};
 use crate::publish::Offer;
 use crate::store::Store;
 use crate::table::Table;
+use crate::vigil::Vigil;
 use crate::watchlist::Watchlist;
 use crate::wire::{Find, Found, Role, Want};
 use crate::{DhtConfig, Key};
@@ -37,6 +38,7 @@ pub(crate) struct State {
     pub table: Table,
     pub store: Store,
     pub watchlist: Watchlist,
+    pub vigil: Vigil,
     pub offer: Offer,
     pub doors: Doors,
     /// Peers that answered at a door, and are yet to be greeted.
@@ -47,6 +49,11 @@ pub(crate) struct State {
 }
 
 impl State {
+    pub fn heard(&mut self, peer: PeerId, role: Role, now: Instant) {
+        self.table.heard(peer, role, now);
+        self.vigil.heard(peer, now);
+    }
+
     pub fn trusts(&self, news_from: Instant) -> bool {
         self.in_touch_since.is_some_and(|since| since <= news_from)
     }
@@ -66,6 +73,7 @@ impl Shared {
             table: Table::new(net.id()),
             store: Store::new(net.id()),
             watchlist: Watchlist::default(),
+            vigil: Vigil::new(world.now()),
             offer: Offer::default(),
             doors: Doors::default(),
             met: Vec::new(),
@@ -135,10 +143,10 @@ impl Shared {
             .filter(|peer| !self.net.is_banned(*peer))
             .collect();
         let now = self.world.now();
-        let table = &mut self.state().table;
-        table.heard(peer, role, now);
-        named.iter().for_each(|peer| table.referred(*peer, now));
-        named.retain(|peer| !table.is_silent(*peer));
+        let mut state = self.state();
+        state.heard(peer, role, now);
+        named.iter().for_each(|peer| state.table.referred(*peer, now));
+        named.retain(|peer| !state.table.is_silent(*peer));
         named
     }
 

@@ -10,13 +10,15 @@ use hivemesh_ids::PeerId;
 
 use crate::Key;
 use crate::announcement::{Announcement, Tag};
-use crate::limits::{KEY_WRITERS_MAX, LEASE, STORE_BYTES_MAX};
+use crate::limits::{DEPARTURES_MAX, KEY_WRITERS_MAX, LEASE, STORE_BYTES_MAX};
 
 pub(crate) struct Store {
     me: PeerId,
     held: BTreeMap<Tag, Held>,
     by_writer: BTreeMap<PeerId, Tag>,
     by_key: BTreeMap<Key, BTreeSet<Tag>>,
+    /// Writers that have dropped a key, until no reader can still list them under it.
+    departures: BTreeMap<(Key, PeerId), Instant>,
     bytes: usize,
 }
 
@@ -27,12 +29,13 @@ struct Held {
 
 impl Store {
     pub fn new(me: PeerId) -> Self {
-        Self { me, held: BTreeMap::new(), by_writer: BTreeMap::new(), by_key: BTreeMap::new(), bytes: 0 }
+        let (held, by_writer, by_key, departures) = Default::default();
+        Self { me, held, by_writer, by_key, departures, bytes: 0 }
     }
 
     /// This node's own announcement needs no lease.
     pub fn publish(&mut self, announcement: Announcement, now: Instant) {
-        self.replace(Held { announcement, expires: now });
+        self.replace(Held { announcement, expires: now + LEASE });
     }
 
     /// Takes another writer's announcement, unless a newer one is here or there is no room.
@@ -76,6 +79,17 @@ impl Store {
         tags.filter_map(move |tag| self.if_live(self.held.get(tag)?, now))
     }
 
+    /// The unexpired announcements of those that have lately withdrawn from `key`.
+    pub fn departed(&self, key: Key, now: Instant) -> impl Iterator<Item = (&Announcement, Instant)> {
+        let departures = self.departures.range((key, PeerId([0; 32]))..=(key, PeerId([u8::MAX; 32])));
+        departures
+            .filter_map(move |((_, writer), _)| {
+                self.if_live(self.held.get(self.by_writer.get(writer)?)?, now)
+            })
+            .filter(move |(announcement, _)| announcement.value(key).is_none())
+            .take(KEY_WRITERS_MAX)
+    }
+
     pub fn live(&self, now: Instant) -> impl Iterator<Item = &Announcement> {
         self.held.values().filter_map(move |held| Some(self.if_live(held, now)?.0))
     }
@@ -92,10 +106,11 @@ impl Store {
 
     /// Drops what expired so long ago that no other copy of it can still be alive.
     pub fn sweep(&mut self, now: Instant) {
+        self.departures.retain(|_, until| *until > now);
         let dead = self.held.values().filter(|held| held.expires + LEASE < now);
         let writers: Vec<_> = dead.map(|held| held.announcement.writer).collect();
         let me = self.me;
-        writers.into_iter().filter(|writer| *writer != me).for_each(|writer| self.remove(writer));
+        writers.into_iter().filter(|writer| *writer != me).for_each(|writer| drop(self.remove(writer)));
     }
 
     fn if_live<'a>(&self, held: &'a Held, now: Instant) -> Option<(&'a Announcement, Instant)> {
@@ -105,7 +120,11 @@ impl Store {
 
     fn replace(&mut self, held: Held) {
         let Announcement { tag, writer, .. } = held.announcement;
-        self.remove(writer);
+        for key in self.remove(writer).iter().flat_map(Announcement::keys) {
+            if held.announcement.value(key).is_none() && self.departures.len() < DEPARTURES_MAX {
+                self.departures.insert((key, writer), held.expires);
+            }
+        }
         for key in held.announcement.keys() {
             self.by_key.entry(key).or_default().insert(tag);
         }
@@ -114,17 +133,16 @@ impl Store {
         self.held.insert(tag, held);
     }
 
-    fn remove(&mut self, writer: PeerId) {
-        let Some(held) = self.by_writer.remove(&writer).and_then(|tag| self.held.remove(&tag)) else {
-            return;
-        };
-        self.bytes -= held.announcement.footprint_bytes();
-        for key in held.announcement.keys() {
+    fn remove(&mut self, writer: PeerId) -> Option<Announcement> {
+        let Held { announcement, .. } = self.held.remove(&self.by_writer.remove(&writer)?)?;
+        self.bytes -= announcement.footprint_bytes();
+        for key in announcement.keys() {
             let tags = self.by_key.entry(key).or_default();
-            tags.remove(&held.announcement.tag);
+            tags.remove(&announcement.tag);
             if tags.is_empty() {
                 self.by_key.remove(&key);
             }
         }
+        Some(announcement)
     }
 }

@@ -62,7 +62,7 @@ impl Shared {
                 greetings.dedup();
                 for peer in greetings.into_iter().take(GREETINGS_IN_FLIGHT_MAX.saturating_sub(jobs.len())) {
                     state.table.greeting(peer, now);
-                    jobs.push(self.greet(peer).boxed());
+                    jobs.push(self.greet(peer).map(drop).boxed());
                 }
                 if role != Role::Guest
                     && !cut_off
@@ -74,6 +74,7 @@ impl Shared {
                 }
                 if tidy.take(now, GREET_EVERY) {
                     state.store.sweep(now);
+                    state.vigil.sweep(now);
                     state.table.prune(state.watchlist.keys().chain(state.offer.records().into_keys()), now);
                 }
             }
@@ -87,8 +88,8 @@ impl Shared {
 
     /// Asks who is near this node. Far peers are asked too, which joins two groups of neighbours that
     /// formed without hearing of each other.
-    async fn greet(&self, peer: PeerId) {
-        self.find(peer, Key::at(self.net.id()), Want::Peers).await;
+    pub async fn greet(&self, peer: PeerId) -> bool {
+        self.find(peer, Key::at(self.net.id()), Want::Peers).await.is_some()
     }
 
     async fn search_for_peers(&self) {

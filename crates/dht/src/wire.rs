@@ -106,6 +106,9 @@ pub(crate) struct Listing {
     pub roster: Option<Vec<Tag>>,
     /// One for each tag of the roster.
     pub lives: Vec<Life>,
+    /// The newest announcements of writers that have lately withdrawn from the key, for an asker that
+    /// may still list their older ones.
+    pub departed: Vec<(Tag, Life)>,
     /// The first of the announcements themselves, for an asker that has none.
     pub page: Vec<Sealed>,
 }
@@ -153,8 +156,10 @@ impl Rpc for Find {
     const CLASS: Class = Class::Control;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 32 + HORIZON_BYTES_MAX;
-    const REPLY_BYTES_MAX: usize =
-        32 + (SHORTLIST + 1) * CONTACT_BYTES_MAX + KEY_WRITERS_MAX * (size_of::<Tag>() + 1) + PAGE_BYTES_MAX;
+    const REPLY_BYTES_MAX: usize = 32
+        + (SHORTLIST + 1) * CONTACT_BYTES_MAX
+        + 2 * KEY_WRITERS_MAX * (size_of::<Tag>() + 1)
+        + PAGE_BYTES_MAX;
 }
 
 impl Rpc for Fetch {

@@ -7,9 +7,13 @@ use rand::seq::IndexedRandom;
 
 use crate::harness::{Node, Swarm, knows_all, seconds, writers};
 
-/// Its last `watchers` nodes watch every key, and have found every record.
+/// No two of its clocks agree. Its last `watchers` nodes watch every key, and have found every record.
 async fn watched_swarm(bed: &Testbed, nodes: usize, watchers: usize) -> (Swarm, Vec<Node>) {
     let swarm = Swarm::found(bed, nodes, seconds(10)).await;
+    let mut rng = bed.rng();
+    for node in &swarm.nodes {
+        node.machine.set_clock(rng.random_range(-900.0..900.0), rng.random_range(-200.0..200.0));
+    }
     let watchers = swarm.nodes[nodes - watchers..].to_vec();
     swarm.watch_all(&watchers);
     bed.sleep(seconds(40)).await;
@@ -21,10 +25,6 @@ async fn watched_swarm(bed: &Testbed, nodes: usize, watchers: usize) -> (Swarm, 
 fn when_a_tenth_crash_they_are_gone_in_thirty_seconds_and_the_rest_never_flicker() {
     run(11, |bed| async move {
         let (swarm, watchers) = watched_swarm(&bed, 120, 12).await;
-        let mut rng = bed.rng();
-        for node in &swarm.nodes {
-            node.machine.set_clock(rng.random_range(-900.0..900.0), rng.random_range(-200.0..200.0));
-        }
         let (dead, living) = swarm.nodes.split_at(12);
         dead.iter().for_each(|node| node.machine.kill());
         assert_eq!(swarm.flickers(seconds(30), &watchers, living).await, 0);

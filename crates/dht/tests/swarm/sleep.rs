@@ -39,12 +39,16 @@ fn a_keeper_that_wakes_from_sleep_serves_no_old_record_even_to_a_stranger() {
             let (swarm, key) = small_swarm(&bed).await;
             let (keeper, writer) = (&swarm.nodes[1], &swarm.nodes[3]);
             keeper.machine.pause(seed % 4 != 0);
-            // Renewals wait in the sleeper's socket.
+            // Either renewals wait in the sleeper's socket, or nothing does, as on a suspended machine.
+            if seed % 2 == 1 {
+                bed.block(&swarm.nodes, &[keeper]);
+            }
             bed.sleep(seconds(seed % 8)).await;
             writer.machine.kill();
             bed.sleep(seconds(30)).await;
 
             let stranger = swarm.stranger(false);
+            bed.heal();
             keeper.machine.resume();
             stranger.join(&[keeper.machine.address()]).await;
             assert_never_told_of(writer, key, &stranger, &bed).await;

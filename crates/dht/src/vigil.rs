@@ -1,0 +1,50 @@
+//! How recently this node is known not to have slept. No I/O.
+//!
+//! If all its clocks stood still, `net` notices on the first message of any peer whose clock it had read
+//! before. A stranger's message shows nothing, and may be the first to arrive. So two messages from one
+//! peer vouch for the time between them, and only an unbroken chain of such spans counts.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use hivemesh_ids::PeerId;
+
+use crate::limits::{HEARD_LATELY, TABLE_PEERS_MAX};
+
+pub(crate) struct Vigil {
+    awake_until: Instant,
+    heard: BTreeMap<PeerId, Instant>,
+}
+
+impl Vigil {
+    pub fn new(now: Instant) -> Self {
+        Self { awake_until: now, heard: BTreeMap::new() }
+    }
+
+    pub fn heard(&mut self, peer: PeerId, now: Instant) {
+        if self.is_witness(peer) {
+            self.awake_until = now;
+        }
+        if self.heard.len() < TABLE_PEERS_MAX || self.heard.contains_key(&peer) {
+            self.heard.insert(peer, now);
+        }
+    }
+
+    pub fn covers(&self, time: Instant) -> bool {
+        time <= self.awake_until
+    }
+
+    /// Whether hearing `peer` again would show any sleep that has gone unnoticed so far.
+    pub fn is_witness(&self, peer: PeerId) -> bool {
+        self.heard.get(&peer).is_some_and(|heard| self.covers(*heard))
+    }
+
+    /// For a node with no witness left, which has nothing better to go by than its own clock.
+    pub fn begin_again(&mut self, now: Instant) {
+        self.awake_until = now;
+    }
+
+    pub fn sweep(&mut self, now: Instant) {
+        self.heard.retain(|_, heard| now < *heard + HEARD_LATELY);
+    }
+}
