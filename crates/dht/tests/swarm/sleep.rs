@@ -31,7 +31,7 @@ async fn assert_never_told_of(dead: &Node, key: Key, reader: &Node, bed: &Testbe
     assert!(answers > 0);
 }
 
-/// The first thing that the keeper sees on waking is a question from somebody it has never met.
+/// The keeper is asked by somebody it has never met, at worst two seconds before it hears anyone else.
 #[test]
 fn a_keeper_that_wakes_from_sleep_serves_no_old_record_even_to_a_stranger() {
     for seed in 0..40 {
@@ -48,8 +48,12 @@ fn a_keeper_that_wakes_from_sleep_serves_no_old_record_even_to_a_stranger() {
             bed.sleep(seconds(30)).await;
 
             let stranger = swarm.stranger(false);
-            bed.heal();
             keeper.machine.resume();
+            let later = bed.clone();
+            drop(bed.spawn(async move {
+                later.sleep(seconds(2)).await;
+                later.heal();
+            }));
             stranger.join(&[keeper.machine.address()]).await;
             assert_never_told_of(writer, key, &stranger, &bed).await;
         });
