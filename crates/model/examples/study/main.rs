@@ -76,6 +76,9 @@ struct Timing {
     lost: f64,
     #[arg(long, default_value = "8", value_parser = parse_bits)]
     bits: Bits,
+    /// The time between a part's saves; 0 scores the live model.
+    #[arg(long, default_value_t = 0.0)]
+    save_s: f64,
     #[arg(long, default_value_t = 540.0)]
     planned_s: f64,
 }

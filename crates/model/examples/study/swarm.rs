@@ -25,6 +25,8 @@ pub struct Swarm<'a> {
     /// Pushes on their way: when each arrives, and the shard, ticket, gradient and tokens.
     pushes: Vec<(f64, PartId, Ticket, Packed, u32)>,
     visits: Vec<usize>,
+    /// Each part's last checkpoint, if the saved model is the one scored.
+    saved: Vec<Option<Vec<u8>>>,
 }
 
 struct Trainer {
@@ -75,7 +77,8 @@ impl<'a> Swarm<'a> {
         let (owners, trainers) =
             ((0..spec.parts()).map(PartId).map(owner).collect(), (0..timing.trainers).map(trainer).collect());
         let visits = vec![0; spec.experts() as usize];
-        Self { spec, timing, text, rng, now_s: 0.0, owners, trainers, pushes: Vec::new(), visits }
+        let saved = vec![None; spec.parts() as usize];
+        Self { saved, spec, timing, text, rng, now_s: 0.0, owners, trainers, pushes: Vec::new(), visits }
     }
 
     pub fn run_until(&mut self, end_s: f64) {
@@ -95,15 +98,26 @@ impl<'a> Swarm<'a> {
                 }
             }
             self.owners.iter_mut().for_each(|owner| owner.step_if_due(self.now_s, self.timing.planned_s));
+            self.save();
         }
         self.trainers = trainers;
     }
 
-    /// The model as it would be saved now.
+    /// Parts take turns, so the saved model is a mix of ages.
+    fn save(&mut self) {
+        let turn = |at_s: f64, part: usize| (at_s / self.timing.save_s + part as f64 * 0.618).floor();
+        for part in (0..self.saved.len()).filter(|&part| turn(self.now_s, part) > turn(self.now_s - TICK_S, part)) {
+            self.saved[part] = (self.timing.save_s > 0.0).then(|| self.owners[part].learner.checkpoint());
+        }
+    }
+
     pub fn model(&self) -> Model {
         let mut model = Model::initial(&self.spec);
         for (part, owner) in (0..).map(PartId).zip(&self.owners) {
-            model.load(part, &owner.learner.checkpoint()).expect("training has not diverged");
+            let live = || (self.timing.save_s == 0.0).then(|| owner.learner.checkpoint());
+            if let Some(checkpoint) = live().or_else(|| self.saved[part.0 as usize].clone()) {
+                model.load(part, &checkpoint).expect("training has not diverged");
+            }
         }
         model
     }
