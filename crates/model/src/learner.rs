@@ -10,7 +10,7 @@ use crate::experiment::knob;
 use crate::expert::Expert;
 use crate::limits::BIAS_MAX;
 use crate::matrix::{add_scaled, blend, root_mean_square, scale};
-use crate::optimizer::{Optimizer, Pace};
+use crate::optimizer::{Age, Optimizer, Pace};
 use crate::outliers::Outliers;
 use crate::{Bits, ModelSpec, Packed, UnpackError, balance};
 
@@ -26,10 +26,7 @@ pub struct Learner {
     fingerprint: Fingerprint,
     master: Vec<f32>,
     average: Vec<f32>,
-    velocity: Vec<f32>,
-    lag: f32,
-    turns: f32,
-    optimizers: Vec<(usize, Optimizer)>,
+    optimizer: Optimizer,
     gradient: Vec<f32>,
     gradient_tokens: f32,
     outliers: Outliers,
@@ -39,7 +36,7 @@ pub struct Learner {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Checkpoint {
     part: PartId,
-    age_s: f32,
+    age: Age,
     pub bias: f32,
     pub weights: Packed,
 }
@@ -61,7 +58,9 @@ impl Checkpoint {
         if saved.part != part {
             return Err(CheckpointError::OtherPart);
         }
-        if !((0.0..f32::MAX).contains(&saved.age_s) && saved.bias.abs() <= BIAS_MAX) {
+        if !([saved.age.seconds, saved.age.turnarounds].iter().all(|age| (0.0..1e12).contains(age))
+            && saved.bias.abs() <= BIAS_MAX)
+        {
             return Err(CheckpointError::Damaged);
         }
         saved.weights.unpack_row(spec.shard_len(part))?;
@@ -78,7 +77,10 @@ impl ModelSpec {
 
 impl Learner {
     pub fn initial(spec: &Arc<ModelSpec>, part: PartId) -> Self {
-        Self::new(spec, Checkpoint { part, age_s: 0.0, bias: 0.0, weights: spec.initial_weights(part) })
+        Self::new(
+            spec,
+            Checkpoint { part, age: Age::default(), bias: 0.0, weights: spec.initial_weights(part) },
+        )
     }
 
     pub fn restore(spec: &Arc<ModelSpec>, part: PartId, checkpoint: &[u8]) -> Result<Self, CheckpointError> {
@@ -92,14 +94,7 @@ impl Learner {
             fingerprint: fingerprint(&saved.weights),
             master: weights.clone(),
             average: weights.clone(),
-            velocity: vec![0.0; weights.len()],
-            lag: 0.0,
-            turns: 0.0,
-            optimizers: spec
-                .blocks(saved.part)
-                .iter()
-                .map(|block| (block.len(), Optimizer::new(block)))
-                .collect(),
+            optimizer: Optimizer::new(spec.blocks(saved.part), steps_per_turnaround(spec, saved.part)),
             gradient: vec![0.0; weights.len()],
             gradient_tokens: 0.0,
             outliers: Outliers::default(),
@@ -139,9 +134,7 @@ impl Learner {
 
     /// A shard's weights as trainers should use them.
     pub fn served(&self) -> Packed {
-        let mut ahead = self.master.clone();
-        add_scaled(&mut ahead, knob("ahead", 0.5), &self.velocity);
-        Packed::pack(&ahead, ahead.len(), Bits::Eight)
+        Packed::pack(&self.master, self.master.len(), Bits::Eight)
     }
 
     /// Keeps a shard's gradient, a sum over `tokens`, for the next step.
@@ -158,38 +151,15 @@ impl Learner {
         if self.gradient_tokens == 0.0 {
             return;
         }
-        let expert = self.spec.is_expert(self.saved.part);
-        let k = |name: &str, default: f32| {
-            knob(&format!("{}_{name}", if expert { "ex" } else { "tr" }), knob(name, default))
-        };
-        self.saved.age_s += pace.elapsed.as_secs_f32().min(10.0);
-        scale(&mut self.gradient, std::mem::take(&mut self.gradient_tokens).recip());
-        self.lag += 0.3 * (pace.staleness.max(0.0).min(32.0) - self.lag);
-        let share =
-            if expert { 1.0 / k("steps", 2.0).max(1.0) } else { 1.0 / (1.0 + self.lag).max(k("steps", 4.0)) };
-        self.turns += share;
-        let left =
-            pace.planned.map_or(1.0, |planned| (1.0 - self.saved.age_s / planned.as_secs_f32()).max(0.05));
-        let warm = (self.turns / k("warm", 1.0)).min(1.0);
-        let settle = (1.0 + self.turns / k("settle", 1e6)).powf(-k("settle_p", 0.5));
-        let rate = pace.rate_scale.max(0.0).min(crate::limits::RATE_SCALE_MAX) * left * warm * settle;
-        let mut velocity = Vec::new();
-        for (len, optimizer) in &mut self.optimizers {
-            velocity.extend(optimizer.velocity(&self.gradient[velocity.len()..][..*len], share));
-        }
-        scale(&mut velocity, -rate);
-        scale(&mut self.master, 1.0 - k("wd", 0.0) * rate * share);
-        add_scaled(&mut self.master, share, &velocity);
-        blend(&mut self.velocity, 1.0 - (-share / k("tv", 0.01)).exp(), &velocity);
-        blend(
-            &mut self.average,
-            1.0 - (-share / k("ta", if expert { 0.01 } else { 1.0 })).exp(),
-            &self.master,
-        );
+        let rows = std::mem::take(&mut self.gradient_tokens);
+        scale(&mut self.gradient, rows.recip());
+        let share = self.optimizer.step(&mut self.master, &self.gradient, pace, &mut self.saved.age, rows);
         self.gradient.fill(0.0);
-        let mut named = self.average.clone();
-        add_scaled(&mut named, k("named_ahead", 0.0), &self.velocity);
-        self.saved.weights = Packed::pack(&named, named.len(), Bits::Eight);
+        let memory =
+            if self.spec.is_expert(self.saved.part) { knob("ex_ta", 0.01) } else { knob("tr_ta", 1.0) };
+        let memory = memory.min(self.saved.age.turnarounds * knob("ta_young", 1e3));
+        blend(&mut self.average, -(-share / memory).exp_m1(), &self.master);
+        self.saved.weights = Packed::pack(&self.average, self.average.len(), Bits::Eight);
         self.weights = self.saved.weights.values();
         self.fingerprint = fingerprint(&self.saved.weights);
     }
@@ -197,11 +167,9 @@ impl Learner {
     /// How long to gather gradients before each step, if they come back `turnaround` after the
     /// forward call or the pull that they belong to.
     pub fn step_interval(&self, turnaround: Duration) -> Duration {
-        if self.spec.is_expert(self.saved.part) {
-            turnaround.div_f32(knob("ex_steps", 2.0))
-        } else {
-            turnaround.div_f32(knob("tr_steps", 4.0))
-        }
+        turnaround
+            .div_f32(steps_per_turnaround(&self.spec, self.saved.part))
+            .max(Duration::from_nanos(700) * self.weights.len() as u32)
     }
 
     /// What the gate should add to this expert's score when it chooses.
@@ -218,4 +186,8 @@ impl Learner {
 fn fingerprint(weights: &Packed) -> Fingerprint {
     let hash = blake3::hash(weights.bytes());
     Fingerprint(std::array::from_fn(|byte| hash.as_bytes()[byte]))
+}
+
+fn steps_per_turnaround(spec: &ModelSpec, part: PartId) -> f32 {
+    if spec.is_expert(part) { knob("ex_steps", 2.0) } else { knob("tr_steps", 4.0) }
 }

@@ -33,6 +33,7 @@ pub mod solo;
 mod spec;
 mod transformer;
 mod trunk;
+mod whitener;
 mod whole;
 
 pub use batch::Batch;

@@ -43,7 +43,7 @@ impl Transformer<'_> {
         let tokens = self.batch.inputs().map(|token| token.min(self.spec.vocab as u32 - 1) as i32).collect();
         let tokens = Tensor::from_data(TensorData::new(tokens, [b, t]), &device());
         let embedded = embedding(self.matrices[&Weight::Embedding].clone(), tokens); // [B, T, W]
-        let edges = match knob("lags", 1.0) as u32 {
+        let edges = match knob("lags", 2.0) as u32 {
             0 => return embedded.reshape([b * t, w]),
             1 => vec![0, w / 2, w * 3 / 4, w * 7 / 8, w],
             2 => vec![0, w * 3 / 8, w * 11 / 16, w * 7 / 8, w],

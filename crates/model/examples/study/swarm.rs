@@ -106,7 +106,9 @@ impl<'a> Swarm<'a> {
     /// Parts take turns, so the saved model is a mix of ages.
     fn save(&mut self) {
         let turn = |at_s: f64, part: usize| (at_s / self.timing.save_s + part as f64 * 0.618).floor();
-        for part in (0..self.saved.len()).filter(|&part| turn(self.now_s, part) > turn(self.now_s - TICK_S, part)) {
+        for part in
+            (0..self.saved.len()).filter(|&part| turn(self.now_s, part) > turn(self.now_s - TICK_S, part))
+        {
             self.saved[part] = (self.timing.save_s > 0.0).then(|| self.owners[part].learner.checkpoint());
         }
     }
