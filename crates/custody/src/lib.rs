@@ -29,5 +29,5 @@ pub use config::{CustodyConfig, council_of, councils};
 pub use custody::{Custody, RecoverError, StartError};
 pub use status::{CustodyStatus, PartSurvey, Saved, SeatStatus};
 pub use tenant::{InstallError, Snapshot, Tenant};
-pub use vault::read_checkpoint;
+pub use vault::{is_checkpoint_file, read_checkpoint};
 pub use warrant::Warrant;

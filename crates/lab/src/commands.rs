@@ -32,6 +32,8 @@ enum Command {
         #[arg(required = true, value_name = "DIR")]
         dirs: Vec<PathBuf>,
     },
+    /// Run the same node code in one process on virtual time, under faults drawn from seeds
+    Sim(hivemesh_sim::Args),
     /// One process of a run, as `lab run` starts it
     #[command(hide = true)]
     Member,
@@ -92,6 +94,7 @@ pub fn main(args: Args) -> ExitCode {
             judge(&[inputs.out])
         }),
         Command::Check { dirs } => judge(&dirs),
+        Command::Sim(args) => Ok(hivemesh_sim::main(args)),
         Command::Member => Ok(member::main()),
     })
 }

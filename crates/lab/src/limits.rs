@@ -36,6 +36,8 @@ pub const SAMPLE_EVERY_S: f64 = 5.0;
 pub const VISITS_EVERY_S: f64 = 30.0;
 /// While the swarm forms, the lab wants news sooner.
 pub const FORMING_PULSE: Duration = Duration::from_secs(1);
+/// A council that is settled may only not yet have heard of the last nodes, which takes it about 3 s.
+pub const FORMED_PULSES: u32 = 4;
 
 /// From the contract of `saved_bpb`.
 pub const SCORE_EVERY_S: f64 = 20.0;

@@ -33,6 +33,11 @@ impl Bundle {
     }
 }
 
+/// Whether [`read_checkpoint`] may need the file of this name.
+pub fn is_checkpoint_file(name: &str) -> bool {
+    name.starts_with(PREFIX)
+}
+
 /// A checkpoint from a node's folder, if it is there and intact. The node may be running.
 pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) -> Option<Snapshot> {
     let number = part.0.to_string();

@@ -18,7 +18,7 @@ use rand::Rng as _;
 pub use bundle::Bundle;
 #[cfg(not(test))]
 use bundle::Bundle;
-pub use bundle::read_checkpoint;
+pub use bundle::{is_checkpoint_file, read_checkpoint};
 
 use crate::checkpoint::{Digest, Label, hashing};
 use crate::codec::encode;

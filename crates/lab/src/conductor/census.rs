@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hivemesh_custody::councils;
 use hivemesh_ids::PeerId;
 use hivemesh_links::Host;
 
@@ -53,7 +54,9 @@ impl Census {
     }
 
     pub fn is_formed(&self, parts: u32) -> bool {
-        self.parts_owned() == parts as usize && self.running().all(|(_, pulse)| pulse.settled)
+        self.voters.len() == usize::from(councils(parts))
+            && self.parts_owned() == parts as usize
+            && self.running().all(|(_, pulse)| pulse.settled)
     }
 
     pub fn train_bits_per_byte(&self) -> Option<f64> {

@@ -97,9 +97,11 @@ impl<'a> Performance<'a> {
         let mut zero_s = launched_s + form_s;
         let (alone, parts) = (stage.switchboard.machines.len() == 1, stage.witness.setup().spec.parts());
         let is_formed = || !alone || stage.census.lock().is_formed(parts);
+        let mut pulses_formed = 0;
         while stage.clock.now_s() < zero_s - FORMING_PULSE.as_secs_f64() - BEGIN_NOTICE_S {
             self.wait_until(stage.clock.now_s() + FORMING_PULSE.as_secs_f64()).await;
-            if alone && is_formed() {
+            pulses_formed = if alone && is_formed() { pulses_formed + 1 } else { 0 };
+            if pulses_formed == FORMED_PULSES {
                 zero_s = stage.clock.now_s() + BEGIN_NOTICE_S;
             }
         }

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::{Instant, SystemTime};
 
+use hivemesh_custody::is_checkpoint_file;
 use hivemesh_links::Host;
 
 use super::frame::{BOOKS, Cargo, FileName, Frame};
@@ -149,7 +150,7 @@ fn mirror_checkpoints(stage: &Stage, line: &mut BufWriter<TcpStream>, over: &Ato
         let mut gone = std::mem::take(&mut mirrored);
         for host in running {
             for path in files_in(&stage.folder.disk(host)) {
-                let name = FileName::of(&path).filter(|name| name.as_str().starts_with("copies-"));
+                let name = FileName::of(&path).filter(|name| is_checkpoint_file(name.as_str()));
                 let Some((name, Ok(file))) = name.map(|name| (name, fs::metadata(&path))) else { continue };
                 let (key, stamp) = ((host, name.clone()), (file.len(), file.modified()?));
                 if gone.remove(&key) != Some(stamp)
