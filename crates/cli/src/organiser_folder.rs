@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hivemesh_ids::PeerId;
+use hivemesh_node::Founding;
 use hivemesh_run::{Invite, Organiser, RunFile};
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::limits::FOUNDING_KNOCK;
+use crate::{files, guest};
 
 pub const KEY: &str = "organiser.key";
 pub const RUN_FILE: &str = "run.toml";
@@ -20,14 +22,14 @@ pub const CORPUS: &str = "corpus";
 pub struct KeyFile {
     #[serde(with = "hex::serde")]
     seed: [u8; 32],
-    founding: Founding,
+    founding: Progress,
     /// The highest generation in which a council has been re-founded.
     generation: u32,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Founding {
+enum Progress {
     NotYet,
     /// Only this node may go on with it, should it be interrupted.
     BegunBy(String),
@@ -36,7 +38,7 @@ enum Founding {
 
 impl KeyFile {
     pub fn new(organiser: &Organiser) -> Self {
-        Self { seed: organiser.seed(), founding: Founding::NotYet, generation: 0 }
+        Self { seed: organiser.seed(), founding: Progress::NotYet, generation: 0 }
     }
 }
 
@@ -82,21 +84,36 @@ impl OrganiserFolder {
 
     pub fn may_found(&self, node: PeerId) -> Result<bool> {
         let founding = read_key(&self.dir)?.founding;
-        Ok(founding == Founding::NotYet || founding == Founding::BegunBy(node.to_string()))
+        Ok(founding == Progress::NotYet || founding == Progress::BegunBy(node.to_string()))
     }
 
-    /// Whether `node` now has the sole right to found the run.
-    pub fn claim_founding(&self, node: PeerId) -> Result<bool> {
+    /// What `node` needs to found the run, if it now has the sole right to.
+    ///
+    /// The key's file says whether it has been used. But this may be a copy from before that, so the
+    /// invite's addresses are asked too.
+    pub async fn founding(&self, invite: &Invite, node: PeerId) -> Result<Option<Founding>> {
+        if !self.may_found(node)? {
+            return Ok(None);
+        }
+        let run = self.run_file()?;
+        if let Ok(Ok(guest)) = tokio::time::timeout(FOUNDING_KNOCK, guest::connect(invite)).await {
+            guest.net.close();
+            return self.note_founded().map(|()| None);
+        }
+        Ok(self.claim_founding(node)?.then(|| Founding { organiser: self.organiser.clone(), run }))
+    }
+
+    fn claim_founding(&self, node: PeerId) -> Result<bool> {
         self.amend(|key| {
-            if key.founding == Founding::NotYet {
-                key.founding = Founding::BegunBy(node.to_string());
+            if key.founding == Progress::NotYet {
+                key.founding = Progress::BegunBy(node.to_string());
             }
-            key.founding == Founding::BegunBy(node.to_string())
+            key.founding == Progress::BegunBy(node.to_string())
         })
     }
 
     pub fn note_founded(&self) -> Result<()> {
-        self.amend(|key| key.founding = Founding::Done)
+        self.amend(|key| key.founding = Progress::Done)
     }
 
     /// A generation above `known`, which this key has never given out and never will again.

@@ -80,7 +80,7 @@ mod tests {
                 ..Card::default()
             };
             let card = card.tidied();
-            prop_assert!(!card.name.contains(['\x1b', '\u{202e}']));
+            prop_assert!(!card.name.contains(['\x1b', '\u{202e}']), "it can steer");
             prop_assert!(card.loads.iter().all(|(_, load)| load.is_finite()) && card.tokens_per_s == 0.0);
             prop_assert!(card.curve.iter().all(|point| point.age_s.is_finite()));
             prop_assert!(card.curve.len() <= CURVE_POINTS_MAX && card.name.chars().count() <= CARD_NAME_CHARS_MAX);

@@ -5,13 +5,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hivemesh_ids::PeerId;
-use hivemesh_node::{Founding, NodeConfig};
+use hivemesh_node::NodeConfig;
 use hivemesh_run::Invite;
 use hivemesh_world::real::Folder;
 
 use crate::home::{Home, Settings};
-use crate::limits::{DEFAULT_PORT, FOUNDING_KNOCK};
+use crate::limits::DEFAULT_PORT;
 use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder};
 use crate::volunteer::{self, LimitFlags, Plan, Volunteer};
 use crate::{files, guest, mirror, page};
@@ -69,10 +68,7 @@ pub fn main(args: Args) -> Result<()> {
         let mut config = NodeConfig::new(identity.clone(), invite.clone());
         config.train = !args.host_only;
         config.mirror = Some(mirror::on_the_web);
-        if let Some(folder) = &folder {
-            config.corpus_originals = originals(folder)?;
-            config.founding = if may_found { found(folder, &invite, identity.id()).await? } else { None };
-        }
+        config.corpus_originals = folder.as_ref().map_or(Ok(None), originals)?;
         let plan = Plan {
             config,
             address: SocketAddr::new(args.bind, wished),
@@ -122,18 +118,6 @@ fn choose_invite(
 fn originals(folder: &OrganiserFolder) -> Result<Option<Arc<dyn hivemesh_world::Disk>>> {
     let corpus = folder.dir.join(CORPUS);
     Ok(if corpus.is_dir() { Some(Arc::new(Folder::open(corpus)?)) } else { None })
-}
-
-/// The key's file says whether it has founded the run. But this may be a copy from before that, so
-/// the invite's addresses are asked too.
-async fn found(folder: &OrganiserFolder, invite: &Invite, node: PeerId) -> Result<Option<Founding>> {
-    let run = folder.run_file()?;
-    if let Ok(Ok(guest)) = tokio::time::timeout(FOUNDING_KNOCK, guest::connect(invite)).await {
-        guest.net.close();
-        println!("The run has been founded already; joining it.");
-        return folder.note_founded().map(|()| None);
-    }
-    Ok(folder.claim_founding(node)?.then(|| Founding { organiser: folder.organiser.clone(), run }))
 }
 
 /// Returns only if the volunteer insists.

@@ -43,7 +43,7 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: Plan) -> Result<()> {
                 let outcome = tokio::select! {
                     biased;
                     never = keep_books(volunteer, &life) => never,
-                    outcome = live(volunteer, &life, &mut plan) => outcome,
+                    outcome = live(volunteer, &life, &plan) => outcome,
                 };
                 let mut state = volunteer.state.lock();
                 state.node = None;
@@ -54,17 +54,25 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: Plan) -> Result<()> {
     }
 }
 
-async fn live(volunteer: &Volunteer, life: &Life, plan: &mut Plan) -> Result<()> {
+async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     let mut config = plan.config.clone();
     config.allowance = volunteer.state.lock().settings.limits.allowance(None);
     volunteer.state.lock().phase = Phase::Joining { since: Instant::now() };
+    // Only now that the port is ours, so that a taken one doesn't tie the key to this folder.
+    if let Some(folder) = &plan.folder {
+        config.founding = folder.founding(&config.invite, volunteer.id).await?;
+        if config.founding.is_none() && volunteer.state.lock().settings.invite().is_none() {
+            println!("This key has founded its run already, so this node joins as any other does.");
+        }
+    }
+    let founds = config.founding.is_some();
     let start = life::within(&life.world, Node::start(life.world.clone(), life.socket.clone(), config));
     let node = tokio::select! {
         biased;
         started = start => started.context("the node's thread ended")??,
         _ = reason_to_rest(volunteer) => return Ok(()),
     };
-    if plan.config.founding.take().is_some() {
+    if founds {
         plan.folder.iter().try_for_each(OrganiserFolder::note_founded)?;
         println!("Founded the run. It no longer needs this machine once a few volunteers have joined.");
     }

@@ -1,0 +1,48 @@
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use serde_json::json;
+
+use super::*;
+
+/// Serves a folder's files for as long as the test runs, and returns its URL.
+fn web_server(folder: PathBuf) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let head: Vec<_> = BufReader::new(&stream)
+                .lines()
+                .map_while(Result::ok)
+                .take_while(|line| !line.is_empty())
+                .collect();
+            let name = head.first().and_then(|line| line.split(['/', ' ']).nth(2));
+            let body = name.and_then(|name| fs::read(folder.join(name)).ok()).unwrap_or_default();
+            let head =
+                format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
+            let _ = stream.write_all(&[head.as_bytes(), &body].concat());
+        }
+    });
+    url
+}
+
+#[test]
+fn a_corpus_of_words_comes_from_a_url_and_its_tokenizer_goes_with_the_export() {
+    let desk = Desk::new();
+    let vocab = json!({ "?": 0, "the": 1, "saw": 2, "cat": 3, "dog": 4, "hen": 5, "fox": 6, "owl": 300 });
+    let tokenizer = json!({
+        "pre_tokenizer": { "type": "Whitespace" },
+        "model": { "type": "WordLevel", "unk_token": "?", "vocab": vocab },
+    });
+    fs::write(desk.path("words.json"), tokenizer.to_string()).unwrap();
+    let invite =
+        desk.init(&format!("--data text --tokenizer words.json --url {}", web_server(desk.path("web"))));
+    fs::rename(desk.path("run/corpus"), desk.path("web")).unwrap();
+
+    let founder = desk.join("founder", "--key run");
+    let _others = ["a", "b"].map(|name| desk.join(name, &format!("{invite} --port 0 --host-only")));
+    // Four bytes a word, so 0.5 is two bits a word; guessing among the seven would cost 2.8.
+    until("the saved model has learned", || saved_bits_per_byte(&desk, &founder) < 0.5);
+    let sample = desk.run("generate model --prompt owl --temperature 0 --tokens 12");
+    assert!(sample.starts_with("owl ") && sample.contains("saw the"), "{sample}");
+}

@@ -1,0 +1,64 @@
+//! Each mistake gets one line that says what to fix, and damages nothing.
+
+use super::*;
+
+#[test]
+fn a_bad_corpus_address_model_or_folder_leaves_nothing_behind() {
+    let desk = Desk::new();
+    desk.refuses("init run --data missing", "can't read missing");
+    desk.refuses("init run --data text --tokenizer text", "not a Hugging Face tokenizer.json");
+    desk.refuses("init run --address 0.0.0.0:7", "not an address");
+    desk.refuses("init run --set layers=0", "layers is 0");
+    desk.refuses("init run --set depth=3", "unknown field `depth`");
+    desk.refuses("init run --data text --set vocab=100", "vocab must be at least");
+    desk.refuses("init text/run", "can't write");
+    assert!(!desk.path("run").exists());
+
+    desk.init("");
+    let key = fs::read(desk.path("run/organiser.key")).unwrap();
+    desk.refuses("init run", "already exists");
+    assert_eq!(fs::read(desk.path("run/organiser.key")).unwrap(), key);
+}
+
+#[test]
+fn a_bad_run_file_or_a_taken_port_does_not_use_up_the_founding() {
+    let desk = Desk::new();
+    let port = free_port();
+    desk.run(&format!("init run --address 127.0.0.1:{port} {SMALL_MODEL}"));
+    let good = fs::read_to_string(desk.path("run/run.toml")).unwrap();
+    fs::write(desk.path("run/run.toml"), good.replace("top_k = 2", "top_k = two")).unwrap();
+    desk.refuses("join --key run --dir a", "run.toml: line");
+    fs::write(desk.path("run/run.toml"), good.replace("\"run\"", "\"edited\"")).unwrap();
+
+    let taken = UdpSocket::bind(("127.0.0.1", port)).unwrap();
+    desk.refuses("join --key run --dir b --bind 127.0.0.1", &format!("UDP port {port} is taken"));
+    drop(taken);
+    assert_eq!(desk.join("c", "--key run").json("status")["run"], "edited");
+}
+
+#[test]
+fn a_wrong_invite_run_port_or_folder_disturbs_nobody() {
+    let desk = Desk::new();
+    let invite = desk.init("");
+    let founder = desk.join("founder", "--key run");
+    let (port, page) = (founder.json("status")["port"].clone(), founder.json("status")["page"].clone());
+    let other = desk.json(&format!("init other --address 127.0.0.1:{port}"))["invite"].clone();
+    let (other, page_port) = (other.as_str().unwrap(), page.as_str().unwrap().rsplit(':').next().unwrap());
+
+    desk.refuses("join", "give the invite");
+    desk.refuses("join 127.0.0.1:7423", "not an invite");
+    desk.refuses(&format!("join {}", &invite[..invite.len() - 3]), "cut short");
+    desk.refuses(&format!("join {}", invite.replacen('1', "2", 1)), "another version");
+    desk.refuses(&format!("join {other} --port 0"), "different run");
+    desk.refuses(&format!("join {other} --dir founder"), "saves of another run");
+    desk.refuses(&format!("join {invite} --key other"), "for another run");
+    desk.refuses(&format!("join {invite} --dir founder"), "another node is running");
+    desk.refuses(&format!("join {invite} --dir text"), "text");
+    desk.refuses(&format!("join {invite} --page-port {page_port}"), "--page-port");
+    desk.refuses("order --key other --dir founder pause", "for another run");
+    desk.refuses("status", "no node is running");
+    desk.refuses("generate", "a folder that `hivemesh export` wrote");
+
+    desk.join("nobody", &format!("{invite} --port 0"))
+        .until("it is in", |status| status["node"]["peers"] == 1);
+}

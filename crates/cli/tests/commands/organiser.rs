@@ -1,0 +1,92 @@
+use super::*;
+
+#[test]
+fn a_run_outlives_its_founder_and_a_newcomer_exports_it() {
+    let desk = Desk::new();
+    let mut nodes = desk.swarm(4);
+    nodes[0].until("its corpus is elsewhere too", |status| status["node"]["corpus"]["only_here"] == 0);
+    nodes[0].until("all five vote", |status| {
+        let full = |seat: &Value| seat["voters"].as_array().unwrap().len() == 5;
+        status["node"]["custody"]["seats"].as_array().unwrap().iter().all(full)
+    });
+    nodes.remove(0);
+    fs::remove_dir_all(desk.path("run")).unwrap();
+
+    let newcomer = desk.join("newcomer", &format!("{} --port 0 --name Ada", nodes[2].invite()));
+    newcomer.until("it trains", |status| status["state"] == "training");
+    until("the saved model has learned", || saved_bits_per_byte(&desk, &newcomer) < 1.5);
+    let sample = desk.run("generate model --prompt the --temperature 0 --tokens 40");
+    assert!(sample.contains(" saw the "), "{sample}");
+    assert!(desk.run("members --dir v0").contains("Ada"));
+}
+
+#[test]
+fn neither_the_key_nor_an_old_copy_of_it_founds_a_second_run() {
+    let desk = Desk::new();
+    let invite = desk.init("");
+    fs::create_dir(desk.path("backup")).unwrap();
+    for name in ["organiser.key", "run.toml"] {
+        fs::copy(desk.path("run").join(name), desk.path("backup").join(name)).unwrap();
+    }
+    let founder = desk.join("founder", "--key run");
+    assert!(founder.log().contains("Founded"));
+    let with_copy = desk.join("with-copy", &format!("{invite} --key backup --port 0"));
+    with_copy.until("it is with the founder", |status| status["node"]["peers"] == 1);
+    assert!(!with_copy.log().contains("Founded"));
+
+    drop((founder, with_copy));
+    fs::remove_dir_all(desk.path("founder/store")).unwrap();
+    let wiped = desk.start("founder", "--key run");
+    wiped.until("it says that it waits", |status| {
+        status["summary"].as_str().unwrap().contains("Nobody has answered")
+    });
+}
+
+#[test]
+fn the_key_pauses_the_run_scales_its_rate_and_bans() {
+    let desk = Desk::new();
+    let nodes = desk.swarm(3);
+    desk.run("order --key run pause");
+    desk.run("order --key run/organiser.key --dir v1 rate 0.5");
+    for node in &nodes {
+        node.until("it obeys", |status| status["node"]["rate_scale"] == 0.5 && status["state"] == "hosting");
+    }
+    desk.run("order --key run resume");
+    nodes[1].until("it trains again", |status| status["state"] == "training");
+
+    desk.run(&format!("order --key run ban {}", nodes[3].json("status")["id"].as_str().unwrap()));
+    nodes[3].until("it is alone", |status| status["node"]["peers"] == 0);
+    nodes[0].until("it has let the outcast go", |status| status["node"]["peers"] == 2);
+}
+
+#[test]
+fn the_key_recovers_a_council_whose_majority_is_gone() {
+    let desk = Desk::new();
+    let mut nodes = desk.swarm(4);
+    until("the saved model has learned", || saved_bits_per_byte(&desk, &nodes[4]) < 3.0);
+    desk.run("order --key run pause");
+    nodes[4].until("all five vote", |status| status["node"]["custody"]["seats"][0]["voters"][4].is_array());
+    nodes.drain(..3);
+    nodes[0].until("it says what is wrong", |status| status["troubles"].to_string().contains("council"));
+
+    desk.refuses("order --key run --dir v2 recover 99", "numbered from 0");
+    desk.run("order --key run --dir v2 recover 0");
+    nodes.push(desk.join("newcomer", &format!("{} --port 0", nodes[0].invite())));
+    nodes[1].until("it sits in the new generation", |status| {
+        status["node"]["custody"]["seats"][0]["generation"] == 1
+    });
+    desk.run("order --key run --dir v2 resume");
+    until("new steps are saved", || {
+        saved_bits_per_byte(&desk, &nodes[1]) < 3.0
+            && fs::read_to_string(desk.path("model/versions.json")).unwrap().contains("\"trunk.0\":[1,")
+    });
+}
+
+#[test]
+fn a_run_for_pytorch_needs_no_corpus_and_its_nodes_only_host() {
+    let desk = Desk::new();
+    let invite = desk.init("--set dense_params=5000 --set expert_hidden=24");
+    let _founder = desk.join("founder", "--key run");
+    let host = desk.join("host", &format!("{invite} --port 0"));
+    host.until("it hosts", |status| status["state"] == "hosting" && parts(status) > 0);
+}

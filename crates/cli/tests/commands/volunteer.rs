@@ -1,0 +1,68 @@
+use super::*;
+
+#[test]
+fn pause_leave_and_ctrl_c_hand_everything_over_and_the_node_comes_back_as_itself() {
+    let desk = Desk::new();
+    let mut nodes = desk.swarm(4);
+    let hosted = |nodes: &[Node]| nodes.iter().map(|node| parts(&node.json("status"))).sum::<usize>();
+    nodes[4].until("it hosts and trains", |status| parts(status) > 0 && status["state"] == "training");
+    let (all, before) = (hosted(&nodes[..]).max(9), nodes[4].json("status"));
+
+    assert_eq!(nodes[4].json("pause")["state"], "paused");
+    drop(UdpSocket::bind(format!("127.0.0.1:{}", before["port"])).expect("a paused node has no socket"));
+    until("the others host everything", || hosted(&nodes[..4]) >= all);
+    nodes[4].json("resume");
+    nodes[4].until("it hosts and trains again", |status| parts(status) > 0 && status["state"] == "training");
+
+    assert_eq!(nodes[4].json("leave")["state"], "left");
+    assert!(nodes[4].process.wait().unwrap().success());
+    assert!(!nodes[4].log().contains("could not take over"));
+    let mut back = desk.join("v3", "");
+    let after = back.json("status");
+    assert_eq!(after["id"], before["id"]);
+    assert!(after["totals"]["tokens"].as_u64() >= before["totals"]["tokens"].as_u64());
+
+    if cfg!(unix) {
+        back.until("it hosts", |status| parts(status) > 0);
+        Command::new("sh").args(["-c", &format!("kill -INT {}", back.process.id())]).status().unwrap();
+        assert!(back.process.wait().unwrap().success());
+        assert!(back.log().contains("Leaving") && !back.log().contains("could not take over"));
+    }
+}
+
+#[test]
+fn a_node_over_its_traffic_or_memory_rests_until_the_limit_is_raised() {
+    let desk = Desk::new();
+    let nodes = desk.swarm(3);
+    let says =
+        |words: &'static str| move |status: &Value| status["summary"].as_str().unwrap().contains(words);
+    assert_eq!(nodes[1].json("limits --monthly-gb 0.002")["monthly_gb"], 0.002);
+    nodes[1].until("it rests", says("traffic is used up"));
+    assert!(nodes[1].json("status")["node"].is_null());
+    nodes[1].json("limits --monthly-gb none --memory-mb 10");
+    nodes[1].until("it only hosts", says("under the memory limit"));
+    nodes[1].json("limits --memory-mb 4000");
+    nodes[1].until("it trains", says("Training"));
+    desk.refuses("limits --dir v0 --upload-mbps 0", "at least");
+}
+
+#[test]
+fn the_doctor_passes_a_sound_node_and_has_a_remedy_for_each_failure() {
+    let desk = Desk::new();
+    let mut nodes = desk.swarm(2);
+    let failures = || -> Vec<String> {
+        let output = desk.output("doctor --json --dir v0");
+        let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(report["ok"], output.status.success());
+        let failed = report["checks"].as_array().unwrap().iter().filter(|check| check["ok"] == false);
+        failed
+            .inspect(|check| assert!(check["remedy"].is_string()))
+            .map(|check| check["name"].to_string())
+            .collect()
+    };
+    until("all is well", || failures().is_empty());
+    nodes[1].json("limits --upload-mbps 1");
+    until("the link is found slow", || failures() == ["\"link\""]);
+    nodes.clear();
+    assert_eq!(failures(), ["\"node\"", "\"swarm\""]);
+}

@@ -1,0 +1,39 @@
+use hivemesh_node::Allowance;
+use hivemesh_testbed::run;
+
+use super::*;
+
+#[test]
+fn an_upload_limit_set_while_training_holds_on_the_wire() {
+    run(1, |bed| async move {
+        let swarm = Swarm::of(&bed, 4).await;
+        let Member { machine, node, .. } = &swarm.members[1];
+        node.set_training(true);
+        let bytes_per_s = async || {
+            bed.sleep(seconds(10)).await;
+            let before = machine.sent_bytes();
+            bed.sleep(seconds(20)).await;
+            (machine.sent_bytes() - before) / 20
+        };
+        let limit = bytes_per_s().await / 2;
+        node.set_allowance(Allowance { upload_bytes_per_s: Some(limit), ..Allowance::default() });
+        let (before, limited) = (swarm.members[1].tokens(), bytes_per_s().await);
+        assert!(limited <= limit + limit / 20, "{limited} of {limit}");
+        assert!(swarm.members[1].tokens() > before);
+    });
+}
+
+#[test]
+fn a_node_allowed_no_parts_hands_them_over() {
+    run(2, |bed| async move {
+        let swarm = Swarm::of(&bed, 4).await;
+        let parts = |member: &Member| member.node.status().host.parts.len() as u32;
+        let busiest = swarm.members.iter().max_by_key(|member| parts(member)).unwrap();
+        busiest.node.set_allowance(Allowance { parts: Some(0), ..Allowance::default() });
+        bed.sleep(seconds(30)).await;
+        assert_eq!(
+            (parts(busiest), swarm.members.iter().map(parts).sum()),
+            (0, busiest.node.run().model.parts())
+        );
+    });
+}

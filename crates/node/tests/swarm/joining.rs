@@ -1,0 +1,72 @@
+use hivemesh_net::DialError;
+use hivemesh_testbed::{Links, run};
+
+use super::*;
+
+#[test]
+fn a_guest_has_the_run_file_after_two_round_trips() {
+    run(1, |bed| async move {
+        bed.set_links(Links::steady(1000.0));
+        let swarm = Swarm::of(&bed, 1).await;
+        let began = bed.now();
+        let (_, guest) = swarm.guest().await;
+        assert_eq!(&guest.run, swarm.members[0].node.run());
+        assert!(bed.now() - began < Duration::from_millis(2200), "{:?}", bed.now() - began);
+    });
+}
+
+#[test]
+fn a_peer_without_the_invite_gets_nothing() {
+    run(2, |bed| async move {
+        let swarm = Swarm::of(&bed, 3).await;
+        let guessed = Organiser::generate(&mut bed.rng()).invite(swarm.invite.addresses().to_vec());
+        let stranger = Identity::generate(&mut bed.rng());
+        let refusal = swarm.visit(stranger.clone(), &guessed).await.err();
+        assert!(matches!(refusal, Some(JoinError::Refused(_, DialError::WrongRun))), "{refusal:?}");
+        assert!(swarm.members.iter().all(|member| member.node.net().contact_of(stranger.id()).is_none()));
+    });
+}
+
+#[test]
+fn a_guest_gives_up_on_a_dead_swarm_and_a_newcomer_waits_for_it() {
+    run(3, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        swarm.members[0].machine.power_loss();
+        let newcomer = bed.spawn(Member::start(bed.machine(), swarm.config()));
+        let visit = swarm.visit(Identity::generate(&mut bed.rng()), &swarm.invite);
+        assert!(matches!(bed.within(seconds(17), visit).await, Some(Err(JoinError::NoAnswer))));
+
+        bed.sleep(seconds(600)).await;
+        swarm.members[0].restart().await;
+        assert!(bed.within(seconds(15), newcomer).await.is_some());
+    });
+}
+
+#[test]
+fn after_a_power_cut_the_members_find_each_other_without_the_invites_address() {
+    run(4, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 6).await;
+        swarm.members.iter().for_each(|member| member.machine.power_loss());
+        swarm.members.remove(0);
+        for member in &mut swarm.members {
+            member.restart().await;
+            bed.sleep(seconds(45)).await;
+        }
+        assert!(swarm.members.iter().all(|member| member.node.status().peers == 4));
+
+        let fresh = swarm.members[3].node.fresh_invite();
+        assert_eq!(fresh.addresses().len(), 5);
+        swarm.visit(Identity::generate(&mut bed.rng()), &fresh).await.unwrap();
+    });
+}
+
+#[test]
+fn a_founder_told_again_to_found_rejoins_its_run() {
+    run(5, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        swarm.members[0].config.founding.as_mut().unwrap().run.name = "another".into();
+        swarm.members[0].machine.power_loss();
+        swarm.members[0].restart().await;
+        assert_eq!(swarm.guest().await.1.run.name, "test");
+    });
+}

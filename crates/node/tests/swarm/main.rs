@@ -1,0 +1,92 @@
+//! Whole nodes on home links, on virtual time.
+#![allow(clippy::unwrap_used)]
+
+mod allowance;
+mod joining;
+mod orders;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hivemesh_model::ModelSpec;
+use hivemesh_net::Identity;
+use hivemesh_node::{Founding, Guest, JoinError, Node, NodeConfig};
+use hivemesh_run::{Invite, Organiser, RunFile};
+use hivemesh_testbed::{Machine, Testbed};
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+struct Member {
+    machine: Machine,
+    config: NodeConfig,
+    node: Node,
+}
+
+impl Member {
+    async fn start(machine: Machine, config: NodeConfig) -> Self {
+        let (world, socket) = machine.boot();
+        let node = machine.run(Node::start(world, socket, config.clone())).await.unwrap().unwrap();
+        Self { machine, config, node }
+    }
+
+    async fn restart(&mut self) {
+        *self = Self::start(self.machine.clone(), self.config.clone()).await;
+    }
+
+    fn tokens(&self) -> u64 {
+        self.node.status().train.unwrap().tokens
+    }
+}
+
+/// Nobody trains until told to.
+struct Swarm {
+    bed: Testbed,
+    organiser: Organiser,
+    /// Through the founder, who is the first member.
+    invite: Invite,
+    members: Vec<Member>,
+}
+
+impl Swarm {
+    async fn of(bed: &Testbed, count: usize) -> Self {
+        let (organiser, machine) = (Organiser::generate(&mut bed.rng()), bed.machine());
+        let invite = organiser.invite([machine.address()]);
+        let mut swarm = Self { bed: bed.clone(), organiser: organiser.clone(), invite, members: Vec::new() };
+        let small =
+            ModelSpec { width: 16, expert_width: 16, expert_hidden: 16, context: 16, ..ModelSpec::tiny() };
+        let model = ModelSpec { grid: vec![2, 4], heads: 1, head_width: 16, ..small.with_layers(1) };
+        let founding = Some(Founding { organiser, run: RunFile::new("test", model) });
+        swarm.members.push(Member::start(machine, NodeConfig { founding, ..swarm.config() }).await);
+        for _ in 1..count {
+            swarm.add().await;
+        }
+        bed.sleep(seconds(40)).await;
+        swarm
+    }
+
+    fn config(&self) -> NodeConfig {
+        NodeConfig {
+            batches: Some(Arc::new(Bytes::from("the cat sat on the mat. ".repeat(9)))),
+            start_paused: true,
+            ..NodeConfig::new(Identity::generate(&mut self.bed.rng()), self.invite.clone())
+        }
+    }
+
+    async fn add(&mut self) {
+        self.members.push(Member::start(self.bed.machine(), self.config()).await);
+    }
+
+    async fn visit(&self, identity: Identity, invite: &Invite) -> Result<(Machine, Guest), JoinError> {
+        let machine = self.bed.machine();
+        let (world, socket) = machine.boot();
+        let guest = machine.run(hivemesh_node::connect(world, socket, identity, invite)).await.unwrap()?;
+        Ok((machine, guest))
+    }
+
+    async fn guest(&self) -> (Machine, Guest) {
+        self.visit(Identity::generate(&mut self.bed.rng()), &self.invite).await.unwrap()
+    }
+}

@@ -1,0 +1,87 @@
+use hivemesh_ids::PartId;
+use hivemesh_net::DialError;
+use hivemesh_run::Order;
+use hivemesh_testbed::run;
+
+use super::*;
+
+impl Swarm {
+    async fn order(&self, by: &Organiser, order: Order) {
+        let (machine, guest) = self.guest().await;
+        machine.run(guest.give(by, order)).await;
+        machine.kill();
+    }
+}
+
+#[test]
+fn orders_reach_everyone_even_the_late_the_absent_and_the_restarted() {
+    run(1, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 10).await;
+        swarm.members[9].machine.kill();
+        swarm.order(&swarm.organiser, Order::ScaleRate(0.5)).await;
+        bed.sleep(seconds(8)).await;
+        let obeys = |member: &Member| member.node.status().rate_scale == 0.5;
+        assert!(swarm.members[..9].iter().all(obeys));
+
+        swarm.add().await;
+        assert!(obeys(&swarm.members[10]));
+        swarm.members[9].restart().await;
+        bed.sleep(seconds(30)).await;
+        assert!(obeys(&swarm.members[9]));
+
+        swarm.members.iter().for_each(|member| member.machine.power_loss());
+        swarm.members[4].restart().await;
+        assert!(obeys(&swarm.members[4]));
+    });
+}
+
+#[test]
+fn only_the_organiser_can_pause_the_run() {
+    run(2, |bed| async move {
+        let swarm = Swarm::of(&bed, 4).await;
+        let trainer = &swarm.members[2];
+        trainer.node.set_training(true);
+        let trains = async || {
+            bed.sleep(seconds(20)).await;
+            let before = trainer.tokens();
+            bed.sleep(seconds(15)).await;
+            trainer.tokens() > before
+        };
+        swarm.order(&Organiser::generate(&mut bed.rng()), Order::Pause(true)).await;
+        assert!(trains().await);
+        swarm.order(&swarm.organiser, Order::Pause(true)).await;
+        assert!(!trains().await);
+        swarm.order(&swarm.organiser, Order::Pause(false)).await;
+        assert!(trains().await);
+    });
+}
+
+#[test]
+fn a_banned_member_gets_nowhere_and_its_parts_go_to_others() {
+    run(3, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 7).await;
+        let hosts = (1..7).max_by_key(|&index| swarm.members[index].node.status().host.parts.len());
+        let outcast = swarm.members.remove(hosts.unwrap());
+        let part =
+            swarm.members.iter().flat_map(|member| member.node.status().host.parts).next().unwrap().part;
+        let calls = async |part: PartId| {
+            let rows = vec![0.5; if part.0 < 8 { 16 } else { 0 }];
+            outcast.machine.run(outcast.node.client().forward(part, &rows)).await.unwrap().is_ok()
+        };
+        assert!(calls(part).await && !outcast.node.status().host.parts.is_empty());
+
+        swarm.order(&swarm.organiser, Order::Ban(outcast.node.net().id())).await;
+        bed.sleep(seconds(60)).await;
+        assert!(!calls(part).await);
+        let serving = swarm.members.iter().flat_map(|member| member.node.status().host.parts);
+        assert_eq!(serving.filter(|part| part.serving).count() as u32, outcast.node.run().model.parts());
+
+        outcast.machine.kill();
+        swarm.add().await;
+        for member in &swarm.members {
+            let door = swarm.invite.with_addresses([member.machine.address()]);
+            let refusal = swarm.visit(outcast.config.identity.clone(), &door).await.err();
+            assert!(matches!(refusal, Some(JoinError::Refused(_, DialError::Banned))), "{refusal:?}");
+        }
+    });
+}
