@@ -8,6 +8,7 @@ use hivemesh_client::Client;
 use hivemesh_custody::{SeatStatus, council_of, councils, read_checkpoint};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_links::Host;
+use hivemesh_node::NodeStatus;
 use hivemesh_weather::{Director, Order, Role, Roles, probe};
 
 use crate::Swarm;
@@ -112,6 +113,25 @@ impl Swarm {
             }
         }
         false
+    }
+
+    /// A line for each running node, to begin a diagnosis with.
+    pub fn describe(&self) -> String {
+        let describe = |host: Host| {
+            let NodeStatus { peers, reachability, custody, .. } = self.node(host)?.status();
+            let seat = |seat: &SeatStatus| {
+                let voters: Vec<_> = seat.voters.iter().map(|&voter| self.host(voter).0).collect();
+                let standing =
+                    [(seat.leads, "leads"), (seat.votes, "votes with"), (true, "is catching up with")];
+                format!(
+                    ", {} {voters:?}",
+                    standing.iter().find(|(holds, _)| *holds).map_or("", |(_, verb)| verb)
+                )
+            };
+            let (seats, parts): (String, _) = (custody.seats.iter().map(seat).collect(), custody.owned.len());
+            Some(format!("    machine {}: {reachability:?}, {peers} peers, {parts} parts{seats}", host.0))
+        };
+        self.plan().members.iter().filter_map(|member| describe(member.host)).collect::<Vec<_>>().join("\n")
     }
 
     pub fn saved_versions(&self) -> Vec<Option<Version>> {

@@ -101,7 +101,7 @@ async fn demand_progress(swarm: &Swarm) -> Result<(), String> {
     if result.is_err() && swarm.waits_for_a_holder().await {
         result = swarm.wait_until_clear(HOLDER_AWAITED, stalled).await;
     }
-    result.map_err(|why| format!("no progress after healing: {why}"))
+    result.map_err(|why| format!("no progress after healing: {why}\n{}", swarm.describe()))
 }
 
 impl Outcome {
