@@ -44,7 +44,7 @@ pub const EXPERTS_WANTED_SHARE: f32 = 0.6;
 pub const EXPERTS_PATIENCE: Duration = Duration::from_secs(20);
 pub const IDLE_POLL: Duration = Duration::from_millis(200);
 /// Trainers that start together would push together, and owners would see bursts.
-pub const STAGGER: Duration = Duration::from_secs(2);
+pub const STAGGER: Duration = Duration::from_secs(1);
 
-/// Rows this wide travel at 4 bits, where the link is what limits; narrower ones at 8.
-pub const FOUR_BIT_WIDTH_MIN: usize = 256;
+/// Rows this wide travel at 4 bits, which cost no loss in our study. Narrower ones were not tried.
+pub const FOUR_BIT_WIDTH_MIN: usize = 64;
