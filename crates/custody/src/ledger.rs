@@ -27,6 +27,8 @@ pub struct Line {
     pub saved: Option<Copies>,
     /// The council was re-founded, and has yet to learn what was saved before.
     pub in_census: bool,
+    /// What the census found, and the newest save of an earlier generation that has been heard of.
+    pub inherited: [Option<Version>; 2],
 }
 
 /// One life of a peer. A restart ends it, so no epoch is ever begun twice.
@@ -58,6 +60,10 @@ pub enum Command {
     Strike {
         holder: PeerId,
         copies: Vec<(PartId, Digest)>,
+    },
+    /// Saves of an earlier generation, which may have gone on where the census couldn't see it.
+    Recall {
+        saves: Vec<(PartId, Version)>,
     },
     /// Ends a census, or gives up on a save that can't be had. The part goes on from `from`.
     Resume {
@@ -122,10 +128,17 @@ impl Ledger {
         accepted.then(|| Copies { label: save.label, holders: holders.into_iter().collect() })
     }
 
+    /// Whether this is a save of an earlier generation that the census missed, and that is not yet reported.
+    pub fn has_missed(&self, part: PartId, saved: Version) -> bool {
+        saved.generation < self.generation()
+            && self.lines.get(&part).is_some_and(|line| !line.in_census && line.inherited[1] < Some(saved))
+    }
+
     fn resume(line: &mut Line, part: PartId, from: Option<Copies>) -> Option<Effect> {
         let resumed = from.as_ref().map(|copies| copies.label.version);
         let lost = line.saved.as_ref().map(|copies| copies.label.version);
-        *line = Line { epoch: line.epoch.saturating_add(1), saved: from, ..Line::default() };
+        let inherited = if line.in_census { [resumed; 2] } else { line.inherited };
+        *line = Line { epoch: line.epoch.saturating_add(1), saved: from, inherited, ..Line::default() };
         lost.filter(|&lost| Some(lost) != resumed).map(|lost| Effect::Lost { part, lost, resumed })
     }
 }
@@ -160,6 +173,16 @@ impl Machine for Ledger {
                     let saved = self.lines.get_mut(&part).and_then(|line| line.saved.as_mut());
                     if let Some(saved) = saved.filter(|saved| saved.label.digest == digest) {
                         saved.holders.retain(|&listed| listed != holder);
+                    }
+                }
+            }
+            Command::Recall { saves } => {
+                for (part, lost) in saves {
+                    if self.has_missed(part, lost)
+                        && let Some(Line { inherited: [resumed, newest], .. }) = self.lines.get_mut(&part)
+                    {
+                        *newest = Some(lost);
+                        effects.push(Effect::Lost { part, lost, resumed: *resumed });
                     }
                 }
             }

@@ -30,4 +30,4 @@ pub use custody::{Custody, RecoverError, StartError};
 pub use status::{CustodyStatus, PartSurvey, Saved, SeatStatus};
 pub use tenant::{InstallError, Snapshot, Tenant};
 pub use vault::{is_checkpoint_file, read_checkpoint};
-pub use warrant::Warrant;
+pub use warrant::{Deed, Warrant};

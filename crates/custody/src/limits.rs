@@ -57,6 +57,8 @@ pub const ELECTION_STAGGER_TICKS: usize = 3;
 pub const BATCH_TICKS: u64 = 2;
 pub const APPENDS_IN_FLIGHT_MAX: usize = 16;
 pub const APPEND_BYTES_MAX: u64 = 64 << 10;
+/// Room to resume all of a council's parts at once, twice over. More must wait for the next entry.
+pub const ENTRY_BYTES_MAX: usize = 512 << 10;
 /// What a leader that can't commit may pile up.
 pub const UNCOMMITTED_ENTRIES_MAX: u64 = 128;
 /// About two minutes' worth. A voter that is further behind gets the whole state.

@@ -6,6 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use hivemesh_ids::{Fingerprint, PartId, Version};
 
+use crate::Deed;
+
 /// Everything needed to carry on from one version of a part. Custody never looks inside `bytes`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Snapshot {
@@ -29,6 +31,9 @@ pub trait Tenant: Send + Sync + 'static {
         version: Version,
         from: Option<Snapshot>,
     ) -> Result<(), InstallError>;
+
+    /// Comes right after `install` and before any lease: the proof for callers that the part is this node's.
+    fn entitle(&self, _part: PartId, _deed: Deed) {}
 
     /// Cheap: custody asks often, to see whether there is anything to save.
     fn version(&self, part: PartId) -> Option<Version>;

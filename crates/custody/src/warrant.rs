@@ -6,11 +6,12 @@
 
 use std::fmt;
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
 const SEAL_DOMAIN: &str = "hivemesh council seal";
+const DEED_DOMAIN: &str = "hivemesh deed";
 const MANDATE_DOMAIN: &str = "hivemesh council mandate";
 
 /// The organiser's leave to found councils. It holds a secret: give it to one node, once.
@@ -36,6 +37,13 @@ pub struct Mandate {
     pub council: u16,
     pub term: u64,
     pub leader: PeerId,
+    seal: Seal,
+    signature: Signature,
+}
+
+/// A council's word that it gave one epoch of a part to one peer. Anyone may check it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deed {
     seal: Seal,
     signature: Signature,
 }
@@ -78,6 +86,16 @@ impl Warrant {
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
+    /// Signs for each part that `owner` has it in that epoch. Councils do this; it is public for tests of other layers.
+    pub fn deeds(&self, owner: PeerId, parts: &[(PartId, u32)]) -> Vec<Deed> {
+        let key = Identity::from_seed(self.seed);
+        let sign = |&(part, epoch)| key.sign(DEED_DOMAIN, &signed_bytes(&(part, owner, epoch)));
+        parts
+            .iter()
+            .map(|part: &(PartId, u32)| Deed { seal: self.seal.clone(), signature: sign(part) })
+            .collect()
+    }
+
     pub(crate) fn mandate(&self, council: u16, term: u64, leader: PeerId) -> Mandate {
         let message = signed_bytes(&(council, term, leader));
         let signature = Identity::from_seed(self.seed).sign(MANDATE_DOMAIN, &message);
@@ -95,6 +113,20 @@ impl Seal {
     fn is_from(&self, organiser: PeerId) -> bool {
         let message = signed_bytes(&(self.council, self.generation, self.key));
         verify(organiser, SEAL_DOMAIN, &message, &self.signature)
+    }
+}
+
+impl Deed {
+    /// Whether `owner` was given `part` in the generation and epoch of `version`. Takes two signature checks.
+    pub fn grants(&self, organiser: PeerId, part: PartId, owner: PeerId, version: Version) -> bool {
+        self.seal.generation == version.generation
+            && verify(
+                self.seal.key,
+                DEED_DOMAIN,
+                &signed_bytes(&(part, owner, version.epoch)),
+                &self.signature,
+            )
+            && self.seal.is_from(organiser)
     }
 }
 
@@ -123,6 +155,20 @@ fn signed_bytes(fields: &impl Serialize) -> Vec<u8> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_deed_holds_only_for_its_part_owner_and_epoch() {
+        let (organiser, owner) = (Identity::from_seed([1; 32]), PeerId([2; 32]));
+        let deed = Warrant::founding(&organiser).deeds(owner, &[(PartId(5), 3)]).remove(0);
+        let version = Version { generation: 0, epoch: 3, step: 40 };
+        assert!(deed.grants(organiser.id(), PartId(5), owner, version));
+
+        assert!(!deed.grants(organiser.id(), PartId(6), owner, version));
+        assert!(!deed.grants(organiser.id(), PartId(5), PeerId([3; 32]), version));
+        assert!(!deed.grants(organiser.id(), PartId(5), owner, Version { epoch: 4, ..version }));
+        assert!(!deed.grants(organiser.id(), PartId(5), owner, Version { generation: 1, ..version }));
+        assert!(!deed.grants(owner, PartId(5), owner, version));
+    }
 
     #[test]
     fn a_mandate_holds_only_as_its_council_signed_it() {

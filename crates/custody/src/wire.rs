@@ -1,16 +1,16 @@
 //! Custody's calls.
 
 use bytes::Bytes;
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Class, Contact, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
 use crate::chair::{Brief, Report};
 use crate::checkpoint::{Checkpoint, Digest, Label};
-use crate::consensus::Envelope;
+use crate::consensus::{Envelope, SeatId};
 use crate::ledger::{Copies, SaveBatch};
 use crate::limits::CHECKPOINT_BYTES_MAX;
-use crate::warrant::Mandate;
+use crate::warrant::{Deed, Mandate};
 
 const SMALL: usize = 2 << 10;
 /// Room for a line or so for each of a council's parts, if it has eight times the usual number.
@@ -40,6 +40,7 @@ calls! {
     38: Survey [SMALL] => Option<Surveyed> [2 * LIST], Call, Custody;
     39: Store [LARGE] => bool [SMALL], Bulk, Saves;
     40: Fetch [SMALL] => Option<Bytes> [LARGE], Bulk, Saves;
+    41: Invite [SMALL] => () [SMALL], Control, Custody;
 }
 
 /// Seat to seat: one of Raft's messages. The reply is true if the receiver has no trace of the seat's log.
@@ -50,6 +51,14 @@ pub struct Consent {
     /// Shows that the sender knows the council's secret.
     pub pass: Option<[u8; 16]>,
     pub envelope: Envelope,
+}
+
+/// Leader to a node that has no trace of its seat. A brief says the same, but after a blackout a leader
+/// may need that seat before it can commit anything, and so before it may brief anyone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Invite {
+    pub mandate: Mandate,
+    pub seat: SeatId,
 }
 
 /// Anyone to anyone: who leads this council? If the one who is asked does, it may `enrol` the caller.
@@ -70,6 +79,8 @@ pub struct Poll {
     pub echo: Option<(u64, u64)>,
     /// With its edition. Left out once the member has it.
     pub brief: Option<(u64, Brief)>,
+    /// For the parts that the brief says to start, in its order.
+    pub deeds: Vec<Deed>,
     /// For the peers that the brief names.
     pub contacts: Vec<Contact>,
 }
@@ -98,6 +109,8 @@ pub struct Audit {
     pub council: u16,
     pub held: Vec<PartId>,
     pub missing: Vec<(PartId, Digest)>,
+    /// What an earlier generation had saved, if the caller sat on it.
+    pub remembered: Vec<(PartId, Version)>,
 }
 
 /// A council's word on one part, from after the audit arrived.

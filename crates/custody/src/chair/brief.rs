@@ -25,6 +25,16 @@ pub struct Brief {
     pub released: bool,
 }
 
+impl Brief {
+    /// The parts to start, with their epochs.
+    pub fn starts(&self) -> impl Iterator<Item = (PartId, u32)> + '_ {
+        self.duties
+            .iter()
+            .filter(|duty| matches!(duty.task, Task::Start(_)))
+            .map(|duty| (duty.part, duty.epoch))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Duty {
     pub part: PartId,

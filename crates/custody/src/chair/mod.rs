@@ -22,7 +22,7 @@ pub use salvage::Findings;
 pub use seating::Move;
 
 use crate::config::Layout;
-use crate::consensus::{Role, Roster, SeatId};
+use crate::consensus::{Roster, SeatId};
 use crate::ledger::{Command, Copies, Ledger, Line, Owner};
 use crate::limits::*;
 use members::Members;
@@ -124,8 +124,8 @@ impl Chair {
     }
 
     pub fn plan_seats(&mut self, roster: &Roster, keeps_up: impl Fn(SeatId) -> bool) -> Option<Move> {
-        let next = self.seating.plan(roster, &self.members, keeps_up);
-        self.seated = next.is_none() && roster.seats().all(|(.., role)| role == Role::Voter);
+        let next = self.seating.plan(roster, &self.members, &keeps_up);
+        self.seated = next.is_none() && roster.seats().all(|(seat, ..)| keeps_up(seat));
         next
     }
 
@@ -155,6 +155,10 @@ impl Chair {
             .iter()
             .filter(|&(&part, line)| !self.owners.is_running(part) && line.saved.as_ref().is_some_and(away))
             .count()
+    }
+
+    pub fn live_copies(&self, copies: &Copies) -> usize {
+        copies.holders.iter().filter(|&&holder| self.members.live(holder).is_some()).count()
     }
 
     pub fn likeliest_first(&self, mut copies: Copies) -> Copies {

@@ -80,6 +80,14 @@ impl Seating {
             }
         }
 
+        // Two voters are worse than one: the council would die with either.
+        if voters.len() + unfit.len() == 2
+            && members.stays(self.me)
+            && let Some(seat) = reseat.promote.pop()
+        {
+            learners.extend(voters.extract_if(.., |&mut (voter, _)| voter == seat).map(|(_, peer)| peer));
+        }
+
         // A council is safer without a dead voter, unless that leaves it too small to outvote two stale disks.
         let mut size = voters.len() + unfit.len();
         for (seat, peer) in unfit {

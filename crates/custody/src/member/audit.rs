@@ -42,6 +42,7 @@ impl Member {
     }
 
     async fn audit(self: Arc<Self>, council: u16, led: bool) {
+        let post = &self.posts[usize::from(council)];
         let last = (self.world().now(), self.vault.spoilings());
         let mut missing = Vec::new();
         let whole = loop {
@@ -50,9 +51,14 @@ impl Member {
                 .into_iter()
                 .map(|(part, _)| part)
                 .filter(|&part| self.layout.council_of(part) == council);
-            let audit = Audit { council, held: held.collect::<BTreeSet<_>>().into_iter().collect(), missing };
+            let held = held.collect::<BTreeSet<_>>().into_iter().collect();
+            let remembered =
+                post.remembered().into_iter().flatten().map(|(part, copies)| (part, copies.label.version));
+            let audit = Audit { council, held, missing, remembered: remembered.collect() };
             let Some(verdicts) = self.ask_leader(council, &audit).await else { break false };
-            missing = self.vault.reconcile(&verdicts, mark).await;
+            // If the other holders have just lost their disks too, an old copy here may be the best there is.
+            let is_early = self.world().since(self.started) < AUDIT_EVERY;
+            missing = self.vault.reconcile(&verdicts, if is_early { 0 } else { mark }).await;
             if missing.is_empty() {
                 break true;
             }
@@ -61,7 +67,7 @@ impl Member {
             self.directory.search(council, &[], true).await;
             self.world().sleep(LEADER_MISSED).await;
         }
-        let auditing = &mut self.posts[usize::from(council)].state.lock().auditing;
+        let auditing = &mut post.state.lock().auditing;
         *auditing = Auditing { under_way: false, last: if whole { Some(last) } else { auditing.last } };
     }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::{PartId, Version};
 
 use super::{Member, Post};
+use crate::Deed;
 use crate::chair::{Duty, Task};
 use crate::checkpoint::Label;
 use crate::limits::{LEASE, RESTORE_RETRY};
@@ -34,11 +35,26 @@ pub(super) enum Phase {
     Running,
     /// Stopped for a handover, since this time.
     Frozen(Instant),
-    /// The council has it back.
-    Released,
+    /// Given back at this time. A council that had nobody to give it to must be asked again.
+    Released(Instant),
 }
 
 impl Owned {
+    fn starting(Version { generation, epoch, .. }: Version, task: Task, start: hivemesh_world::Task) -> Self {
+        let phase = Phase::Starting { _task: start };
+        Self {
+            generation,
+            epoch,
+            task,
+            phase,
+            saved: None,
+            saved_serial: 0,
+            serial: 0,
+            unsaved_since: None,
+            leased_until: None,
+        }
+    }
+
     pub fn is_running(&self) -> bool {
         !matches!(self.phase, Phase::Starting { .. })
     }
@@ -53,36 +69,30 @@ impl Owned {
 }
 
 impl Member {
-    pub(super) fn take_duties(self: &Arc<Self>, post: &Post, generation: u32, duties: Vec<Duty>) {
+    pub(super) fn take_duties(
+        self: &Arc<Self>,
+        post: &Post,
+        generation: u32,
+        duties: Vec<Duty>,
+        mut deeds: BTreeMap<PartId, Deed>,
+    ) {
         let mut old = std::mem::take(&mut post.state.lock().parts);
         let mut parts = BTreeMap::new();
         for Duty { part, epoch, task } in duties {
             let version = Version { generation, epoch, step: 0 };
-            match old.remove(&part) {
-                Some(owned) if owned.is_in(version) => _ = parts.insert(part, Owned { task, ..owned }),
-                ended => {
-                    if ended.is_some() {
-                        self.tenant.evict(part);
-                    }
-                    if part.0 < self.layout.parts && self.layout.council_of(part) == post.council {
-                        let phase = Phase::Starting {
-                            _task: self.world().spawn_owned(self.clone().start(part, version)),
-                        };
-                        let (saved, unsaved_since, leased_until) = (None, None, None);
-                        let owned = Owned {
-                            generation,
-                            epoch,
-                            task,
-                            phase,
-                            saved,
-                            saved_serial: 0,
-                            serial: 0,
-                            unsaved_since,
-                            leased_until,
-                        };
-                        parts.insert(part, owned);
-                    }
-                }
+            if let Some((_, owned)) = old.extract_if(part..=part, |_, owned| owned.is_in(version)).next() {
+                parts.insert(part, Owned { task, ..owned });
+            } else if let Some(deed) =
+                deeds.remove(&part).filter(|_| self.layout.council_of(part) == post.council)
+            {
+                parts.insert(
+                    part,
+                    Owned::starting(
+                        version,
+                        task,
+                        self.world().spawn_owned(self.clone().start(part, version, deed)),
+                    ),
+                );
             }
         }
         old.into_keys().for_each(|part| self.tenant.evict(part));
@@ -101,7 +111,7 @@ impl Member {
     }
 
     /// Waits for a holder for as long as it takes: the council decides when to give up.
-    async fn start(self: Arc<Self>, part: PartId, epoch: Version) {
+    async fn start(self: Arc<Self>, part: PartId, epoch: Version, deed: Deed) {
         let (saved, from, _turn) = loop {
             let turn = self.restores.acquire().await;
             match self.with_owned(part, epoch, |owned| owned.task.clone()) {
@@ -121,6 +131,7 @@ impl Member {
         if let Err(error) = self.tenant.install(part, version, from).await {
             return tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");
         }
+        self.tenant.entitle(part, deed);
         self.with_owned(part, epoch, |owned| (owned.saved, owned.phase) = (saved, Phase::Running));
         self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
     }

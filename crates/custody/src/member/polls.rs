@@ -7,13 +7,14 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::Reachability;
 
 use super::{Member, Post};
+use crate::Deed;
 use crate::chair::{Brief, Report};
 use crate::limits::{COPIES, MEMBERS_MAX};
 use crate::wire::{Poll, Polled};
 
 impl Member {
     pub(super) fn answer_poll(self: &Arc<Self>, from: PeerId, poll: Poll) -> Option<Polled> {
-        let Poll { council, rank, mandate, echo, brief, contacts } = poll;
+        let Poll { council, rank, mandate, echo, brief, deeds, contacts } = poll;
         let post = self.post(council)?;
         if let Some(mandate) = mandate {
             self.directory.learn(mandate);
@@ -30,7 +31,7 @@ impl Member {
             && brief.life == self.life
             && (rank, edition) > post.state.lock().briefed
         {
-            self.follow(post, (rank, edition), brief);
+            self.follow(post, (rank, edition), brief, deeds);
         }
         // A poll that sat in a buffer while this node slept must not count as fresh, so the lease runs
         // from the report that the poll answers.
@@ -46,10 +47,11 @@ impl Member {
         Some(Polled::Report(self.report(post, rank)))
     }
 
-    fn follow(self: &Arc<Self>, post: &Post, briefed: ((u32, u64), u64), mut brief: Brief) {
+    fn follow(self: &Arc<Self>, post: &Post, briefed: ((u32, u64), u64), mut brief: Brief, deeds: Vec<Deed>) {
         let generation = briefed.0.0;
-        self.take_duties(post, generation, std::mem::take(&mut brief.duties));
-        post.offer_seat(generation, &brief, self.world().now());
+        let deeds = brief.starts().map(|(part, _)| part).zip(deeds).collect();
+        self.take_duties(post, generation, std::mem::take(&mut brief.duties), deeds);
+        post.follow_roster(generation, &brief, self.world().now());
         // The first council in a node's row speaks for all, unless it hasn't yet.
         let wishes = &mut *self.wishes.lock();
         if self.layout.preference(self.id(), post.council) == 0 || wishes.councils.is_none() {

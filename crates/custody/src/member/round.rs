@@ -183,7 +183,7 @@ impl Member {
             });
         }
         for &(part, epoch) in released {
-            self.with_owned(part, epoch, |owned| owned.phase = Phase::Released);
+            self.with_owned(part, epoch, |owned| owned.phase = Phase::Released(self.world().now()));
         }
     }
 }

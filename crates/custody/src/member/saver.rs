@@ -81,8 +81,9 @@ impl Member {
                 _ => (None, None),
             };
             let handover = match owned.phase {
-                Phase::Starting { .. } | Phase::Released => return None,
-                Phase::Frozen(_) => true,
+                Phase::Starting { .. } => return None,
+                Phase::Released(when) if world.since(when) < CALL_TIME => return None,
+                Phase::Frozen(_) | Phase::Released(_) => true,
                 Phase::Running => heir.is_some(),
             };
             let due = handover

@@ -49,14 +49,23 @@ impl Post {
         self.sitting.lock().remembered.clone()
     }
 
-    pub(super) fn offer_seat(&self, generation: u32, brief: &Brief, now: Instant) {
+    pub(super) fn offer_seat(&self, offered: Place) {
         let sitting = &mut *self.sitting.lock();
-        let offered = brief.seat.map(|seat| (generation, seat));
-        if offered > sitting.place {
-            sitting.vacate(generation);
-            (sitting.place, sitting.removed, sitting.next_attempt) = (offered, None, None);
-        } else if offered != sitting.place && sitting.place <= Some((generation, brief.last_seat)) {
-            sitting.removed.get_or_insert(now);
+        if Some(offered) > sitting.place && offered.1 != 0 {
+            sitting.vacate(offered.0);
+            (sitting.place, sitting.removed, sitting.next_attempt) = (Some(offered), None, None);
+        }
+    }
+
+    pub(super) fn follow_roster(&self, generation: u32, brief: &Brief, now: Instant) {
+        match brief.seat {
+            Some(seat) => self.offer_seat((generation, seat)),
+            None => {
+                let sitting = &mut *self.sitting.lock();
+                if sitting.place <= Some((generation, brief.last_seat)) {
+                    sitting.removed.get_or_insert(now);
+                }
+            }
         }
     }
 

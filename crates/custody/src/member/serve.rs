@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Contact, Rpc};
 
-use super::Member;
+use super::{Member, Post};
 use crate::checkpoint::hashing;
 use crate::limits::BUNDLE_PARTS_MAX;
 use crate::seat::Seat;
@@ -18,6 +18,7 @@ impl Member {
             member.post(consent.council).is_some_and(|post| post.receive(from, consent))
         });
         self.on(|member, from, inquire| async move { member.name_leader(from, inquire) });
+        self.on(|member, from, invite| async move { member.accept(from, invite).unwrap_or_default() });
         self.on(|member, from, poll| async move { member.answer_poll(from, poll) });
         self.on(|member, from, commit: Commit| async move {
             member.seat(commit.council)?.commit(from, commit).await
@@ -58,11 +59,25 @@ impl Member {
         Some((mandate, contact))
     }
 
+    /// The council's post, if the mandate is the newest and is the caller's own.
+    fn post_led_by(&self, from: PeerId, mandate: Mandate) -> Option<&Post> {
+        let council = mandate.council;
+        self.directory.learn(mandate.clone());
+        self.post(council)
+            .filter(|_| mandate.leader == from && self.directory.mandate(council) == Some(mandate))
+    }
+
+    fn accept(self: &Arc<Self>, from: PeerId, Invite { mandate, seat }: Invite) -> Option<()> {
+        let place = (mandate.generation(), seat);
+        let post = self.post_led_by(from, mandate)?;
+        post.offer_seat(place);
+        self.tend_seat(post);
+        Some(())
+    }
+
     /// Once this has answered a new generation, it stores nothing more for the old.
     fn take_stock(self: &Arc<Self>, from: PeerId, Search { mandate }: Search) -> Option<Inventory> {
-        let post = self.post(mandate.council)?;
-        self.directory.learn(mandate);
-        self.directory.leader(post.council).filter(|&leader| leader == from)?;
+        let post = self.post_led_by(from, mandate)?;
         self.tend_seat(post);
         let (mut held, _) = self.vault.labels();
         held.retain(|&(part, _)| self.layout.council_of(part) == post.council);

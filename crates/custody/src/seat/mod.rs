@@ -20,7 +20,7 @@ use crate::consensus::{Envelope, Image, Output, Replica, SeatId, Write};
 use crate::directory::Directory;
 use crate::ledger::Ledger;
 use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
-use crate::wire::Consent;
+use crate::wire::{Consent, Invite};
 use office::Office;
 
 pub struct Seat {
@@ -186,13 +186,28 @@ impl Seat {
         self.world().spawn(async move {
             let limit = if is_snapshot { SLOW_CALL_TIME } else { CALL_TIME };
             let reply = seat.directory.call(peer, &consent, limit).await;
-            seat.with(|state| {
-                state.replica.sent(to, is_snapshot, reply.is_ok());
-                if let Some(vote) = consent.envelope.blank_vote().filter(|_| reply == Ok(true)) {
-                    state.replica.receive(vote);
-                }
-            });
+            seat.with(|state| state.replica.sent(to, is_snapshot, reply.is_ok()));
+            if reply == Ok(true) {
+                seat.meet_blank(peer, consent.envelope).await;
+            }
         });
+    }
+
+    /// `peer` has answered that it knows nothing of the seat to which `envelope` went.
+    async fn meet_blank(self: &Arc<Self>, peer: PeerId, envelope: Envelope) {
+        let invite = self.with(|State { replica, .. }| {
+            if let Some(vote) = envelope.blank_vote() {
+                replica.receive(vote);
+            }
+            let (term, (_, ledger)) = (replica.term_elected()?, replica.state()?);
+            Some(Invite {
+                mandate: ledger.warrant.mandate(self.council, term, self.directory.net.id()),
+                seat: envelope.to,
+            })
+        });
+        if let Some(invite) = invite.flatten() {
+            self.directory.call(peer, &invite, CALL_TIME).await.unwrap_or_default();
+        }
     }
 
     async fn keep_ticking(self: Arc<Self>) {

@@ -11,9 +11,10 @@ use hivemesh_world::history::Event;
 
 use super::{Seat, State};
 use crate::chair::{Brief, Chair, Findings, Move, Summons, Task};
+use crate::codec::encode;
 use crate::ledger::{Command, Copies, Effect, Line};
 use crate::limits::*;
-use crate::warrant::Mandate;
+use crate::warrant::{Deed, Mandate};
 use crate::wire::{Poll, Polled, Search};
 
 pub struct Office {
@@ -22,6 +23,7 @@ pub struct Office {
     ticks: u64,
     /// The next entry, and those who wait for it.
     batch: Vec<Command>,
+    batch_bytes: usize,
     batch_waiters: Vec<oneshot::Sender<()>>,
     /// By index. Dropping the office tells them all that nothing is certain.
     waiters: VecDeque<(u64, oneshot::Sender<()>)>,
@@ -35,7 +37,9 @@ impl Office {
     /// Resolves once the commands are applied, and with them all that was decided before this call.
     pub fn submit(&mut self, commands: Vec<Command>) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        if self.waiters.len() + self.batch_waiters.len() < WAITERS_MAX {
+        let batch_bytes = self.batch_bytes + encode(&commands).len();
+        if self.waiters.len() + self.batch_waiters.len() < WAITERS_MAX && batch_bytes <= ENTRY_BYTES_MAX {
+            self.batch_bytes = batch_bytes;
             self.batch.extend(commands);
             self.batch_waiters.push(sender);
         }
@@ -66,6 +70,7 @@ impl Seat {
                 mandate,
                 ticks: 0,
                 batch: Vec::new(),
+                batch_bytes: 0,
                 batch_waiters: Vec::new(),
                 waiters: VecDeque::new(),
                 planned: None,
@@ -114,7 +119,10 @@ impl Seat {
         office.chair.observe(roster, ledger);
         office.chair.brief(roster, ledger);
         for summons in office.chair.take_summonses() {
-            self.world().spawn(self.clone().poll(office.mandate.clone(), summons));
+            let starts: Vec<_> = summons.brief.iter().flat_map(|(_, brief)| brief.starts()).collect();
+            let deeds =
+                if starts.is_empty() { Vec::new() } else { ledger.warrant.deeds(summons.peer, &starts) };
+            self.world().spawn(self.clone().poll(office.mandate.clone(), summons, deeds));
         }
         if office.is_due(RIVAL_SOUGHT_EVERY) {
             let (directory, council) = (self.directory.clone(), self.council);
@@ -145,6 +153,7 @@ impl Seat {
             replica.can_reseat().then(|| office.chair.plan_seats(roster, |seat| replica.keeps_up(seat)));
 
         if !office.batch_waiters.is_empty() {
+            office.batch_bytes = 0;
             let (index, waiters) =
                 (replica.propose(&std::mem::take(&mut office.batch)), office.batch_waiters.drain(..));
             office.waiters.extend(waiters.filter_map(|waiter| Some((index?, waiter))));
@@ -164,13 +173,14 @@ impl Seat {
         self.state.lock().office.as_mut().filter(|office| office.mandate.term == mandate.term).map(act)
     }
 
-    async fn poll(self: Arc<Self>, mandate: Mandate, summons: Summons) {
+    async fn poll(self: Arc<Self>, mandate: Mandate, summons: Summons, deeds: Vec<Deed>) {
         let Summons { peer, echo, acquainted, brief } = summons;
         let poll = Poll {
             council: self.council,
             rank: mandate.rank(),
             mandate: (!acquainted).then(|| mandate.clone()),
             echo,
+            deeds,
             contacts: self.directory.contacts(brief.iter().flat_map(|(_, brief)| peers_named(brief))),
             brief,
         };

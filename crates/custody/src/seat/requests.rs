@@ -1,6 +1,6 @@
 //! What a leader answers. Each answer waits for an entry to commit, so none comes from a deposed leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId};
@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId};
 use super::Seat;
 use crate::chair::Chair;
 use crate::ledger::{Command, Ledger, Owner, SaveBatch};
-use crate::limits::{COPIES_MIN, SLOW_CALL_TIME};
+use crate::limits::{COPIES_MIN, PARTNERS, ROUND_PARTS_MAX, SLOW_CALL_TIME};
 use crate::wire::{Audit, Commit, Survey, Surveyed, Verdict};
 
 impl Seat {
@@ -21,6 +21,9 @@ impl Seat {
     /// Returns the parts whose saves were refused.
     pub async fn commit(self: &Arc<Self>, from: PeerId, commit: Commit) -> Option<Vec<PartId>> {
         let Commit { life, batch, released, .. } = commit;
+        if batch.holders.len() > ROUND_PARTS_MAX + PARTNERS + 1 {
+            return None;
+        }
         let by = Owner { peer: from, life };
         let propose = |chair: &Chair, ledger: &Ledger| {
             // Only what the ledger would accept goes into the log, so a stranger can't fill it.
@@ -50,6 +53,7 @@ impl Seat {
 
     pub async fn audit(self: &Arc<Self>, holder: PeerId, audit: Audit) -> Option<Vec<Verdict>> {
         let missing: BTreeSet<_> = audit.missing.into_iter().collect();
+        let remembered: BTreeMap<_, _> = audit.remembered.into_iter().collect();
         let held: BTreeSet<_> = audit.held.into_iter().collect();
         let propose = |_: &Chair, ledger: &Ledger| {
             let is_listed = |&(part, digest): &(PartId, _)| {
@@ -57,16 +61,19 @@ impl Seat {
                 saved.is_some_and(|saved| saved.label.digest == digest && saved.holders.contains(&holder))
             };
             let copies: Vec<_> = missing.into_iter().filter(is_listed).collect();
-            Vec::from_iter((!copies.is_empty()).then_some(Command::Strike { holder, copies }))
+            let saves: Vec<_> =
+                remembered.into_iter().filter(|&(part, saved)| ledger.has_missed(part, saved)).collect();
+            let strike = (!copies.is_empty()).then_some(Command::Strike { holder, copies });
+            strike.into_iter().chain((!saves.is_empty()).then_some(Command::Recall { saves })).collect()
         };
-        let answer = |_: &Chair, ledger: &Ledger| {
+        let answer = |chair: &Chair, ledger: &Ledger| {
             let verdicts =
                 ledger.lines.iter().filter(|(_, line)| !line.in_census).map(|(&part, line)| Verdict {
                     part,
                     current: (ledger.generation(), line.epoch),
                     saved: line.saved.as_ref().map(|saved| saved.label),
                     listed: line.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
-                    safe: line.saved.as_ref().is_some_and(|saved| saved.holders.len() >= COPIES_MIN),
+                    safe: line.saved.as_ref().is_some_and(|saved| chair.live_copies(saved) >= COPIES_MIN),
                 });
             verdicts.filter(|verdict| verdict.listed || held.contains(&verdict.part)).collect()
         };

@@ -2,24 +2,116 @@
 
 use hivemesh_testbed::run;
 
-use crate::swarm::{PART, Swarm};
-
-/// A part whose owner doesn't lead, and that owner.
-pub fn ordinary_part(swarm: &Swarm) -> (hivemesh_ids::PartId, usize) {
-    let leader = swarm.voters()[0];
-    swarm.parts().map(|part| (part, swarm.owner(part))).find(|&(_, owner)| owner != leader).unwrap()
-}
+use crate::swarm::Swarm;
 
 #[test]
 fn a_killed_owners_part_returns_at_its_saved_weights() {
     run(10, async |bed| {
         let swarm = Swarm::training(bed, 12, 24).await;
-        let (part, owner) = ordinary_part(&swarm);
+        let (part, owner) = swarm.ordinary_part();
         swarm.kill(&[owner]);
         swarm.serve_all(15).await;
         let history = swarm.history(part);
-        let (_, &parent) = history.epochs.last_key_value().unwrap();
-        assert!(parent.is_some_and(|parent| parent.step > 0) && parent == history.saved);
-        let _ = PART;
+        assert!(history.restored().is_some_and(|parent| parent.step > 0));
+        assert_eq!(history.restored(), history.saved);
+    });
+}
+
+#[test]
+fn a_paused_owner_wakes_after_its_successor_has_saved() {
+    for freeze_clock in [false, true] {
+        run(11, async |bed| {
+            let swarm = Swarm::training(bed, 12, 24).await;
+            let (part, sleeper) = swarm.ordinary_part();
+            let (old, _) = swarm.served()[&part];
+            swarm.machine(sleeper).pause(freeze_clock);
+            swarm.until("the successor saves", 30, |swarm| !swarm.saved(part).unwrap().same_epoch(old)).await;
+
+            // The referee objects if it saves anything.
+            swarm.machine(sleeper).resume();
+            let serves_old = |swarm: &Swarm| {
+                swarm
+                    .life(sleeper)
+                    .learner
+                    .served()
+                    .iter()
+                    .any(|&(id, version)| id == part && version.same_epoch(old))
+            };
+            swarm.until("the sleeper stops serving", 5, |swarm| !serves_old(swarm)).await;
+            swarm.settle(60).await;
+            swarm.save_all(20).await;
+        });
+    }
+}
+
+#[test]
+fn the_owner_and_one_holder_die_just_after_a_save() {
+    run(12, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let (part, owner) = swarm.ordinary_part();
+        let before = swarm.saved(part);
+        swarm.until("the next save", 20, |swarm| swarm.saved(part) > before).await;
+        let saved = swarm.saved(part);
+        let holder = swarm.holders(part).into_iter().find(|&holder| holder != owner).unwrap();
+        swarm.kill(&[owner, holder]);
+
+        swarm.serve_all(30).await;
+        assert_eq!(swarm.history(part).restored(), saved);
+        swarm.until("there are four copies again", 30, |swarm| swarm.live_copies(part) == 4).await;
+    });
+}
+
+#[test]
+fn an_owner_that_restarts_at_once_begins_a_new_epoch() {
+    run(13, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 24).await;
+        let (part, owner) = swarm.ordinary_part();
+        let (old, _) = swarm.served()[&part];
+        swarm.kill(&[owner]);
+        swarm.restart(owner).await;
+        swarm.serve_all(15).await;
+        let (new, node) = swarm.served()[&part];
+        assert_eq!((new.epoch, node), (old.epoch + 1, owner));
+    });
+}
+
+#[test]
+fn an_owner_that_hears_but_is_not_heard_is_replaced_and_stops() {
+    run(14, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let (part, owner) = swarm.ordinary_part();
+        let everyone: Vec<_> = swarm.nodes.iter().map(|node| node.machine.clone()).collect();
+        swarm.bed.block(&[swarm.machine(owner).clone()], &everyone);
+        swarm
+            .until("another serves it", 15, |swarm| {
+                swarm.served().get(&part).is_some_and(|&(_, node)| node != owner)
+            })
+            .await;
+        swarm.until("its lease ends", 25, |swarm| swarm.life(owner).learner.served().is_empty()).await;
+        swarm.bed.heal();
+        swarm.settle(60).await;
+    });
+}
+
+#[test]
+fn a_quarter_of_an_hour_on_bad_links_moves_nothing_and_grows_nothing() {
+    run(15, async |bed| {
+        let swarm = Swarm::training(bed, 12, 48).await;
+        swarm.bed.set_links(hivemesh_testbed::Links {
+            loss: 0.02,
+            jitter_ms: 30.0,
+            ..hivemesh_testbed::Links::HOME
+        });
+        swarm.wait(60).await;
+        let epochs = swarm.epochs();
+        for _ in 0..28 {
+            swarm.wait(30).await;
+            for node in swarm.up() {
+                assert!(swarm.life(node).custody.status().unsaved_age_s < 25.0);
+                assert!(swarm.machine(node).disk().used_bytes() < 400_000);
+                assert!(swarm.machine(node).tasks() < 100);
+            }
+        }
+        assert_eq!(swarm.epochs(), epochs);
     });
 }

@@ -1,9 +1,13 @@
 //! Known races and faults, each told as a story. The referee checks safety throughout every one.
+#![allow(clippy::unwrap_used)]
 
-#![allow(clippy::unwrap_used, dead_code)]
-
+mod chaos;
+mod copies;
+mod councils;
 mod failover;
 mod founding;
+mod handover;
+mod recovery;
 mod referee;
 mod swarm;
 mod tenant;

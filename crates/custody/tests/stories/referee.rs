@@ -15,6 +15,7 @@ pub struct History {
     stored: BTreeSet<(Version, PeerId)>,
     /// For each epoch: its first version, and the one that it was restored from.
     pub epochs: BTreeMap<Version, Option<Version>>,
+    saves: BTreeSet<Version>,
     pub saved: Option<Version>,
     pub holders: Vec<PeerId>,
     /// Each loss that was reported, and what the part went on from.
@@ -30,6 +31,18 @@ impl History {
                 self.epochs.iter().find(|(first, _)| first.same_epoch(later)).and_then(|(_, &parent)| parent);
         }
         version >= Some(ancestor)
+    }
+
+    /// Whether every save is part of the newest, or is covered by a loss that was reported. Only a
+    /// generation that was cut off can save without the next one's knowing, so only recovery needs this.
+    pub fn accounts_for_every_save(&self) -> bool {
+        let is_mourned = |save| self.lost.keys().any(|&lost| self.descends(Some(lost), save));
+        self.saves.iter().all(|&save| self.descends(self.saved, save) || is_mourned(save))
+    }
+
+    /// What the latest epoch began from.
+    pub fn restored(&self) -> Option<Version> {
+        *self.epochs.last_key_value()?.1
     }
 
     /// The steps that were made and then done without.
@@ -64,8 +77,9 @@ impl Recorder for Witness {
                 assert!(parent < Some(version), "{part:?} went back from {parent:?} to {version}");
                 // An owner that was slow to start may have been overtaken; it can't save.
                 if let Some(saved) = history.saved.filter(|&saved| saved < version) {
+                    let excused = saved.generation < version.generation;
                     assert!(
-                        history.descends(parent, saved),
+                        excused || history.descends(parent, saved),
                         "{part:?} began from {parent:?}, but {saved} was saved"
                     );
                 }
@@ -86,17 +100,23 @@ impl Recorder for Witness {
                     synced.len() >= 3 && synced.len() == holders.len(),
                     "{part:?} {version} lacks copies"
                 );
-                let (older, newer) = (history.saved.min(Some(version)), history.saved.max(Some(version)));
+                history.saves.insert(version);
+                let rival = history.saved.filter(|saved| saved.generation == version.generation);
+                let (older, newer) = (rival.min(Some(version)), history.saved.max(Some(version)));
+                let lost = history.lost.contains_key(&version);
                 assert!(
-                    older.is_none_or(|older| history.descends(newer, older)),
+                    lost || older.is_none_or(|older| history.descends(newer, older)),
                     "{part:?}: {newer:?} forks {older:?}"
                 );
-                let mut later = history.epochs.keys().filter(|&&first| first > version);
+                let mut later = history
+                    .epochs
+                    .keys()
+                    .filter(|&&first| first > version && first.generation == version.generation);
                 assert!(
-                    later.all(|&first| history.descends(Some(first), version)),
+                    lost || later.all(|&first| history.descends(Some(first), version)),
                     "{part:?}: a deposed owner saved"
                 );
-                if Some(version) == newer && !history.lost.contains_key(&version) {
+                if Some(version) == newer && !lost {
                     (history.saved, history.holders) = (newer, holders.to_vec());
                 }
             }

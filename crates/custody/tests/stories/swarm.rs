@@ -11,10 +11,10 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Nat, Testbed};
 
+use hivemesh_world::World;
+
 use crate::referee::{History, Referee, Witness};
 use crate::tenant::Learner;
-
-pub const PART: PartId = PartId(0);
 
 pub struct Swarm {
     pub bed: Testbed,
@@ -36,6 +36,7 @@ pub struct Life {
     pub custody: Custody,
     pub learner: Arc<Learner>,
     pub archive: Archive,
+    pub world: World,
 }
 
 pub fn seconds(count: u64) -> Duration {
@@ -67,12 +68,15 @@ impl Swarm {
 
     /// A swarm that has formed, and has trained for long enough to save every part.
     pub async fn training(bed: Testbed, nodes: usize, parts: u32) -> Self {
-        let mut swarm = Self::new(bed, parts);
-        swarm.grow(nodes).await;
-        swarm.settle(60).await;
-        swarm.train(true);
-        swarm.save_all(30).await;
-        swarm
+        Self::new(bed, parts).trained_by(nodes).await
+    }
+
+    pub async fn trained_by(mut self, nodes: usize) -> Self {
+        self.grow(nodes).await;
+        self.settle(60).await;
+        self.train(true);
+        self.save_all(30).await;
+        self
     }
 
     pub async fn grow(&mut self, count: usize) {
@@ -112,6 +116,7 @@ impl Swarm {
                 custody: Custody::start(net, dht, config, learner.clone()).await.unwrap(),
                 learner,
                 archive,
+                world,
             }
         });
         let life = life.await;
@@ -168,6 +173,16 @@ impl Swarm {
 
     pub fn holders(&self, part: PartId) -> Vec<usize> {
         self.history(part).holders.into_iter().map(|peer| self.index(peer)).collect()
+    }
+
+    pub fn live_copies(&self, part: PartId) -> usize {
+        self.holders(part).into_iter().filter(|&holder| self.machine(holder).is_up()).count()
+    }
+
+    /// An expert whose owner doesn't lead, and that owner.
+    pub fn ordinary_part(&self) -> (PartId, usize) {
+        let leader = self.voters()[0];
+        self.parts().map(|part| (part, self.owner(part))).find(|&(_, owner)| owner != leader).unwrap()
     }
 
     pub fn epochs(&self) -> usize {

@@ -95,6 +95,10 @@ impl<M: Machine> Replica<M> {
         self.sure
     }
 
+    pub fn term_elected(&self) -> Option<u64> {
+        self.led
+    }
+
     /// The term, if this seat leads it and has applied all that earlier leaders committed.
     pub fn term_led(&self) -> Option<u64> {
         self.led.filter(|&term| self.node.store().applied.term == term)

@@ -1,0 +1,141 @@
+//! Holders whose disks fail, and parts that have stopped learning.
+
+use hivemesh_custody::read_checkpoint;
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use crate::swarm::Swarm;
+
+/// Intact copies of the saved version that are really on running nodes' disks.
+async fn copies_on_disk(swarm: &Swarm, part: PartId) -> usize {
+    let mut copies = 0;
+    for node in swarm.up() {
+        let found = read_checkpoint(swarm.life(node).world.disk(), part, swarm.saved(part).unwrap()).await;
+        copies += usize::from(found.is_some());
+    }
+    copies
+}
+
+#[test]
+fn an_expert_has_four_copies_and_a_shard_six_and_a_client_can_read_them() {
+    run(30, async |bed| {
+        let swarm = Swarm::training(bed, 10, 20).await;
+        swarm.rest().await;
+        swarm.wait(20).await;
+        assert_eq!(
+            (copies_on_disk(&swarm, PartId(0)).await, copies_on_disk(&swarm, PartId(19)).await),
+            (4, 6)
+        );
+
+        let archive = &swarm.life(5).archive;
+        let fetched = swarm.machine(5).run(archive.fetch(PartId(3))).await.unwrap().unwrap();
+        assert_eq!(fetched.map(|snapshot| snapshot.version), swarm.saved(PartId(3)));
+        let survey = swarm.machine(5).run(archive.survey()).await.unwrap().unwrap();
+        let versions: Vec<_> = survey.into_iter().map(|line| line.saved.map(|saved| saved.version)).collect();
+        assert_eq!(versions, swarm.parts().map(|part| swarm.saved(part)).collect::<Vec<_>>());
+    });
+}
+
+#[test]
+fn holders_that_return_at_once_with_stale_and_empty_disks_are_noticed_though_nothing_steps() {
+    run(31, async |bed| {
+        let mut swarm = Swarm::training(bed, 10, 20).await;
+        let (part, owner) = swarm.ordinary_part();
+        let holders: Vec<_> = swarm.holders(part).into_iter().filter(|&holder| holder != owner).collect();
+        let old_disk = swarm.machine(holders[0]).disk().snapshot();
+        swarm.wait(30).await;
+        swarm.rest().await;
+        swarm.kill(&holders[..2]);
+        swarm.machine(holders[0]).disk().restore(&old_disk);
+        swarm.machine(holders[1]).disk().wipe();
+        swarm.restart(holders[0]).await;
+        swarm.restart(holders[1]).await;
+        assert!(copies_on_disk(&swarm, part).await < 3);
+
+        swarm.wait(40).await;
+        for part in swarm.parts() {
+            assert!(copies_on_disk(&swarm, part).await >= 4);
+        }
+    });
+}
+
+#[test]
+fn a_corrupt_checkpoint_is_found_and_repaired() {
+    run(32, async |bed| {
+        let swarm = Swarm::training(bed, 10, 20).await;
+        swarm.rest().await;
+        swarm.wait(40).await;
+        let count = async || {
+            let mut total = 0;
+            for part in swarm.parts() {
+                total += copies_on_disk(&swarm, part).await.min(4);
+            }
+            total
+        };
+        (1..3).for_each(|node| swarm.machine(node).disk().corrupt());
+        assert!(count().await < 20 * 4);
+        swarm.wait(60).await;
+        assert_eq!(count().await, 20 * 4);
+    });
+}
+
+#[test]
+fn a_new_owner_passes_over_corrupt_copies_to_the_one_that_is_good() {
+    run(33, async |bed| {
+        // One part a node, so that each file holds one checkpoint and each flipped bit spoils it.
+        let mut swarm = Swarm::new(bed, 12);
+        swarm.config.vital_from = 12;
+        let swarm = swarm.trained_by(12).await;
+        swarm.rest().await;
+        let (part, owner) = swarm.ordinary_part();
+        let saved = swarm.saved(part);
+        for holder in swarm.holders(part).into_iter().filter(|&holder| holder != owner).skip(1) {
+            swarm.machine(holder).disk().corrupt_where(|name| name.starts_with("copies-"));
+        }
+        swarm.kill(&[owner]);
+        assert_eq!(copies_on_disk(&swarm, part).await, 1);
+
+        // The tenant objects if it is given a spoilt one.
+        swarm.serve_all(25).await;
+        assert_eq!(swarm.history(part).restored(), saved);
+    });
+}
+
+#[test]
+fn a_peer_with_a_full_disk_never_counts_as_a_holder() {
+    run(34, async |bed| {
+        let swarm = Swarm::training(bed, 10, 20).await;
+        let full = [swarm.voters()[0], swarm.voters()[1]];
+        full.iter().for_each(|&node| swarm.machine(node).disk().set_full(true));
+        swarm.save_all(40).await;
+        for _ in 0..3 {
+            swarm.save_all(30).await;
+            assert!(
+                swarm.parts().all(|part| swarm.holders(part).iter().all(|holder| !full.contains(holder)))
+            );
+        }
+        full.iter().for_each(|&node| swarm.machine(node).disk().set_full(false));
+        let holds = |swarm: &Swarm, node| swarm.parts().any(|part| swarm.holders(part).contains(node));
+        swarm.until("both hold copies again", 100, |swarm| full.iter().all(|node| holds(swarm, node))).await;
+    });
+}
+
+#[test]
+fn full_size_checkpoints_are_saved_in_time_with_a_modest_share_of_a_slow_uplink() {
+    run(35, async |bed| {
+        let mut swarm = Swarm::new(bed, 5);
+        (swarm.config.vital_from, swarm.config.checkpoint_bytes) = (5, (3_000_000, 0));
+        swarm.grow(5).await;
+        swarm.nodes.iter().for_each(|node| node.machine.set_mbps(10.0, 10.0));
+        swarm.settle(60).await;
+        swarm.train(true);
+        for _ in 0..200 {
+            swarm.wait(1).await;
+            assert!(
+                swarm.up().into_iter().all(|node| swarm.life(node).custody.status().unsaved_age_s < 100.0)
+            );
+        }
+        let uplink_bytes = 200 * 1_250_000;
+        assert!(swarm.nodes.iter().all(|node| node.machine.sent_bytes() < uplink_bytes * 15 / 100));
+    });
+}

@@ -1,0 +1,112 @@
+//! Voters that forget, councils that are split, and power cuts.
+
+use hivemesh_testbed::run;
+
+use crate::swarm::Swarm;
+
+fn votes(swarm: &Swarm, node: usize) -> bool {
+    swarm.life(node).custody.status().seats.iter().any(|seat| seat.votes)
+}
+
+#[test]
+fn voters_return_with_a_stale_and_an_empty_disk_and_catch_up_before_they_vote() {
+    run(20, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let (stale, empty) = (swarm.voters()[0], swarm.voters()[1]);
+        let old_disk = swarm.machine(stale).disk().snapshot();
+        swarm.wait(60).await;
+        swarm.kill(&[stale, empty]);
+        swarm.machine(stale).disk().restore(&old_disk);
+        swarm.machine(empty).disk().wipe();
+
+        swarm.isolate(&[stale, empty]);
+        swarm.restart(stale).await;
+        swarm.restart(empty).await;
+        swarm.wait(6).await;
+        for node in [stale, empty] {
+            assert!(!votes(&swarm, node) && swarm.life(node).learner.served().is_empty());
+        }
+        swarm.bed.heal();
+        swarm.until("both vote again", 60, |swarm| votes(swarm, stale) && votes(swarm, empty)).await;
+        swarm.settle(60).await;
+        swarm.save_all(20).await;
+    });
+}
+
+#[test]
+fn a_partition_splits_a_council_and_only_the_majority_saves() {
+    run(21, async |bed| {
+        let swarm = Swarm::training(bed, 14, 28).await;
+        let minority = swarm.voters()[..4].to_vec();
+        swarm.isolate(&minority);
+        swarm.wait(45).await;
+        for &node in &minority {
+            assert!(swarm.life(node).learner.served().is_empty());
+            assert!(swarm.has_trouble(node, "does not answer"));
+        }
+        let reachable =
+            |swarm: &Swarm, part| swarm.holders(part).iter().any(|holder| !minority.contains(holder));
+        let served = swarm.served();
+        assert!(swarm.parts().all(|part| served.contains_key(&part) == reachable(&swarm, part)));
+
+        swarm.bed.heal();
+        swarm.settle(90).await;
+        swarm.save_all(20).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
+
+#[test]
+fn everything_loses_power_and_resumes_by_itself_from_what_was_saved() {
+    run(22, async |bed| {
+        let mut swarm = Swarm::training(bed, 14, 28).await;
+        let everyone = swarm.up();
+        swarm.kill(&everyone);
+        let saved: Vec<_> = swarm.parts().map(|part| swarm.saved(part)).collect();
+        for node in everyone {
+            swarm.wait(1).await;
+            swarm.restart(node).await;
+        }
+        swarm.serve_all(40).await;
+        assert!(swarm.parts().zip(saved).all(|(part, saved)| swarm.history(part).restored() >= saved));
+        swarm.save_all(20).await;
+    });
+}
+
+#[test]
+fn after_a_blackout_a_council_waits_for_a_majority_and_two_more() {
+    run(23, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let old_disks = [0, 1].map(|node| swarm.machine(node).disk().snapshot());
+        swarm.wait(60).await;
+        swarm.kill(&swarm.up());
+        (0..2).for_each(|node| swarm.machine(node).disk().restore(&old_disks[node]));
+        for node in 0..6 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(90).await;
+        assert!(swarm.leaders().is_empty() && swarm.served().is_empty());
+
+        swarm.restart(6).await;
+        swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.restart(7).await;
+        swarm.restart(8).await;
+        swarm.settle(90).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}
+
+#[test]
+fn a_swarm_of_four_survives_a_blackout_with_an_empty_disk() {
+    run(24, async |bed| {
+        let mut swarm = Swarm::training(bed, 4, 8).await;
+        swarm.kill(&swarm.up());
+        swarm.machine(0).disk().wipe();
+        for node in 0..4 {
+            swarm.restart(node).await;
+        }
+        swarm.settle(60).await;
+        swarm.save_all(20).await;
+        assert_eq!(swarm.losses(), 0);
+    });
+}

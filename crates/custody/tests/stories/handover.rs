@@ -1,0 +1,73 @@
+//! Parts that move while their owners live.
+
+use hivemesh_testbed::run;
+
+use crate::swarm::Swarm;
+
+fn steps_dropped(swarm: &Swarm) -> usize {
+    swarm.parts().map(|part| swarm.history(part).steps_dropped()).sum()
+}
+
+fn owned(swarm: &Swarm, node: usize) -> usize {
+    swarm.life(node).custody.status().owned.len()
+}
+
+#[test]
+fn parts_move_to_newcomers_and_lose_nothing() {
+    run(40, async |bed| {
+        let mut swarm = Swarm::training(bed, 4, 26).await;
+        swarm.grow(4).await;
+        swarm.settle(60).await;
+        assert!(swarm.up().into_iter().all(|node| (3..=4).contains(&owned(&swarm, node))));
+        assert_eq!(steps_dropped(&swarm), 0);
+    });
+}
+
+#[test]
+fn a_leader_that_leaves_hands_over_its_parts_its_copies_and_its_seat() {
+    run(41, async |bed| {
+        let swarm = Swarm::training(bed, 6, 18).await;
+        let leader = swarm.voters()[0];
+        assert_eq!(swarm.machine(leader).run(swarm.life(leader).custody.leave()).await, Some(true));
+        swarm.kill(&[leader]);
+        assert!(!swarm.voters().contains(&leader));
+        assert!(swarm.parts().all(|part| swarm.live_copies(part) >= 3));
+        swarm.serve_all(6).await;
+        assert_eq!(steps_dropped(&swarm), 0);
+    });
+}
+
+#[test]
+fn a_handover_dies_halfway() {
+    for (heir_dies, delay_ms) in
+        [(false, 0), (false, 900), (false, 1800), (true, 0), (true, 900), (true, 1800)]
+    {
+        run(42, async |bed| {
+            let mut swarm = Swarm::training(bed, 6, 16).await;
+            let owners = swarm.served();
+            swarm.grow(1).await;
+            swarm.until("a part is stopped", 30, |swarm| swarm.served().len() < 16).await;
+            let part = swarm.parts().find(|part| !swarm.served().contains_key(part)).unwrap();
+            swarm.bed.sleep(std::time::Duration::from_millis(delay_ms)).await;
+
+            swarm.kill(&[if heir_dies { 6 } else { owners[&part].1 }]);
+            swarm.settle(60).await;
+            swarm.save_all(20).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
+}
+
+#[test]
+fn parts_move_off_an_overloaded_host_and_off_one_whose_limit_falls() {
+    run(43, async |bed| {
+        let swarm = Swarm::training(bed, 6, 50).await;
+        (swarm.up().into_iter()).for_each(|node| {
+            *swarm.life(node).learner.load_per_part.lock() = if node == 1 { 0.2 } else { 0.01 }
+        });
+        swarm.life(2).custody.set_parts_max(Some(3));
+        swarm.until("both have shed parts", 120, |swarm| owned(swarm, 1) <= 4 && owned(swarm, 2) == 3).await;
+        swarm.settle(30).await;
+        assert_eq!(steps_dropped(&swarm), 0);
+    });
+}
