@@ -70,16 +70,19 @@ impl Directory {
         self.dht.announce_one(key(council), mandate.map(|mandate| encode(mandate).into()));
     }
 
-    /// Looks for a newer leader in the DHT, where each keeps a record while it leads.
-    pub async fn look_up(&self, council: u16) {
-        let records =
-            self.dht.refetch(key(council), self.world().now() + SEARCH_TIME).await.unwrap_or_default();
+    /// Looks for a newer leader in the DHT, where each keeps a record while it leads. Returns
+    /// false if there is a swarm that could not be asked.
+    pub async fn look_up(&self, council: u16) -> bool {
+        let Ok(records) = self.dht.refetch(key(council), self.world().now() + SEARCH_TIME).await else {
+            return false;
+        };
         let mut mandates: Vec<Mandate> = records.iter().filter_map(|record| decode(&record.value)).collect();
         // Shuffled, so that forged records can't hide the real one for long.
         rand::seq::SliceRandom::shuffle(&mut mandates[..], &mut self.known.lock().rng);
         for mandate in mandates.into_iter().take(RECORDS_CHECKED_MAX) {
             self.learn(mandate);
         }
+        true
     }
 
     /// Returns whether `peer` named a newer leader.

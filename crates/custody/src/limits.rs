@@ -38,6 +38,10 @@ pub const FORGETFUL_MAX: usize = 2;
 pub const VOTERS_SAFE_MIN: usize = 2 * FORGETFUL_MAX;
 /// How long such a council waits for a voter before it would rather be smaller. A guess.
 pub const VOTER_GIVEN_UP: Duration = seconds(120);
+/// A restarted voter of a smaller one asks this many peers whether it has grown, after waiting this long
+/// for them to find it again.
+pub const SECOND_OPINIONS: usize = 32;
+pub const SECOND_OPINION_WAIT: Duration = seconds(12);
 /// Voters, and those who are learning to be.
 pub const SEATS_MAX: usize = 48;
 /// Nodes serve as many councils as gives each this many members, so that chance evens out (12%).

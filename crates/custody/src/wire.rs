@@ -41,6 +41,7 @@ calls! {
     39: Store [LARGE] => bool [SMALL], Bulk, Saves;
     40: Fetch [SMALL] => Option<Bytes> [LARGE], Bulk, Saves;
     41: Invite [SMALL] => () [SMALL], Control, Custody;
+    42: Recollect [SMALL] => (u32, u64) [SMALL], Control, Custody;
 }
 
 /// Seat to seat: one of Raft's messages. The reply is true if the receiver has no trace of the seat's log.
@@ -59,6 +60,12 @@ pub struct Consent {
 pub struct Invite {
     pub mandate: Mandate,
     pub seat: SeatId,
+}
+
+/// Restarted voter of a small council, to anyone: the generation and edition of the last roster that you know.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Recollect {
+    pub council: u16,
 }
 
 /// Anyone to anyone: who leads this council? If the one who is asked does, it may `enrol` the caller.

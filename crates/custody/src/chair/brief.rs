@@ -19,6 +19,7 @@ pub struct Brief {
     pub seat: Option<SeatId>,
     /// The newest seat that the council has made. Any other up to this one is no longer the member's.
     pub last_seat: SeatId,
+    pub roster_edition: u64,
     /// How many councils each node should serve, at the swarm's present size.
     pub councils_each: Option<u16>,
     /// The member wants to go, and nothing depends on it any more.

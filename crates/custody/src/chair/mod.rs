@@ -209,6 +209,7 @@ impl Chair {
                 voters: voters.clone(),
                 seat,
                 last_seat: roster.last_seat(),
+                roster_edition: roster.edition(),
                 councils_each: self.councils_each,
             };
             if member.brief.as_ref() != Some(&brief) {

@@ -45,6 +45,10 @@ impl<M: Machine> Log<M> {
     pub fn restore(&mut self, at: Position, state: State<M>) {
         (self.dropped, self.applied, self.state) = (at, at, Some(state));
         self.entries.clear();
+        self.write_afresh_next();
+    }
+
+    pub fn write_afresh_next(&mut self) {
         self.file_room_bytes = 0;
     }
 

@@ -26,6 +26,8 @@ pub struct Roster {
     seats: BTreeMap<SeatId, (PeerId, Role)>,
     last_seat: SeatId,
     changing: bool,
+    /// How often it has changed.
+    edition: u64,
 }
 
 /// One change of a roster.
@@ -43,7 +45,7 @@ impl Roster {
         Self {
             seats: [(Self::FOUNDER, (peer, Role::Voter))].into(),
             last_seat: Self::FOUNDER,
-            changing: false,
+            ..Self::default()
         }
     }
 
@@ -67,6 +69,10 @@ impl Roster {
         self.last_seat
     }
 
+    pub fn edition(&self) -> u64 {
+        self.edition
+    }
+
     pub fn is_changing(&self) -> bool {
         self.changing
     }
@@ -84,7 +90,7 @@ impl Roster {
     pub(super) fn is_sound(&self) -> bool {
         let [new, old] = self.electorates();
         self.seats.len() <= SEATS_MAX
-            && self.last_seat < 1 << 60
+            && self.last_seat.max(self.edition) < 1 << 60
             && self.seats.keys().all(|seat| (1..=self.last_seat).contains(seat))
             && !new.is_empty()
             && !old.is_empty()
@@ -104,7 +110,7 @@ impl Roster {
 
     /// The roster while `reseat` takes effect, and the same change in Raft's words. `None` if it makes no sense.
     pub(super) fn begin(&self, reseat: &Reseat) -> Option<(Self, ConfChangeV2)> {
-        let mut next = Self { changing: true, ..self.clone() };
+        let mut next = Self { changing: true, edition: self.edition + 1, ..self.clone() };
         let mut changes = Vec::new();
         let mut tell = |node_id, change_type| {
             changes.push(ConfChangeSingle { node_id, change_type, ..ConfChangeSingle::default() });
@@ -144,7 +150,7 @@ impl Roster {
             Role::Learner => Some((seat, (peer, role))),
             Role::Voter | Role::Incoming => Some((seat, (peer, Role::Voter))),
         });
-        let next = Self { seats: seats.collect(), last_seat: self.last_seat, changing: false };
+        let next = Self { seats: seats.collect(), changing: false, edition: self.edition + 1, ..*self };
         self.changing.then(|| (next, ConfChangeV2::default()))
     }
 }

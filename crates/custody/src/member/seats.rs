@@ -45,6 +45,12 @@ impl Post {
         sitting.place.is_some() && sitting.removed.is_none()
     }
 
+    pub(super) fn roster_known(&self) -> (u32, u64) {
+        let seated = self.seat().map(|seat| (seat.generation, seat.roster_edition()));
+        let state = self.state.lock();
+        seated.unwrap_or_default().max((state.briefed.0.0, state.brief.roster_edition))
+    }
+
     pub(super) fn remembered(&self) -> Option<Vec<(PartId, Copies)>> {
         self.sitting.lock().remembered.clone()
     }
@@ -114,6 +120,7 @@ impl Member {
     pub async fn found(self: &Arc<Self>, post: &Post, warrant: &Warrant) {
         let ledger = Ledger::new(warrant.clone(), self.layout.parts_of(post.council));
         self.sit(post, Image::founding(warrant.generation(), self.id(), ledger)).await;
+        post.seat().into_iter().for_each(|seat| seat.hear_second_opinion(0));
     }
 
     async fn sit(&self, post: &Post, image: Image<Ledger>) {

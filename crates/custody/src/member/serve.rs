@@ -19,6 +19,9 @@ impl Member {
         });
         self.on(|member, from, inquire| async move { member.name_leader(from, inquire) });
         self.on(|member, from, invite| async move { member.accept(from, invite).unwrap_or_default() });
+        self.on(|member, _, asked: Recollect| async move {
+            member.post(asked.council).map_or((0, 0), Post::roster_known)
+        });
         self.on(|member, from, poll| async move { member.answer_poll(from, poll) });
         self.on(|member, from, commit: Commit| async move {
             member.seat(commit.council)?.commit(from, commit).await

@@ -2,6 +2,7 @@
 
 mod office;
 mod requests;
+mod second_opinion;
 
 use std::collections::VecDeque;
 use std::io;
@@ -47,7 +48,7 @@ struct State {
 /// Keeps a seat running.
 pub struct Occupied {
     pub seat: Arc<Seat>,
-    _ticking: Task,
+    _tasks: [Task; 2],
 }
 
 impl Drop for Occupied {
@@ -89,7 +90,11 @@ impl Seat {
             }
             drop(pen);
         });
-        Occupied { seat: seat.clone(), _ticking: world.spawn_owned(seat.keep_ticking()) }
+        let _tasks = [
+            world.spawn_owned(seat.clone().keep_ticking()),
+            world.spawn_owned(seat.clone().seek_second_opinion()),
+        ];
+        Occupied { seat, _tasks }
     }
 
     pub fn has_stopped(&self) -> bool {

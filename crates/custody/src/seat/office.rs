@@ -126,7 +126,7 @@ impl Seat {
         }
         if office.is_due(RIVAL_SOUGHT_EVERY) {
             let (directory, council) = (self.directory.clone(), self.council);
-            self.world().spawn(async move { directory.look_up(council).await });
+            self.world().spawn(async move { _ = directory.look_up(council).await });
         }
         office.ticks += 1;
         if !office.ticks.is_multiple_of(BATCH_TICKS) {

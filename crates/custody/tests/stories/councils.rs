@@ -110,3 +110,41 @@ fn a_swarm_of_four_survives_a_blackout_with_an_empty_disk() {
         assert_eq!(swarm.losses(), 0);
     });
 }
+
+#[test]
+fn a_founder_whose_disk_goes_back_to_when_it_was_alone_does_not_rule_alone() {
+    run(25, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        swarm.grow(1).await;
+        swarm.serve_all(10).await;
+        let first_disk = swarm.machine(0).disk().snapshot();
+        let mut swarm = swarm.trained_by(7).await;
+
+        // Nobody leads, so only the others' disks can tell it that the council has grown.
+        swarm.kill(&swarm.up());
+        swarm.machine(0).disk().restore(&first_disk);
+        for node in 0..3 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(60).await;
+        assert!(swarm.leaders().is_empty());
+
+        for node in 3..8 {
+            swarm.restart(node).await;
+        }
+        swarm.settle(90).await;
+        swarm.save_all(20).await;
+    });
+}
+
+#[test]
+fn a_founder_that_really_is_alone_resumes_after_a_restart() {
+    run(26, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        swarm.grow(1).await;
+        swarm.serve_all(10).await;
+        swarm.kill(&[0]);
+        swarm.restart(0).await;
+        swarm.serve_all(25).await;
+    });
+}

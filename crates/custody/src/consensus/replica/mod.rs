@@ -22,6 +22,7 @@ pub struct Replica<M: Machine> {
     node: RawNode<Log<M>>,
     life: u64,
     sure: bool,
+    second_opinion: Option<u64>,
     tally: Tally,
     /// The term that this seat leads, if it does.
     led: Option<u64>,
@@ -68,6 +69,7 @@ impl<M: Machine> Replica<M> {
             node: RawNode::new(&config, log, &logger).expect("the settings are fixed and the image is sound"),
             life,
             sure: false,
+            second_opinion: None,
             tally: Tally::default(),
             led: None,
             probation: Probation::default(),
@@ -120,11 +122,28 @@ impl<M: Machine> Replica<M> {
         mem::take(&mut self.output)
     }
 
+    /// Whether this seat's roster is so small that it, and every other voter on it, may be stale together.
+    /// Only someone outside can then say whether the council has since grown.
+    pub fn needs_second_opinion(&self) -> bool {
+        !self.sure && self.state().is_some_and(|(roster, _)| roster.voters().count() < VOTERS_SAFE_MIN)
+    }
+
+    /// The caller has asked around, and heard of no roster after this one.
+    pub fn hear_second_opinion(&mut self, newest_edition: u64) {
+        self.second_opinion = Some(newest_edition);
+    }
+
+    fn may_stand(&self, roster: &Roster) -> bool {
+        !self.needs_second_opinion() || self.second_opinion.is_some_and(|newest| newest <= roster.edition())
+    }
+
     pub fn tick(&mut self) {
         if self.led.is_some() {
             self.node.tick();
         } else if let Some((roster, _)) = self.state().filter(|_| self.unsynced.is_empty()) {
-            if roster.voters().all(|(seat, _)| seat == self.seat()) {
+            if !self.may_stand(roster) {
+                self.node.raft.election_elapsed += 1;
+            } else if roster.voters().all(|(seat, _)| seat == self.seat()) {
                 self.node.campaign().unwrap_or_default();
             } else {
                 // The library draws its own from the thread's generator, which a seed can't replay.
@@ -285,7 +304,13 @@ impl<M: Machine> Replica<M> {
             decode(&payload).map_or_else(|| state.roster.finish(), |reseat| state.roster.begin(&reseat));
         if let Some((roster, change)) = step {
             state.roster = roster;
+            // So that a file that is cut short can't go back to a roster of long ago.
+            log.write_afresh_next();
             self.node.apply_conf_change(&change).expect("the roster allows only what Raft does");
+            // A voter on its way out can win an election. The library would let it lead on, and then panic.
+            if self.led.is_some() && self.peer(self.seat()).is_none() {
+                self.node.raft.become_follower(self.node.raft.term, raft::INVALID_ID);
+            }
         }
     }
 
