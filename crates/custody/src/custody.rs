@@ -140,7 +140,7 @@ impl Custody {
             let council = post.council;
             if self.0.leaderless_for(post).is_some_and(|silence| silence >= LEASE) {
                 troubles.push(format!(
-                    "council {council} does not answer, so its parts are neither served nor saved here; \
+                    "council {council} does not answer, so its parts are not being saved; \
                      if most of its voters are gone for good, the organiser must recover it"
                 ));
             }

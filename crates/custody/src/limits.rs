@@ -100,6 +100,10 @@ pub const MEMBER_UNPOLLED: Duration = seconds(20);
 pub const LEADER_MISSED: Duration = seconds(5);
 /// Outlasts an election that takes three attempts. It needn't end before a failover: see `docs/custody.md`.
 pub const LEASE: Duration = seconds(30);
+/// An owner that hears its peers but no leader serves on for this long, which is how long a holder is waited for.
+pub const CARETAKING_MAX: Duration = seconds(600);
+/// What a caretaker grants itself at a time: enough for a new leader to poll it twice.
+pub const CARETAKER_LEASE: Duration = seconds(10);
 /// A small call, with time to connect and to lose a packet.
 pub const CALL_TIME: Duration = seconds(5);
 /// A call that waits for a commit, or carries a council's whole state.

@@ -10,7 +10,7 @@ use super::{Member, Post};
 use crate::Deed;
 use crate::chair::{Duty, Task};
 use crate::checkpoint::Label;
-use crate::limits::{LEASE, RESTORE_RETRY};
+use crate::limits::{CARETAKER_LEASE, CARETAKING_MAX, LEADER_MISSED, LEASE, RESTORE_RETRY};
 use crate::retrieve::retrieve;
 
 /// One epoch of one part. Briefs only move forward, so an epoch that has gone never comes back.
@@ -150,8 +150,18 @@ impl Member {
         let trusted = state
             .leased_from
             .filter(|&from| alone || in_touch_since.is_some_and(|since| since <= from + slack));
+        // With no leader to be heard of, there is most likely no successor either. Stopping would only
+        // take a live part away from its callers, so its owner serves on as a caretaker.
+        let unled_since = in_touch_since.map(|since| state.polled.map_or(since, |polled| since.max(polled)));
+        let may_take_care = state.leased_from.is_some_and(|from| now < from + CARETAKING_MAX);
+        if may_take_care && unled_since.is_some_and(|since| now >= since + LEADER_MISSED) {
+            state.caretaker_from = Some(now);
+        }
+        let caretaking =
+            state.caretaker_from.filter(|&from| in_touch_since.is_some_and(|since| since <= from));
+        let lease = trusted.map(|from| from + LEASE).max(caretaking.map(|from| from + CARETAKER_LEASE));
         for (&part, owned) in state.parts.iter_mut().filter(|(_, owned)| owned.is_running()) {
-            let until = trusted.filter(|_| owned.generation == generation).map(|from| from + LEASE);
+            let until = lease.filter(|_| owned.generation == generation);
             if until != std::mem::replace(&mut owned.leased_until, until) {
                 self.tenant.lease(part, until.unwrap_or(now));
             }

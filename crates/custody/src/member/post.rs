@@ -31,6 +31,8 @@ pub(super) struct State {
     pub polled: Option<Instant>,
     /// When this node made the last report that a leader has answered.
     pub leased_from: Option<Instant>,
+    /// When this node last found itself among its peers and without a leader.
+    pub caretaker_from: Option<Instant>,
     pub parts: BTreeMap<PartId, Owned>,
     pub seeking: bool,
     pub saving: Saving,

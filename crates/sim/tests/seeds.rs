@@ -1,0 +1,26 @@
+//! A share of the seeds that `lab sim` runs by the thousand, and every seed that ever failed.
+//!
+//! A seed fixes its swarm and its faults for good. Its exact interleaving changes with the code, so a bug
+//! that needs precise timing also gets a story in `races`.
+
+use hivemesh_sim::Trial;
+
+#[track_caller]
+fn pass(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        let outcome = Trial::drawn(seed).run();
+        assert!(outcome.passed(), "seed {seed} failed:\n{outcome}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let [first, again, other] = [7, 7, 8].map(|seed| Trial::drawn(seed).run().digest());
+    assert_eq!(first, again);
+    assert_ne!(first, other);
+}
+
+#[test]
+fn running_owners_answer_while_their_council_has_no_leader() {
+    pass([0, 39, 42, 55]);
+}
