@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hivemesh_ids::PeerId;
 use quinn_proto::StreamId;
 
-use super::connection::ConnectionNumber;
+use super::connection::{Connection, ConnectionNumber};
 use super::{CallNumber, Engine};
 use crate::pace::Place;
 use crate::rpc::Kind;
@@ -111,6 +111,11 @@ impl Engine {
 
     /// The peer wants no more of what we send. If it has refused a request, its reason follows.
     pub(super) fn stopped(&mut self, key: Key) {
+        // quinn miscounts a stream that is reset before it is accepted. Its reply will fail instead.
+        let unaccepted = |known: &Connection| !known.greeted && key.1.initiator() != known.quic.side();
+        if self.connections.get(&key.0).is_none_or(|known| unaccepted(known)) {
+            return;
+        }
         self.dequeue(key);
         match self.exchanges.get_mut(&key) {
             Some(exchange) if exchange.call.is_some() => exchange.outgoing = None,
