@@ -193,6 +193,11 @@ impl Net {
         self.0.shared.engine().reachability()
     }
 
+    /// Tells the node what public address its router has promised to forward. It tests the promise.
+    pub fn set_forwarded(&self, public: Option<SocketAddr>) {
+        self.0.shared.change(|engine| engine.set_forwarded(public));
+    }
+
     /// Drops the peer's connections and refuses new ones, for the rest of this life.
     pub fn ban(&self, peer: PeerId) {
         self.0.shared.change(|engine| engine.ban(peer));

@@ -1,10 +1,12 @@
 //! Starts the node, keeps its books and limits, and ends its life when there is a reason to rest.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use hivemesh_node::{Node, NodeConfig};
+use hivemesh_portmap::Router;
 use hivemesh_world::{Readings, Socket};
 use time::OffsetDateTime;
 use tokio::time::{sleep, timeout};
@@ -81,6 +83,9 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
         settings.invite = plan.config.invite.to_string();
         settings.port = Some(plan.address.port());
     });
+    if plan.map_port && !plan.address.ip().is_loopback() {
+        life.world.spawn(map_port(node.clone(), plan.address.port()));
+    }
     life.world.spawn(volunteer.onlooker.clone().look_on(node.clone()));
     {
         let mut state = volunteer.state.lock();
@@ -92,6 +97,13 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     volunteer.state.lock().phase = Phase::HandingOver(reason);
     hand_over(life, node, plan.config.corpus_originals.is_some()).await;
     Ok(())
+}
+
+async fn map_port(node: Node, port: u16) {
+    let router = node.net().world().compute(Router::find).await;
+    if let (Some(router), Some(port)) = (router, NonZeroU16::new(port)) {
+        router.keep_mapped(port, |public| node.net().set_forwarded(public)).await
+    }
 }
 
 async fn reason_to_rest(volunteer: &Volunteer) -> Rest {

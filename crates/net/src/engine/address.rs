@@ -23,6 +23,8 @@ pub struct OwnAddress {
     current: Option<SocketAddr>,
     /// Newest first, one a peer.
     sightings: VecDeque<(PeerId, SocketAddr)>,
+    /// What the router says that it forwards to us.
+    forwarded_port: Option<u16>,
     open: Option<bool>,
     test: Option<Test>,
     test_due: Option<Instant>,
@@ -45,6 +47,7 @@ impl OwnAddress {
             contact: Contact::new(identity, sequence, Whereabouts { address, ..Whereabouts::default() }),
             current: address,
             sightings: VecDeque::new(),
+            forwarded_port: None,
             open: None,
             test: None,
             test_due: Some(now),
@@ -79,7 +82,10 @@ impl Engine {
     /// Signs a new contact if anything in it has changed.
     pub(super) fn publish(&mut self) {
         let open = self.config.listens && self.address.open == Some(true);
-        let whereabouts = Whereabouts { address: self.address.current, open, relays: self.relays.detours() };
+        let port = self.address.forwarded_port.filter(|_| self.address.open != Some(false));
+        let address =
+            self.address.current.map(|seen| SocketAddr::new(seen.ip(), port.unwrap_or(seen.port())));
+        let whereabouts = Whereabouts { address, open, relays: self.relays.detours() };
         if whereabouts != *self.contact().whereabouts() {
             self.sign_contact(self.contact().sequence(), whereabouts);
         }
@@ -136,6 +142,21 @@ impl Engine {
             self.try_every_route(number);
         }
         self.renew_lodgings();
+        self.test_again();
+    }
+
+    pub fn set_forwarded(&mut self, public: Option<SocketAddr>) {
+        let port = public.map(|public| public.port());
+        if std::mem::replace(&mut self.address.forwarded_port, port) != port {
+            // A founder has no peer to ask, and needs an address for its invites.
+            self.address.current =
+                public.filter(|_| self.address.sightings.is_empty()).or(self.address.current);
+            self.publish();
+            self.test_again();
+        }
+    }
+
+    fn test_again(&mut self) {
         self.address.test = None;
         self.address.test_due = Some(self.now);
         self.address.retest_wait = limits::RETEST_FIRST;
@@ -164,7 +185,10 @@ impl Engine {
         {
             self.address.nonce = self.rng.random();
             self.address.test = Some(Test { helper, began: self.now });
-            self.send_note(helper, &Note::Knock(self.address.nonce));
+            self.send_note(
+                helper,
+                &Note::Knock { nonce: self.address.nonce, port: self.address.forwarded_port },
+            );
         }
     }
 

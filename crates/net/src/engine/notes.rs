@@ -69,9 +69,10 @@ impl Engine {
             Note::Outranked(contact) => drop(self.learn(*contact)),
             Note::Seen(address) => self.seen_at(id, address),
             Note::Grant(rate) => connection.transfers.grant(rate.into()),
-            Note::Knock(nonce) => {
+            Note::Knock { nonce, port } => {
                 let rested = connection.knocked.is_none_or(|last| self.now - last >= limits::TICK / 2);
-                if let (Route::Direct(address), true) = (connection.route, rested) {
+                if let (Route::Direct(mut address), true) = (connection.route, rested) {
+                    address.set_port(port.unwrap_or(address.port()));
                     connection.knocked = Some(self.now);
                     (0..limits::KNOCKS).for_each(|_| self.link.knock(self.now, address, nonce));
                 }

@@ -154,7 +154,8 @@ impl Engine {
             && let Some(connection) = self.connections.get_mut(&number)
         {
             connection.used = self.now;
-            if let (Route::Direct(relay), Some(far)) = (connection.route, far) {
+            let relay = connection.peer.and_then(|id| self.contact_of(id)?.address());
+            if let (Some(relay), Some(far)) = (relay, far) {
                 lodgings[index].detour = Some(Detour { relay, far });
             } else {
                 lodgings.remove(index);

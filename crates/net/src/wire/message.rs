@@ -45,8 +45,8 @@ pub enum Note {
     Seen(SocketAddr),
     /// Bytes a second at which to send long messages.
     Grant(u32),
-    /// Please send this from another port.
-    Knock([u8; 8]),
+    /// Please send this from another port: to where you see me, or to the given port there.
+    Knock { nonce: [u8; 8], port: Option<u16> },
     /// Please relay for me, or go on doing so.
     Lodge,
     /// The address for which the sender now relays, or none if it won't.

@@ -18,7 +18,7 @@ fn mbps(bytes_per_s: u64) -> f64 {
 async fn delays<const CLASS: u8>(bed: &Testbed, from: &Node, to: &Node, seconds: f64) -> Vec<Duration> {
     let (end, mut delays) = (bed.now() + s(seconds), Vec::new());
     while bed.now() < end {
-        let took = from.echo::<CLASS>(to, 200, 200, DEADLINE).await.unwrap();
+        let took = from.echo::<CLASS>(to, 200, 200, DEADLINE).await.expect("a small call is answered");
         delays.push(took - bed.round_trip(&from.machine, &to.machine));
     }
     delays.sort();

@@ -128,3 +128,19 @@ fn everyone_in_a_mixed_swarm_can_call_everyone() {
         assert!(swarm.iter().all(|node| node.net.peers().len() == 19));
     });
 }
+
+#[test]
+fn a_routers_promise_to_forward_a_port_is_believed_only_once_it_is_kept() {
+    run(8, |bed| async move {
+        let (_open, node, _) = two_behind(&bed, Nat::PortRestricted, Nat::Open).await;
+        node.net.set_forwarded(Some((node.machine.address().ip(), 9).into()));
+        bed.sleep(s(10.0)).await;
+        assert!(!node.net.contact().is_open() && node.net.contact().address().unwrap().port() != 9);
+
+        node.machine.set_nat(Nat::Open);
+        node.net.set_forwarded(Some(node.machine.address()));
+        bed.sleep(s(10.0)).await;
+        assert_eq!(node.net.reachability(), Reachability::Open);
+        assert_eq!(node.net.contact().address(), Some(node.machine.address()));
+    });
+}

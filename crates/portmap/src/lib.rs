@@ -1,0 +1,132 @@
+//! Asks a home router to forward the node's port, by PCP, NAT-PMP or UPnP.
+//!
+//! Only `hivemesh join` uses this. The router's word is a hint: the network layer has a peer knock
+//! on the forwarded port before it calls itself reachable.
+#![allow(clippy::disallowed_methods, reason = "a router is part of the real machine")]
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
+use std::time::Duration;
+
+use crab_nat::{InternetProtocol, PortMapping, PortMappingOptions, PortMappingType, TimeoutConfig};
+use igd_next::{AddPortError, PortMappingProtocol, SearchOptions};
+use thiserror::Error;
+
+/// Short, because nothing takes the mapping away when the node stops.
+const LEASE_S: u32 = 1200;
+/// A router on the same network answers in milliseconds, or never.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// Between tries at a router that said no, and at least between renewals.
+const RETRY_PERIOD: Duration = Duration::from_secs(300);
+const RENEWAL_PERIOD_MIN: Duration = Duration::from_secs(1);
+const UPNP_SEARCH: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(239, 255, 255, 250)), 1900);
+const DESCRIPTION: &str = "Hivemesh";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Router {
+    pub address: Ipv4Addr,
+    /// This machine's address on the router's network.
+    pub own_address: Ipv4Addr,
+    /// Where UPnP's search is sent.
+    pub search: SocketAddr,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mapping {
+    pub public: SocketAddr,
+    pub lasts: Duration,
+}
+
+#[derive(Debug, Error)]
+#[error("the router forwards no port (PCP and NAT-PMP: {pcp}; UPnP: {upnp}); the node works without")]
+pub struct Refused {
+    pcp: String,
+    upnp: String,
+}
+
+type Attempt = Result<Mapping, Box<dyn std::error::Error + Send + Sync>>;
+
+impl Router {
+    /// The default gateway, if this machine is on a private network.
+    pub fn find() -> Option<Self> {
+        let interface = netdev::get_default_interface().ok()?;
+        let own_address = interface.ipv4.iter().map(|network| network.addr()).find(Ipv4Addr::is_private)?;
+        Some(Self { address: *interface.gateway?.ipv4.first()?, own_address, search: UPNP_SEARCH })
+    }
+
+    /// Renews the mapping for good, and tells `report` the outcome each time.
+    pub async fn keep_mapped(self, port: NonZeroU16, report: impl Fn(Option<SocketAddr>)) -> ! {
+        let mut pcp = None;
+        loop {
+            let mapping =
+                self.map_or_renew(port, &mut pcp).await.inspect_err(|why| tracing::debug!("{why}")).ok();
+            report(mapping.map(|mapping| mapping.public));
+            let wait = mapping.map_or(RETRY_PERIOD, |mapping| (mapping.lasts / 2).max(RENEWAL_PERIOD_MIN));
+            tokio::time::sleep(wait.min(Duration::from_secs(LEASE_S.into()))).await;
+        }
+    }
+
+    pub async fn map(self, port: NonZeroU16) -> Result<Mapping, Refused> {
+        self.map_or_renew(port, &mut None).await
+    }
+
+    async fn map_or_renew(
+        self,
+        port: NonZeroU16,
+        held: &mut Option<PortMapping>,
+    ) -> Result<Mapping, Refused> {
+        let pcp = match self.by_pcp(port, held).await {
+            Ok(mapping) => return Ok(mapping),
+            Err(why) => why.to_string(),
+        };
+        self.by_upnp(port).await.map_err(|why| Refused { pcp, upnp: why.to_string() })
+    }
+
+    /// The library falls back on NAT-PMP. PCP renews only for the nonce that made the mapping.
+    async fn by_pcp(self, port: NonZeroU16, held: &mut Option<PortMapping>) -> Attempt {
+        let timeouts =
+            Some(TimeoutConfig { initial_timeout: PATIENCE / 3, max_retries: 1, max_retry_timeout: None });
+        let options = PortMappingOptions {
+            external_port: Some(port),
+            lifetime_seconds: Some(LEASE_S),
+            timeout_config: timeouts,
+        };
+        let mapping = match held.take() {
+            Some(mut mapping) => mapping.renew().await.map(|()| mapping)?,
+            None => {
+                PortMapping::new(
+                    self.address.into(),
+                    self.own_address.into(),
+                    InternetProtocol::Udp,
+                    port,
+                    options,
+                )
+                .await?
+            }
+        };
+        let mapping = held.insert(mapping);
+        let ip = match mapping.mapping_type() {
+            PortMappingType::Pcp { external_ip, .. } => external_ip.to_canonical(),
+            PortMappingType::NatPmp => {
+                crab_nat::natpmp::external_address(self.address.into(), timeouts).await?.into()
+            }
+        };
+        let lasts = Duration::from_secs(mapping.lifetime().into());
+        Ok(Mapping { public: SocketAddr::new(ip, mapping.external_port().get()), lasts })
+    }
+
+    async fn by_upnp(self, port: NonZeroU16) -> Attempt {
+        let mut search = SearchOptions::default();
+        (search.bind_addr, search.broadcast_address) = ((self.own_address, 0).into(), self.search);
+        (search.timeout, search.allowed_gateway_ips) = (Some(PATIENCE), vec![self.address.into()]);
+        let gateway = igd_next::aio::tokio::search_gateway(search).await?;
+        let (udp, own) = (PortMappingProtocol::UDP, SocketAddr::from((self.own_address, port.get())));
+        let public_port = match gateway.add_port(udp, port.get(), own, LEASE_S, DESCRIPTION).await {
+            // Another volunteer in the same house.
+            Err(AddPortError::PortInUse) => gateway.add_any_port(udp, own, LEASE_S, DESCRIPTION).await?,
+            same => same.map(|()| port.get())?,
+        };
+        let public = SocketAddr::new(gateway.get_external_ip().await?, public_port);
+        Ok(Mapping { public, lasts: Duration::from_secs(LEASE_S.into()) })
+    }
+}

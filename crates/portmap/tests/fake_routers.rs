@@ -1,0 +1,137 @@
+//! Each protocol against a make-believe router on loopback. Nothing here reaches a real one.
+#![allow(clippy::disallowed_methods, clippy::unwrap_used)]
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroU16;
+
+use hivemesh_portmap::Router;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, UdpSocket};
+use tokio::sync::mpsc::unbounded_channel;
+
+const HOME: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const PORT: NonZeroU16 = NonZeroU16::new(4000).unwrap();
+const PUBLIC: Ipv4Addr = Ipv4Addr::new(203, 0, 113, 7);
+const PUBLIC_PORT: u16 = 40_001;
+const LEASE_S: u32 = 2;
+
+/// PCP's port is fixed, so each router takes a loopback address that is free.
+async fn router(answer: fn(&[u8]) -> Vec<u8>) -> Router {
+    for last in 1..=254 {
+        let address = Ipv4Addr::new(127, 0, 0, last);
+        let Ok(socket) = UdpSocket::bind((address, crab_nat::GATEWAY_PORT)).await else { continue };
+        tokio::spawn(async move {
+            let mut request = [0; 1100];
+            while let Ok((length, from)) = socket.recv_from(&mut request).await {
+                socket.send_to(&answer(&request[..length]), from).await.unwrap();
+            }
+        });
+        return Router { address, own_address: HOME, search: (address, 9).into() };
+    }
+    panic!("no loopback address has PCP's port free");
+}
+
+/// RFC 6887, sections 7.2 and 11.1.
+fn pcp(request: &[u8]) -> Vec<u8> {
+    assert_eq!(
+        (&request[..2], request[36], &request[40..42]),
+        (&[2, 1][..], 17, &PORT.get().to_be_bytes()[..])
+    );
+    let (port, ip) = (PUBLIC_PORT.to_be_bytes(), PUBLIC.to_ipv6_mapped().octets());
+    [&[2, 0x81, 0, 0][..], &LEASE_S.to_be_bytes(), &[0; 16], &request[24..42], &port, &ip].concat()
+}
+
+/// RFC 6886, sections 3.2, 3.3 and 3.5.
+fn nat_pmp(request: &[u8]) -> Vec<u8> {
+    let head = |result| [0, 0x80 | request[1], 0, result, 0, 0, 0, 1];
+    match request {
+        [0, 0] => [&head(0)[..], &PUBLIC.octets()].concat(),
+        [0, 1, ..] => {
+            [&head(0)[..], &request[4..6], &PUBLIC_PORT.to_be_bytes(), &LEASE_S.to_be_bytes()].concat()
+        }
+        _ => head(1).to_vec(),
+    }
+}
+
+fn not_authorised(request: &[u8]) -> Vec<u8> {
+    let mut answer = pcp(request);
+    answer[3] = 2;
+    answer
+}
+
+fn upnp_page(request: &str) -> String {
+    const SERVICE: &str = "urn:schemas-upnp-org:service:WANIPConnection:1";
+    let soap = |body: String| {
+        format!(r#"<s:Envelope xmlns:s="s" xmlns:u="{SERVICE}"><s:Body>{body}</s:Body></s:Envelope>"#)
+    };
+    if request.starts_with("GET /root") {
+        format!(
+            "<root><device><serviceList><service><serviceType>{SERVICE}</serviceType>\
+             <SCPDURL>/actions</SCPDURL><controlURL>/control</controlURL></service></serviceList></device></root>"
+        )
+    } else if request.starts_with("GET /actions") {
+        let arguments = ["NewExternalPort", "NewProtocol", "NewInternalPort", "NewInternalClient"]
+            .map(|name| format!("<argument><name>{name}</name><direction>in</direction></argument>"));
+        format!(
+            "<scpd><actionList><action><name>AddPortMapping</name>\
+             <argumentList>{}</argumentList></action></actionList></scpd>",
+            arguments.concat()
+        )
+    } else if request.contains("#AddPortMapping") {
+        assert!(request.contains("<NewInternalPort>4000<") && request.contains("<NewProtocol>UDP<"));
+        soap("<u:AddPortMappingResponse/>".into())
+    } else {
+        let address = format!("<NewExternalIPAddress>{PUBLIC}</NewExternalIPAddress>");
+        soap(format!("<u:GetExternalIPAddressResponse>{address}</u:GetExternalIPAddressResponse>"))
+    }
+}
+
+/// Returns where it listens for searches.
+async fn serve_upnp(address: Ipv4Addr) -> SocketAddr {
+    let (searches, web) =
+        (UdpSocket::bind((address, 0)).await.unwrap(), TcpListener::bind((address, 0)).await.unwrap());
+    let (search, location) = (searches.local_addr().unwrap(), web.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (_, from) = searches.recv_from(&mut [0; 1500]).await.unwrap();
+        let answer = format!("HTTP/1.1 200 OK\r\nLOCATION: http://{location}/root\r\n\r\n");
+        searches.send_to(answer.as_bytes(), from).await.unwrap();
+        while let Ok((mut stream, _)) = web.accept().await {
+            let mut request = String::new();
+            while !(request.starts_with("GET") && request.ends_with("\r\n\r\n")
+                || request.ends_with("</s:Envelope>"))
+            {
+                request.push(stream.read_u8().await.unwrap().into());
+            }
+            let page = upnp_page(&request);
+            let head =
+                format!("HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {}\r\n\r\n", page.len());
+            stream.write_all((head + &page).as_bytes()).await.unwrap();
+        }
+    });
+    search
+}
+
+#[tokio::test]
+async fn pcp_and_nat_pmp_mappings_are_made_and_renewed() {
+    for protocol in [pcp, nat_pmp] {
+        let (router, (reports, mut reported)) = (router(protocol).await, unbounded_channel());
+        let keeper = tokio::spawn(router.keep_mapped(PORT, move |public| reports.send(public).unwrap()));
+        for _ in 0..2 {
+            assert_eq!(reported.recv().await.unwrap(), Some((PUBLIC, PUBLIC_PORT).into()));
+        }
+        keeper.abort();
+    }
+}
+
+#[tokio::test]
+async fn upnp_is_tried_when_pcp_is_refused() {
+    let router = router(not_authorised).await;
+    let router = Router { search: serve_upnp(router.address).await, ..router };
+    assert_eq!(router.map(PORT).await.unwrap().public, (PUBLIC, PORT.get()).into());
+}
+
+#[tokio::test]
+async fn a_router_that_forwards_nothing_is_an_error_and_not_a_hang() {
+    let refusal = router(not_authorised).await.map(PORT).await.unwrap_err();
+    assert!(refusal.to_string().contains("the node works without"));
+}
