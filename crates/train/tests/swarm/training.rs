@@ -1,5 +1,6 @@
 //! Trainers on a running swarm.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -30,21 +31,32 @@ async fn owners_loss(swarm: &Swarm) -> f64 {
     model.bits_per_token(&TEXT.bytes().map(u32::from).collect::<Vec<_>>())
 }
 
-#[test]
-fn trainers_teach_one_shared_model_and_a_broken_one_does_it_no_harm() {
+/// The owners' loss after 30, 150 and 210 s, with one of four trainers broken over the given seconds.
+fn losses(broken: Range<u64>) -> [f64; 3] {
     hivemesh_testbed::run(1, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 4).await;
         assert!(owners_loss(&swarm).await > 7.0);
         let trainers = start_trainers(&swarm);
-        bed.sleep(seconds(150)).await;
-        let learnt = owners_loss(&swarm).await;
-        assert!(learnt < 4.0, "{learnt}");
+        let mut losses = Vec::new();
+        for second in 0..210 {
+            trainers[0].set_sabotage(broken.contains(&second));
+            bed.sleep(seconds(1)).await;
+            if [30, 150, 210].contains(&(second + 1)) {
+                losses.push(owners_loss(&swarm).await);
+            }
+        }
+        losses.try_into().unwrap()
+    })
+}
 
-        trainers[0].set_sabotage(true);
-        bed.sleep(seconds(60)).await;
-        let later = owners_loss(&swarm).await;
-        assert!(later < learnt, "{learnt} became {later}");
-    });
+#[test]
+fn trainers_teach_one_shared_model_and_a_broken_one_does_it_no_harm() {
+    let (healthy, broken_early, broken_late) = (losses(0..0), losses(30..210), losses(150..210));
+    let report = format!("healthy {healthy:?}, broken early {broken_early:?}, broken late {broken_late:?}");
+    assert!(healthy[1] < 4.0, "{report}");
+    assert!(broken_early[1] < broken_early[0], "learning stopped: {report}");
+    // By 150 s this short text is learnt by heart, and the loss only wanders, by about 0.03.
+    assert!(broken_early[2].max(broken_late[2]) < healthy[2] + 0.05, "{report}");
 }
 
 #[test]
