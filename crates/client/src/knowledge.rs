@@ -1,10 +1,12 @@
 //! What one client has learnt of parts and hosts. No clock and no I/O.
+//!
+//! Any member can list any part in the DHT. A claim is believed once its host has shown the deed.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_protocol::calls::Notice;
+use hivemesh_protocol::calls::{DEEDS_MAX, Notice};
 
 use crate::CallError;
 use crate::directory::Claim;
@@ -12,13 +14,29 @@ use crate::limits::*;
 
 #[derive(Clone, Default)]
 struct PartFacts {
-    owner: Option<Claim>,
+    /// From the last walk of the tree, newest epoch first.
+    claims: Vec<Claim>,
+    /// The newest deed that we have seen: its holder and its epoch.
+    proven: Option<(PeerId, Version)>,
     /// The highest version that this client has shown to its user.
     floor: Version,
+    /// Hosts that didn't serve the part when asked, and until when we leave them be.
+    shunned: Vec<(PeerId, Instant)>,
     bias: f32,
-    /// A claim whose host said that the part has moved, and until when we believe that.
-    shunned: Option<(Claim, Instant)>,
     visits: u64,
+}
+
+impl PartFacts {
+    /// Whether calling the claim's host could give an answer that we would accept.
+    fn is_usable(&self, claim: &Claim, now: Instant) -> bool {
+        now < claim.expires
+            && claim.epoch >= epoch_of(self.floor)
+            && !self.shunned.iter().any(|&(host, until)| host == claim.host && now < until)
+    }
+
+    fn is_unproven(&self, claim: &Claim) -> bool {
+        self.proven.is_none_or(|(_, epoch)| claim.epoch > epoch)
+    }
 }
 
 #[derive(Clone, Default)]
@@ -27,16 +45,23 @@ struct HostFacts {
     answers: bool,
     pressure: f32,
     called_at: Option<Instant>,
+    /// The parts that it claims and has not proven, and when we last asked it to.
+    unproven: Vec<PartId>,
+    challenged_at: Option<Instant>,
     /// `Knowledge::fair_rows` when we last told it.
     fair_rows_told: Option<f64>,
 }
 
 pub struct Knowledge {
     parts: Vec<PartFacts>,
-    /// Only owners of parts, so never more than there are parts.
+    /// Only hosts with a claim, so never more than the DHT keeps.
     hosts: BTreeMap<PeerId, HostFacts>,
     /// The rows that each expert would have had from this client so far, had the gate been even.
     fair_rows: f64,
+}
+
+fn epoch_of(version: Version) -> Version {
+    Version { step: 0, ..version }
 }
 
 impl Knowledge {
@@ -44,51 +69,78 @@ impl Knowledge {
         Self { parts: vec![PartFacts::default(); parts as usize], hosts: BTreeMap::new(), fair_rows: 0.0 }
     }
 
-    /// Replaces all that is known of owners with a walk of the whole tree.
-    pub fn set_owners(&mut self, claims: &[Vec<Claim>]) {
-        let mut hosts = BTreeMap::new();
-        for (facts, rivals) in self.parts.iter_mut().zip(claims) {
-            facts.owner = rivals.first().copied();
-            if let Some(Claim { host, .. }) = facts.owner {
-                hosts.entry(host).or_insert_with(|| self.hosts.remove(&host).unwrap_or_default());
+    /// Replaces all claims with those of a walk of the whole tree.
+    pub fn set_claims(&mut self, claims: Vec<Vec<Claim>>) {
+        let mut hosts = BTreeMap::<PeerId, HostFacts>::new();
+        for (part, (facts, claims)) in (0..).zip(self.parts.iter_mut().zip(claims)) {
+            for claim in &claims {
+                let host = hosts.entry(claim.host).or_insert_with(|| HostFacts {
+                    unproven: Vec::new(),
+                    ..self.hosts.remove(&claim.host).unwrap_or_default()
+                });
+                if facts.is_unproven(claim) && host.unproven.len() < DEEDS_MAX {
+                    host.unproven.push(PartId(part));
+                }
             }
+            facts.claims = claims;
         }
         self.hosts = hosts;
     }
 
-    /// Whether calling this claim's host could give an answer that we would accept.
-    pub fn is_usable(&self, part: PartId, claim: &Claim, now: Instant) -> bool {
-        self.parts.get(part.0 as usize).is_some_and(|facts| {
-            let shunned = facts.shunned.is_some_and(|(shunned, until)| {
-                (shunned.host, shunned.epoch) == (claim.host, claim.epoch) && now < until
-            });
-            now < claim.expires && !shunned && claim.epoch >= Version { step: 0, ..facts.floor }
-        })
+    /// The proven owner, if it is still listed.
+    pub fn owner(&self, part: PartId, now: Instant) -> Option<PeerId> {
+        let facts = self.parts.get(part.0 as usize)?;
+        let claim = facts.claims.iter().find(|claim| Some((claim.host, claim.epoch)) == facts.proven)?;
+        facts.is_usable(claim, now).then_some(claim.host)
     }
 
-    pub fn owner(&self, part: PartId, now: Instant) -> Option<Claim> {
-        self.parts.get(part.0 as usize)?.owner.filter(|claim| self.is_usable(part, claim, now))
+    /// The claim to try first among those of a fresh lookup.
+    pub fn likeliest(&self, part: PartId, claims: &[Claim], now: Instant) -> Option<Claim> {
+        let facts = self.parts.get(part.0 as usize)?;
+        claims.iter().find(|claim| facts.is_usable(claim, now)).copied()
     }
 
     /// The part's owner and selection bias, if the gate may choose it.
     pub fn offer(&self, part: PartId, now: Instant) -> Option<(PeerId, f32)> {
-        let host = self.owner(part, now)?.host;
+        let host = self.owner(part, now)?;
         let facts = self.hosts.get(&host).filter(|facts| facts.answers)?;
         Some((host, self.parts[part.0 as usize].bias - PRESSURE_PENALTY * facts.pressure.powi(2)))
     }
 
-    /// Promise 2: a version may be shown only if no higher one has been.
-    pub fn show(&mut self, part: PartId, version: Version) -> Result<(), CallError> {
+    pub fn is_proven(&self, part: PartId, host: PeerId, version: Version) -> bool {
+        self.parts.get(part.0 as usize).is_some_and(|facts| facts.proven == Some((host, epoch_of(version))))
+    }
+
+    /// Notes a deed that has been checked.
+    pub fn prove(&mut self, part: PartId, host: PeerId, version: Version) {
+        if let Some(facts) = self.parts.get_mut(part.0 as usize)
+            && facts.proven.is_none_or(|(_, epoch)| epoch_of(version) > epoch)
+        {
+            facts.proven = Some((host, epoch_of(version)));
+            facts.shunned.retain(|&(shunned, _)| shunned != host);
+        }
+    }
+
+    /// Promise 2: a version may be shown only if no higher one has been. It must also be the proven
+    /// owner's, or a liar could raise the floor beyond every real version.
+    pub fn show(&mut self, part: PartId, host: PeerId, version: Version) -> Result<(), CallError> {
+        let proven = self.is_proven(part, host, version);
         let floor = &mut self.parts[part.0 as usize].floor;
         if version < *floor {
             return Err(CallError::Outdated);
+        }
+        if !proven {
+            return Err(CallError::Moved);
         }
         *floor = version;
         Ok(())
     }
 
-    pub fn shun(&mut self, part: PartId, claim: Claim, now: Instant) {
-        self.parts[part.0 as usize].shunned = Some((claim, now + SHUN_FOR));
+    pub fn shun(&mut self, part: PartId, host: PeerId, now: Instant, time: Duration) {
+        let shunned = &mut self.parts[part.0 as usize].shunned;
+        shunned.retain(|&(other, until)| other != host && now < until);
+        shunned.truncate(SHUNNED_MAX - 1);
+        shunned.insert(0, (host, now + time));
     }
 
     /// Counts a trainer's rows, spread over `experts` that the gate could choose.
@@ -120,7 +172,7 @@ impl Knowledge {
         }
         for &(part, bias) in &notice.biases {
             if let Some(facts) = self.parts.get_mut(part.0 as usize)
-                && facts.owner.is_some_and(|claim| claim.host == host)
+                && facts.proven.is_some_and(|(owner, _)| owner == host)
             {
                 facts.bias = f32::from(bias) * Notice::BIAS_UNIT;
             }
@@ -133,14 +185,21 @@ impl Knowledge {
         }
     }
 
-    /// The hosts that are due a greeting, longest waiting first.
-    pub fn to_greet(&self, now: Instant) -> Vec<PeerId> {
+    /// The hosts that are due a greeting, longest waiting first, with the deeds to ask of each.
+    pub fn take_greetings(&mut self, now: Instant) -> Vec<(PeerId, Vec<PartId>)> {
+        let has_passed = |since: Option<Instant>, time| since.is_none_or(|since| since + time <= now);
         let is_due = |facts: &HostFacts| {
-            let interval = if facts.answers { GREET_INTERVAL } else { GREET_AGAIN_INTERVAL };
-            facts.called_at.is_none_or(|at| at + interval <= now)
+            has_passed(facts.called_at, if facts.answers { GREET_INTERVAL } else { GREET_AGAIN_INTERVAL })
+                || (!facts.unproven.is_empty() && has_passed(facts.challenged_at, GREET_AGAIN_INTERVAL))
         };
-        let mut due: Vec<_> = self.hosts.iter().filter(|(_, facts)| is_due(facts)).collect();
-        due.sort_by_key(|(_, facts)| facts.called_at);
-        due.into_iter().take(GREETINGS_MAX).map(|(&host, _)| host).collect()
+        let mut due: Vec<_> = self.hosts.iter_mut().filter(|(_, facts)| is_due(facts)).collect();
+        due.sort_by_key(|(_, facts)| (facts.unproven.is_empty(), facts.called_at));
+        let greet = |(&host, facts): (&PeerId, &mut HostFacts)| {
+            if !facts.unproven.is_empty() {
+                facts.challenged_at = Some(now);
+            }
+            (host, facts.unproven.clone())
+        };
+        due.into_iter().take(GREETINGS_MAX).map(greet).collect()
     }
 }

@@ -2,29 +2,32 @@
 //!
 //! Every call returns within the promised deadline, and no client is shown a part's version fall.
 
-mod calls;
+mod backward;
 mod directory;
 mod error;
+mod forward;
 mod knowledge;
 mod limits;
 mod lookup;
+mod message;
 mod replies;
 mod rows;
+mod ticket;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use hivemesh_dht::Dht;
-use hivemesh_ids::{CallId, ClientId};
+use hivemesh_ids::{CallId, ClientId, PeerId};
 use hivemesh_model::{Bits, ModelSpec, Routes};
 use hivemesh_net::Net;
 use hivemesh_world::{Task, World};
 use parking_lot::Mutex;
 use rand::Rng;
 
-pub use calls::{Answer, Gradient, Receipt, Ticket};
 pub use error::CallError;
 pub use replies::{Arrival, Replies};
+pub use ticket::{Answer, Gradient, Receipt, Ticket};
 
 use knowledge::Knowledge;
 
@@ -34,6 +37,7 @@ pub struct Client(Arc<Shared>, Bits);
 
 struct Shared {
     id: ClientId,
+    organiser: PeerId,
     net: Net,
     dht: Dht,
     spec: Arc<ModelSpec>,
@@ -45,7 +49,8 @@ struct Shared {
 }
 
 impl Client {
-    pub fn start(net: Net, dht: Dht, spec: Arc<ModelSpec>) -> Self {
+    /// Owners' deeds are checked against `organiser`'s key.
+    pub fn start(net: Net, dht: Dht, spec: Arc<ModelSpec>, organiser: PeerId) -> Self {
         let shared = Shared {
             id: ClientId(net.world().rng().random()),
             knowledge: Mutex::new(Knowledge::new(spec.parts())),
@@ -55,6 +60,7 @@ impl Client {
             net,
             dht,
             spec,
+            organiser,
         };
         Self(Arc::new(shared), Bits::Eight)
     }

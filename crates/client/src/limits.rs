@@ -24,7 +24,10 @@ pub const GREET_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
 pub const GREETINGS_MAX: usize = 64;
 
 /// How long a part is left out after its owner has said that it moved.
-pub const SHUN_FOR: Duration = Duration::from_secs(3);
+pub const SHUN_FOR: Duration = Duration::from_secs(2);
+/// The same for a host that answers for a part and has no deed to it. A deed ends it at once.
+pub const SHUN_IMPOSTOR_FOR: Duration = Duration::from_secs(60);
+pub const SHUNNED_MAX: usize = 8;
 
 /// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
 pub const PRESSURE_PENALTY: f32 = 3.0;

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Routes;
+use hivemesh_protocol::calls::Forward;
 use hivemesh_world::history::Event;
 
 use crate::directory::{self, Claim, Tree};
@@ -28,8 +29,7 @@ impl Client {
         for skip_cache in [false, true] {
             let claims = self.claims(part, skip_cache, deadline).await?;
             let now = self.world().now();
-            last_resort =
-                claims.first().copied().filter(|claim| self.0.knowledge.lock().is_usable(part, claim, now));
+            last_resort = self.0.knowledge.lock().likeliest(part, &claims, now);
             if last_resort.is_some_and(|claim| !self.net().is_silent(claim.host)) {
                 break;
             }
@@ -72,11 +72,11 @@ impl Client {
         let claims = tree.walk(|key| self.0.dht.cached(key));
         let now = self.world().now();
         let mut knowledge = self.0.knowledge.lock();
-        knowledge.set_owners(&claims);
-        for host in knowledge.to_greet(now) {
-            let client = self.clone();
+        knowledge.set_claims(claims);
+        for (host, deeds_wanted) in knowledge.take_greetings(now) {
+            let (client, greeting) = (self.clone(), Forward { deeds_wanted, ..self.greeting() });
             self.world().spawn(async move {
-                let _unanswered = client.exchange_forward(host, Vec::new(), 0, 0, now + GIVE_UP_AFTER).await;
+                let _unanswered = client.exchange(host, greeting, 0, now + GIVE_UP_AFTER).await;
             });
         }
     }

@@ -33,7 +33,7 @@ pub trait Tenant: Send + Sync + 'static {
     ) -> Result<(), InstallError>;
 
     /// Comes right after `install` and before any lease: the proof for callers that the part is this node's.
-    fn entitle(&self, _part: PartId, _deed: Deed) {}
+    fn entitle(&self, part: PartId, deed: Deed);
 
     /// Cheap: custody asks often, to see whether there is anything to save.
     fn version(&self, part: PartId) -> Option<Version>;

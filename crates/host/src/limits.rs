@@ -47,4 +47,7 @@ pub const STEP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// An expert that nobody chooses steps this often all the same, so that its bias can rise.
 pub const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
 
+/// Above what one trainer can send one expert between two messages.
+pub const FAIR_ROWS_MAX: f32 = 16_384.0;
+
 pub const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);

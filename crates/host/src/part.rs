@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_custody::Snapshot;
+use hivemesh_custody::{Deed, Snapshot};
 use hivemesh_ids::{CallId, Fingerprint, PartId, Version};
 use hivemesh_model::{Learner, Pace, Packed};
 use hivemesh_protocol::STALENESS_MAX;
@@ -31,6 +31,7 @@ pub struct Part {
 pub struct Summary {
     pub version: Version,
     pub bias: f32,
+    pub deed: Option<Deed>,
     pub lease: Option<Instant>,
     /// Frozen or evicted. Nothing reopens a part: a new epoch is a new `Part`.
     pub closed: bool,
@@ -68,6 +69,7 @@ impl Part {
         let summary = Summary {
             version,
             bias: learner.bias(),
+            deed: None,
             lease: None,
             closed: false,
             answered: false,

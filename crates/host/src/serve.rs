@@ -11,6 +11,7 @@ use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
 
 use crate::admission::Forecast;
+use crate::limits::FAIR_ROWS_MAX;
 use crate::part::Part;
 use crate::processor::Booking;
 use crate::tickets::{Kept, Tickets};
@@ -56,7 +57,7 @@ impl Host {
             };
             results.push(self.tally(result));
         }
-        ForwardReply { results, notice: self.notice() }
+        ForwardReply { results, notice: self.notice(&message.deeds_wanted) }
     }
 
     async fn backward(&self, caller: PeerId, mut message: Backward) -> BackwardReply {
@@ -171,7 +172,7 @@ impl Host {
             return;
         }
         for (_, Tenancy { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
-            part.summary.lock().fair_rows += message.fair_rows;
+            part.summary.lock().fair_rows += message.fair_rows.min(FAIR_ROWS_MAX);
             part.work.notify_one();
         }
         for item in &message.items {
@@ -181,8 +182,12 @@ impl Host {
         }
     }
 
-    fn notice(&self) -> Notice {
+    fn notice(&self, deeds_wanted: &[PartId]) -> Notice {
         let parts = self.parts.lock();
+        let deed = |&id| {
+            let summary = parts.get(&id)?.part.summary.lock();
+            Some((id, summary.version, summary.deed.clone()?))
+        };
         let experts = parts.range(..PartId(self.spec.experts()));
         let count = experts.clone().count();
         let first = {
@@ -195,6 +200,7 @@ impl Host {
             biases: biases
                 .map(|(&id, held)| (id, (held.part.summary.lock().bias / Notice::BIAS_UNIT) as i16))
                 .collect(),
+            deeds: deeds_wanted.iter().take(DEEDS_MAX).filter_map(deed).collect(),
             pressure: (self.admission.lock().pressure() * 255.0) as u8,
         }
     }

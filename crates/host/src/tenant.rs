@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use async_trait::async_trait;
-use hivemesh_custody::{InstallError, Snapshot, Tenant};
+use hivemesh_custody::{Deed, InstallError, Snapshot, Tenant};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::Learner;
 use hivemesh_world::history::Event;
@@ -52,6 +52,12 @@ impl Tenant for Host {
         let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
         self.parts.lock().insert(id, Tenancy { part, _stepping });
         Ok(())
+    }
+
+    fn entitle(&self, id: PartId, deed: Deed) {
+        if let Some(part) = self.part(id) {
+            part.summary.lock().deed = Some(deed);
+        }
     }
 
     fn version(&self, part: PartId) -> Option<Version> {

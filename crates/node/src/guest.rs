@@ -39,7 +39,7 @@ pub async fn connect(
     let (run, welcome) = entered.inspect_err(|_| net.close())?;
     let bulletin = Bulletin::new(net.clone(), dht.clone(), invite.organiser());
     bulletin.post(welcome.orders);
-    let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()));
+    let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
     let archive = Archive::new(net.clone(), dht.clone(), run.model.parts(), invite.organiser());
     Ok(Guest { run, net, dht, client, archive, bulletin })
 }

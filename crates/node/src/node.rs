@@ -84,7 +84,7 @@ impl Node {
         let custody = Custody::start(net.clone(), dht.clone(), custody, host.clone()).await?;
         papers.file_and_show(&net, bulletin.clone()).await?;
 
-        let client = Client::start(net.clone(), dht.clone(), spec.clone());
+        let client = Client::start(net.clone(), dht.clone(), spec.clone(), config.invite.organiser());
         let batches = config.batches.or_else(|| Some(library.clone()? as Arc<dyn Batches>));
         let trainer = batches
             .filter(|_| config.train && spec.dense_params.is_none())

@@ -3,6 +3,7 @@
 //! A trunk shard is called as an expert is. Its forward call (a pull) takes nothing and returns the
 //! weights; its backward call (a push) takes their gradient and returns nothing.
 
+use hivemesh_custody::Deed;
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
 use hivemesh_model::Packed;
 use hivemesh_net::{Class, Purpose, Rpc};
@@ -13,6 +14,8 @@ pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 pub const ITEMS_MAX: usize = 1024;
 /// A host with more experts than this tells of them in turn.
 pub const BIASES_MAX: usize = 128;
+/// Checking this many takes a caller about 15 ms.
+pub const DEEDS_MAX: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forward {
@@ -24,6 +27,8 @@ pub struct Forward {
     pub fair_rows: f32,
     /// With no items, the message only asks for a [`Notice`].
     pub items: Vec<ForwardItem>,
+    /// Parts that the caller wants proof of. It asks once an epoch.
+    pub deeds_wanted: Vec<PartId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,13 +53,15 @@ pub struct Output {
     pub rows: Packed,
 }
 
-/// How a host would like to be chosen.
+/// What a host says of itself: how it would like to be chosen, and by what right it serves.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Notice {
     /// Each expert's selection bias, in [`Notice::BIAS_UNIT`]s.
     pub biases: Vec<(PartId, i16)>,
     /// From 0 (idle) to 255 (refusing work).
     pub pressure: u8,
+    /// Those of the deeds wanted that it holds, each with a version of its epoch.
+    pub deeds: Vec<(PartId, Version, Deed)>,
 }
 
 impl Notice {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use hivemesh_custody::{InstallError, Snapshot, Tenant};
+use hivemesh_custody::{Deed, InstallError, Snapshot, Tenant};
 use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_world::World;
 use hivemesh_world::history::Event;
@@ -87,6 +87,8 @@ impl Tenant for Learner {
         self.parts.lock().insert(part, Part { version, weights, lease: None, frozen: false });
         Ok(())
     }
+
+    fn entitle(&self, _: PartId, _: Deed) {}
 
     fn version(&self, part: PartId) -> Option<Version> {
         Some(self.parts.lock().get(&part)?.version)

@@ -68,6 +68,29 @@ fn an_answer_overtaken_by_a_newer_one_is_not_shown() {
 }
 
 #[test]
+fn a_member_that_claims_a_part_without_its_deed_is_never_believed() {
+    hivemesh_testbed::run(6, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let swarm = Swarm::start(&bed, small_spec(), 5, 1).await;
+        let (liar, newcomer, watcher) = (&swarm.members[1], &swarm.members[2], &swarm.members[5]);
+        liar.own_by_word_of(liar.client.net().identity(), EXPERT, epoch(1000, 0), None).await;
+        bed.sleep(seconds(20)).await;
+        let listed = newcomer.run(newcomer.client.lookup(EXPERT)).await.unwrap();
+        assert_eq!(listed.first(), Some(&liar.client.net().id()));
+
+        let first_try = newcomer.run(newcomer.client.forward(EXPERT, &rows(1))).await;
+        assert_eq!(first_try.err(), Some(CallError::Moved));
+        for caller in [newcomer, watcher] {
+            let answer = caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap();
+            assert_eq!(
+                (answer.ticket.host, answer.version),
+                (swarm.members[0].client.net().id(), epoch(1, 0))
+            );
+        }
+    });
+}
+
+#[test]
 fn a_part_is_not_served_once_its_lease_has_run_out() {
     hivemesh_testbed::run(4, |bed| async move {
         bed.set_links(Links::steady(200.0));

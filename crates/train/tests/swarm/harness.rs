@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_client::Client;
-use hivemesh_custody::{Snapshot, Tenant};
+use hivemesh_custody::{Snapshot, Tenant, Warrant};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig};
 use hivemesh_ids::{CallId, PartId, Version};
@@ -20,6 +20,10 @@ pub fn seconds(seconds: u64) -> Duration {
 
 pub fn epoch(epoch: u32, step: u64) -> Version {
     Version { generation: 0, epoch, step }
+}
+
+fn organiser() -> Identity {
+    Identity::from_seed([9; 32])
 }
 
 pub fn small_spec() -> ModelSpec {
@@ -60,7 +64,19 @@ pub struct Member {
 
 impl Member {
     pub async fn own(&self, part: PartId, version: Version, from: Option<Snapshot>) {
+        self.own_by_word_of(&organiser(), part, version, from).await;
+    }
+
+    pub async fn own_by_word_of(
+        &self,
+        signer: &Identity,
+        part: PartId,
+        version: Version,
+        from: Option<Snapshot>,
+    ) {
         self.machine.run(self.host.install(part, version, from)).await.unwrap().unwrap();
+        let mut deeds = Warrant::founding(signer).deeds(self.client.net().id(), &[(part, version.epoch)]);
+        self.host.entitle(part, deeds.remove(0));
         self.host.lease(part, self.client.world().now() + seconds(10_000));
     }
 
@@ -95,7 +111,11 @@ impl Swarm {
                 joined.unwrap().unwrap();
             }
             let host = Host::start(net.clone(), dht.clone(), spec.clone(), HostConfig::default());
-            members.push(Member { machine, host, client: Client::start(net, dht, spec.clone()) });
+            members.push(Member {
+                machine,
+                host,
+                client: Client::start(net, dht, spec.clone(), organiser().id()),
+            });
         }
         for part in 0..spec.parts() {
             members[part as usize % hosts].own(PartId(part), epoch(1, 0), None).await;

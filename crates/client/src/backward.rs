@@ -1,0 +1,61 @@
+//! Backward calls: gradients to experts, and pushes to shards.
+
+use std::time::Instant;
+
+use hivemesh_model::Packed;
+use hivemesh_protocol::calls::*;
+use hivemesh_world::history::{Event, Op};
+
+use crate::limits::GIVE_UP_AFTER;
+use crate::message::{Destination, Message};
+use crate::{Arrival, CallError, Client, Gradient, Receipt, Replies, Ticket};
+
+impl Client {
+    /// Sends each gradient to the host that issued its ticket.
+    pub fn backward_packed(&self, calls: Vec<Gradient>) -> Replies<Receipt<Option<Packed>>> {
+        let (sender, replies) = Replies::channel(calls.len());
+        let asked = self.world().now();
+        let addressed = calls.into_iter().map(|call| {
+            let Ticket { part, id, host, .. } = call.ticket;
+            self.world().record(Event::Ask { part, op: Op::Backward, id });
+            (self.destination(part, host), call.rows.wire_bytes(), call)
+        });
+        for message in self.messages(addressed) {
+            let (client, sender) = (self.clone(), sender.clone());
+            self.world().spawn(async move {
+                let arrival = client.send_backward(message, asked).await;
+                let _unwanted = sender.try_send(arrival);
+            });
+        }
+        replies
+    }
+
+    async fn send_backward(
+        &self,
+        Message { to, calls, bytes }: Message<Gradient>,
+        asked: Instant,
+    ) -> Arrival<Receipt<Option<Packed>>> {
+        let (host, deadline) = (calls[0].1.ticket.host, asked + GIVE_UP_AFTER);
+        let describe = |(position, Gradient { ticket, rows, tokens })| {
+            let Ticket { part, id, version, number, .. } = ticket;
+            ((position, part, id), BackwardItem { part, version, ticket: number, gradient: rows, tokens })
+        };
+        let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
+        let reply = match to {
+            Destination::Shards(_) => self.net().call(host, &Push(Backward { items }), deadline).await,
+            _ => self.net().call_expecting(host, &Backward { items }, bytes, deadline).await,
+        };
+
+        let mut reply = reply.map(Vec::into_iter).map_err(CallError::from);
+        let finish = |(position, part, id)| {
+            let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
+                let Accepted { staleness, input_gradient } =
+                    results.next().unwrap_or(Err(Refusal::Invalid))?;
+                Ok(Receipt { input_gradient, staleness })
+            });
+            self.returned(part, Op::Backward, id, result.as_ref().err(), None, asked);
+            (position, result)
+        };
+        calls.into_iter().map(finish).collect()
+    }
+}

@@ -1,0 +1,139 @@
+//! Forward calls: rows to experts, and pulls of shards.
+
+use std::time::Instant;
+
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_model::Packed;
+use hivemesh_protocol::calls::*;
+use hivemesh_world::history::{Event, Op};
+
+use crate::limits::*;
+use crate::message::{Destination, Message};
+use crate::{Answer, Arrival, CallError, Client, Replies, Ticket};
+
+impl Client {
+    /// Calls experts with their input rows, and shards with `None`.
+    pub fn forward_packed(&self, calls: Vec<(PartId, Option<Packed>)>) -> Replies<Answer<Packed>> {
+        let (sender, replies) = Replies::channel(calls.len());
+        let asked = self.world().now();
+        let addressed = calls.into_iter().map(|(part, input)| {
+            let owner = self.0.knowledge.lock().owner(part, asked);
+            let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
+            let bytes = input.as_ref().map_or_else(|| self.spec().shard_len(part), Packed::wire_bytes);
+            (to, bytes, ForwardItem { part, input })
+        });
+        for message in self.messages(addressed) {
+            let first = self.take_numbers(message.calls.len());
+            for (number, (_, item)) in (first..).zip(&message.calls) {
+                self.world().record(Event::Ask {
+                    part: item.part,
+                    op: Op::Forward,
+                    id: self.call_id(number),
+                });
+            }
+            let (client, sender) = (self.clone(), sender.clone());
+            self.world().spawn(async move {
+                let arrival = client.send_forward(message, first, asked).await;
+                let _unwanted = sender.try_send(arrival);
+            });
+        }
+        replies
+    }
+
+    async fn send_forward(
+        &self,
+        Message { to, calls, bytes }: Message<ForwardItem>,
+        first_number: u64,
+        asked: Instant,
+    ) -> Arrival<Answer<Packed>> {
+        let deadline = asked + GIVE_UP_AFTER;
+        let describe =
+            |(position, item): (usize, ForwardItem)| ((position, item.part, self.output_len(&item)), item);
+        let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
+        let exchange = async {
+            let (host, deeds_wanted) = match to {
+                Destination::Experts(host) | Destination::Shards(host) => (host, Vec::new()),
+                Destination::Unknown(part) => {
+                    let claim = self.find_owner(part, deadline).await?;
+                    let proven = self.0.knowledge.lock().is_proven(part, claim.host, claim.epoch);
+                    (claim.host, if proven { Vec::new() } else { vec![part] })
+                }
+            };
+            let challenged = !deeds_wanted.is_empty();
+            let request = Forward { first_number, items, deeds_wanted, ..self.greeting() };
+            Ok((host, challenged, self.exchange(host, request, bytes, deadline).await?.into_iter()))
+        };
+        let mut reply: Result<_, CallError> = exchange.await;
+
+        // One lock covers checking and recording, so the history's order is the order of the checks.
+        let mut knowledge = self.0.knowledge.lock();
+        let now = self.world().now();
+        let finish = |(number, (position, part, len))| {
+            let id = self.call_id(number);
+            let result =
+                reply.as_mut().map_err(|error| error.clone()).and_then(|(host, challenged, results)| {
+                    let result = results.next().unwrap_or(Err(Refusal::Invalid));
+                    match &result {
+                        Ok(output) if knowledge.is_proven(part, *host, output.version) => {}
+                        Ok(_) if *challenged => knowledge.shun(part, *host, now, SHUN_IMPOSTOR_FOR),
+                        Ok(_) | Err(Refusal::Moved) => knowledge.shun(part, *host, now, SHUN_FOR),
+                        Err(_) => {}
+                    }
+                    let Output { version, weights, ticket, rows } = result?;
+                    knowledge.show(part, *host, version)?;
+                    let ticket = Ticket { part, id, version, host: *host, number: ticket, len };
+                    Ok(Answer { output: rows, version, weights, ticket })
+                });
+            let shown = result.as_ref().ok().map(|answer| (answer.version, answer.weights));
+            self.returned(part, Op::Forward, id, result.as_ref().err(), shown, asked);
+            (position, result)
+        };
+        (first_number..).zip(calls).map(finish).collect()
+    }
+
+    /// A message that asks for nothing but the host's notice.
+    pub(crate) fn greeting(&self) -> Forward {
+        Forward {
+            client: self.id(),
+            first_number: 0,
+            fair_rows: 0.0,
+            items: Vec::new(),
+            deeds_wanted: Vec::new(),
+        }
+    }
+
+    /// Sends one message, and takes in what the reply says about its host.
+    pub(crate) async fn exchange(
+        &self,
+        host: PeerId,
+        mut request: Forward,
+        reply_bytes: usize,
+        deadline: Instant,
+    ) -> Result<Vec<Result<Output, Refusal>>, CallError> {
+        let deeds_wanted = request.deeds_wanted.len();
+        let reply = if request.items.first().is_some_and(|item| item.input.is_none()) {
+            self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
+        } else {
+            request.fair_rows = self.0.knowledge.lock().calling(host, self.world().now());
+            self.net().call_expecting(host, &request, reply_bytes, deadline).await
+        };
+        let ForwardReply { results, notice } = reply.map_err(CallError::from).inspect_err(|error| {
+            if *error != CallError::Congested {
+                self.0.knowledge.lock().not_heard(host);
+            }
+        })?;
+        for (part, version, deed) in notice.deeds.iter().take(deeds_wanted) {
+            if deed.grants(self.0.organiser, *part, host, *version) {
+                self.0.knowledge.lock().prove(*part, host, *version);
+            }
+        }
+        self.0.knowledge.lock().heard(host, &notice);
+        Ok(results)
+    }
+
+    /// How many numbers the answer to `item` must have.
+    fn output_len(&self, item: &ForwardItem) -> usize {
+        let width = self.spec().expert_width;
+        item.input.as_ref().map_or_else(|| self.spec().shard_len(item.part), |rows| rows.rows(width) * width)
+    }
+}

@@ -1,0 +1,82 @@
+//! One message a host, and an account of every call in it.
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
+use hivemesh_protocol::calls::ITEMS_MAX;
+use hivemesh_world::history::{Event, Op};
+
+use crate::limits::BATCH_BYTES;
+use crate::{CallError, Client};
+
+/// A message is all for experts or all for shards, since their bytes are counted apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Destination {
+    Experts(PeerId),
+    Shards(PeerId),
+    /// The part's owner is yet to be looked up.
+    Unknown(PartId),
+}
+
+impl Destination {
+    pub fn host(self) -> Option<PeerId> {
+        match self {
+            Self::Experts(host) | Self::Shards(host) => Some(host),
+            Self::Unknown(_) => None,
+        }
+    }
+}
+
+pub struct Message<T> {
+    pub to: Destination,
+    /// Each with its position among the calls that were asked for. Never empty.
+    pub calls: Vec<(usize, T)>,
+    pub bytes: usize,
+}
+
+impl Client {
+    pub(crate) fn destination(&self, part: PartId, host: PeerId) -> Destination {
+        if self.spec().is_expert(part) { Destination::Experts(host) } else { Destination::Shards(host) }
+    }
+
+    /// Gathers calls, each with its size, in messages of a bounded size. The farthest hosts come first:
+    /// the uplink sends one message at a time, and the near ones can afford to wait their turn.
+    pub(crate) fn messages<T>(
+        &self,
+        calls: impl Iterator<Item = (Destination, usize, T)>,
+    ) -> Vec<Message<T>> {
+        let mut open = BTreeMap::<Destination, Message<T>>::new();
+        let mut messages = Vec::new();
+        for (position, (to, bytes, call)) in calls.enumerate() {
+            if open
+                .get(&to)
+                .is_some_and(|last| last.bytes + bytes > BATCH_BYTES || last.calls.len() == ITEMS_MAX)
+            {
+                messages.extend(open.remove(&to));
+            }
+            let message = open.entry(to).or_insert(Message { to, calls: Vec::new(), bytes: 0 });
+            message.calls.push((position, call));
+            message.bytes += bytes;
+        }
+        messages.extend(open.into_values());
+        let round_trip = |message: &Message<T>| self.net().round_trip(message.to.host()?);
+        messages.sort_by_cached_key(|message| std::cmp::Reverse(round_trip(message)));
+        messages
+    }
+
+    pub(crate) fn returned(
+        &self,
+        part: PartId,
+        op: Op,
+        id: CallId,
+        error: Option<&CallError>,
+        shown: Option<(Version, Fingerprint)>,
+        asked: Instant,
+    ) {
+        let outcome = error.map_or("ok", CallError::name);
+        self.world().record(Event::Call { part, op, id, outcome, shown });
+        self.world().meter().count("calls", outcome, 1);
+        self.world().meter().observe("call_s", self.world().since(asked).as_secs_f64());
+    }
+}
