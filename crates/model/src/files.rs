@@ -25,9 +25,9 @@ use std::{fs, io};
 use hivemesh_ids::{PartId, Version};
 use safetensors::{Dtype, SafeTensors, View};
 
-use crate::device::download;
 use crate::layout::Block;
 use crate::limits::BIAS_MAX;
+use crate::processor::download;
 use crate::{Bits, Model, ModelSpec, Packed};
 
 const CONFIG: &str = "config.json";

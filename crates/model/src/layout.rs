@@ -152,7 +152,7 @@ impl ModelSpec {
     }
 
     pub(crate) fn initial_weights(&self, part: PartId) -> Packed {
-        let twin = self.is_expert(part) && knob("twins", 1.0) > 0.0;
+        let twin = self.is_expert(part) && knob("twins", 0.0) > 0.0;
         let stream = if twin { self.experts_in(self.layer_of(part)).start } else { part.0 };
         let mut rng = self.rng("weights", stream.into());
         let mut weights = Vec::new();

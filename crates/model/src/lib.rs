@@ -12,7 +12,6 @@
 
 mod balance;
 mod batch;
-mod device;
 mod experiment;
 mod expert;
 mod feedback;
@@ -27,6 +26,7 @@ mod optimizer;
 mod outliers;
 mod packed;
 mod pass;
+mod processor;
 mod routes;
 mod skew;
 pub mod solo;
@@ -37,13 +37,13 @@ mod whitener;
 mod whole;
 
 pub use batch::Batch;
-pub use device::device_name;
 pub use feedback::Feedback;
 pub use learner::{CheckpointError, Learner};
 pub use mixture::Visit;
 pub use optimizer::Pace;
 pub use packed::{Bits, Packed, UnpackError};
 pub use pass::Pass;
+pub use processor::Processor;
 pub use routes::Routes;
 pub use skew::{Skew, SkewLayout};
 pub use spec::{ModelSpec, SpecError};

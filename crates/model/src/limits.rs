@@ -17,7 +17,10 @@ pub const EXPERTS_MAX: usize = 1 << 16;
 /// Each axis is one more level of prefix records in the DHT.
 pub const AXES_MAX: usize = 4;
 
-/// Bounds every width, the context and the vocabulary, so that no product of them overflows.
+/// Attention keeps a number for each head and pair of positions: at this length, 256 MB a head.
+pub const CONTEXT_MAX: usize = 8192;
+
+/// Bounds every width and the vocabulary, so that no product of them overflows.
 pub const SIDE_MAX: usize = 1 << 20;
 
 /// Eleven times `loom`'s expert, and half a minute of a slow uplink for each saved copy.

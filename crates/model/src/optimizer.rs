@@ -61,7 +61,7 @@ impl Optimizer {
             let wide = if block.weight == Weight::Embedding {
                 1.0
             } else {
-                (panels.len() as f32).powf(-knob("wide", 0.25))
+                (panels.len() as f32).powf(-knob("wide", 0.5))
             };
             Matrix { rate: rate(&block) * wide, panel_columns, panels, block }
         };

@@ -6,12 +6,12 @@
 
 use std::collections::BTreeMap;
 
+use burn::tensor::Tensor;
 use burn::tensor::activation::log_softmax;
-use burn::tensor::{Tensor, TensorData};
 
-use crate::device::{device, download, upload};
 use crate::layout::Weight;
 use crate::mixture::Mixture;
+use crate::processor::download;
 use crate::transformer::Transformer;
 use crate::{Batch, Routes, Trunk, Visit};
 
@@ -95,9 +95,7 @@ impl Pass {
     /// The mean loss, in nats a token.
     pub fn loss(&mut self) -> f32 {
         let (leaves, logits) = self.logits();
-        let last_token = self.trunk.spec.vocab as u32 - 1;
-        let targets = self.batch.targets().map(|token| token.min(last_token) as i32).collect();
-        let targets = Tensor::from_data(TensorData::new(targets, [self.batch.tokens(), 1]), &device());
+        let targets = self.trunk.processor.upload_tokens(self.batch.targets(), self.trunk.spec.vocab, 1);
         let nats = -log_softmax(logits, 1).gather(1, targets).sum();
         let mean = nats.clone().into_scalar::<f32>() / self.batch.tokens() as f32;
         if self.learning {
@@ -125,8 +123,12 @@ impl Pass {
         let round = self.rounds.pop().expect("a round is left to go back through");
         let mut objective = (round.residual * self.d_residual.take().expect("absorb follows loss")).sum();
         for (layer, d_mixed) in round.layers.into_iter().zip(&self.mixed) {
-            let dx = upload(layer.mixture.input_gradient(&mut input_gradients), layer.x.dims()[1]);
-            let d_scores = upload(layer.mixture.score_gradient(d_mixed), layer.scores.dims()[1]);
+            let dx = self
+                .trunk
+                .processor
+                .upload(layer.mixture.input_gradient(&mut input_gradients), layer.x.dims()[1]);
+            let d_scores =
+                self.trunk.processor.upload(layer.mixture.score_gradient(d_mixed), layer.scores.dims()[1]);
             objective = objective + (layer.x * dx).sum() + (layer.scores * d_scores).sum();
         }
         self.go_back(round.leaves, objective);
@@ -170,7 +172,11 @@ impl Pass {
                 .map(|(&weight, matrix)| (weight, leaf(matrix.clone())))
                 .collect(),
             residual: self.rounds.last().map(|round| leaf(round.residual.clone())),
-            mixed: self.mixed.drain(..).map(|mixed| leaf(upload(mixed, spec.expert_width))).collect(),
+            mixed: self
+                .mixed
+                .drain(..)
+                .map(|mixed| leaf(self.trunk.processor.upload(mixed, spec.expert_width)))
+                .collect(),
         };
         let transformer = self.transformer(&leaves);
         let residual = match leaves.residual.clone() {
@@ -196,6 +202,6 @@ impl Pass {
     }
 
     fn transformer<'a>(&'a self, leaves: &'a Leaves) -> Transformer<'a> {
-        Transformer { spec: &self.trunk.spec, matrices: &leaves.matrices, batch: &self.batch }
+        Transformer { trunk: &self.trunk, matrices: &leaves.matrices, batch: &self.batch }
     }
 }

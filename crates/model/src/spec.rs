@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{AXES_MAX, EXPERT_PARAMS_MAX, EXPERTS_MAX, SIDE_MAX, TRUNK_PARAMS_MAX};
+use crate::limits::{AXES_MAX, CONTEXT_MAX, EXPERT_PARAMS_MAX, EXPERTS_MAX, SIDE_MAX, TRUNK_PARAMS_MAX};
 use crate::skew::Skew;
 
 /// Everything that two nodes must agree on to train one model. Call [`validate`](Self::validate)
@@ -118,7 +118,7 @@ impl ModelSpec {
         within("layers", self.layers, 1, 256)?;
         within("heads", self.heads, 1, 256)?;
         within("head_width", self.head_width, 1, 1024)?;
-        within("context", self.context, 1, SIDE_MAX)?;
+        within("context", self.context, 1, CONTEXT_MAX)?;
         within("expert_width", self.expert_width, 1, SIDE_MAX)?;
         within("expert_hidden", self.expert_hidden, 1, SIDE_MAX)?;
         within("number of parameters in an expert", self.expert_params(), 1, EXPERT_PARAMS_MAX)?;

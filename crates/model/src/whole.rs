@@ -8,13 +8,13 @@ use rand::distr::weighted::WeightedIndex;
 
 use crate::expert::Expert;
 use crate::learner::Checkpoint;
-use crate::{Batch, CheckpointError, ModelSpec, Packed, Pass, Routes, Trunk, UnpackError, Visit};
+use crate::{Batch, CheckpointError, ModelSpec, Packed, Pass, Processor, Routes, Trunk, UnpackError, Visit};
 
 /// Tokens scored in one pass: enough to give each expert several rows, and few enough to stay in cache.
 const SCORING_TOKENS: usize = 1024;
 
-/// A whole model. It routes as trainers do, with the skew and each expert's saved bias. A clone
-/// shares its weights.
+/// A whole model. It routes as trainers do, with the skew and each expert's saved bias. It runs
+/// on the CPU, so that a score doesn't depend on the machine's card. A clone shares its weights.
 #[derive(Clone)]
 pub struct Model {
     pub(crate) trunk: Trunk,
@@ -26,8 +26,12 @@ pub struct Model {
 impl Model {
     pub fn initial(spec: &ModelSpec) -> Self {
         let biases = vec![0.0; spec.experts() as usize];
-        let mut model =
-            Self { trunk: Trunk::initial(spec), experts: Vec::new(), biases, routes: Routes::full(spec) };
+        let mut model = Self {
+            trunk: Trunk::initial_on(Processor::cpu(), spec),
+            experts: Vec::new(),
+            biases,
+            routes: Routes::full(spec),
+        };
         model.reset_experts();
         model
     }

@@ -15,6 +15,11 @@ struct Bench {
     failing: Option<PartId>,
 }
 
+/// A fresh expert is nearly silent, so the bench amplifies it.
+fn loud(values: Vec<f32>) -> Vec<f32> {
+    values.into_iter().map(|value| 20.0 * value).collect()
+}
+
 impl Bench {
     fn new(spec: ModelSpec) -> Self {
         let (spec, mut rng) = (Arc::new(spec), rng(1));
@@ -22,18 +27,7 @@ impl Bench {
             .shard_parts()
             .map(|part| noise(&mut rng, spec.shard_len(part)).iter().map(|x| 0.4 * x).collect())
             .collect();
-        let mut trained = |part| {
-            let mut expert = Learner::initial(&spec, PartId(part));
-            for _ in 0..30 {
-                expert.backward(
-                    &noise(&mut rng, 4 * spec.expert_width),
-                    &noise(&mut rng, 4 * spec.expert_width),
-                );
-                expert.step(hivemesh_model::Pace { rate_scale: 4.0, ..crate::PACE });
-            }
-            expert
-        };
-        let experts = (0..spec.experts()).map(&mut trained).collect();
+        let experts = (0..spec.experts()).map(|part| Learner::initial(&spec, PartId(part))).collect();
         Self { routes: Routes::full(&spec), spec, shards, experts, failing: None }
     }
 
@@ -45,7 +39,7 @@ impl Bench {
         let mut pass = Pass::begin(&trunk, batch.clone());
         let answer = |visit: &Visit| {
             (Some(visit.part) != self.failing)
-                .then(|| self.experts[visit.part.0 as usize].forward(&visit.rows))
+                .then(|| loud(self.experts[visit.part.0 as usize].forward(&visit.rows)))
         };
         let mut round = |_| {
             let visits = pass.dispatch(&self.routes);
@@ -67,7 +61,9 @@ impl Bench {
             let returned = visits.iter().zip(pass.output_gradients());
             pass.absorb(
                 returned
-                    .map(|(visit, dy)| Some(self.experts[visit.part.0 as usize].backward(&visit.rows, &dy?)))
+                    .map(|(visit, dy)| {
+                        Some(self.experts[visit.part.0 as usize].backward(&visit.rows, &loud(dy?)))
+                    })
                     .collect(),
             );
         }
@@ -124,6 +120,19 @@ fn nothing_about_a_token_depends_on_later_tokens_or_other_sequences() {
                 );
             }
         }
+    }
+}
+
+#[test]
+fn a_long_sequence_is_attended_in_tiles_that_join_up() {
+    // With one head a token sees about 30 back, so after 100 it makes no odds where its sequence began.
+    let bench = Bench::new(ModelSpec { context: 300, heads: 1, ..ModelSpec::clone(&small()) });
+    let text = tokens(&mut rng(8), &bench.spec, 301);
+    let nats = |start: usize, end: usize| bench.nats(&Batch::new(text[start..=end].to_vec(), end - start));
+    for end in [130, 258, 300] {
+        let across_tiles = nats(0, end) - nats(0, end - 5);
+        let in_one_tile = nats(end - 120, end) - nats(end - 120, end - 5);
+        assert!((across_tiles - in_one_tile).abs() < 0.01, "{across_tiles} against {in_one_tile}");
     }
 }
 
