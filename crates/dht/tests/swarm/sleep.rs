@@ -41,7 +41,7 @@ fn a_keeper_that_wakes_from_sleep_serves_no_old_record_even_to_a_stranger() {
             keeper.machine.pause(seed % 4 != 0);
             // Either renewals wait in the sleeper's socket, or nothing does, as on a suspended machine.
             if seed % 2 == 1 {
-                bed.block(&swarm.nodes, &[keeper]);
+                bed.block(&[&swarm.nodes[0], &swarm.nodes[2], writer], &[keeper]);
             }
             bed.sleep(seconds(seed % 8)).await;
             writer.machine.kill();
