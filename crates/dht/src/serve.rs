@@ -69,7 +69,7 @@ impl Shared {
         while !self.state().vigil.covers(time) {
             let witnesses: Vec<_> = {
                 let state = self.state();
-                state.table.members().filter(|peer| state.vigil.is_witness(*peer)).collect()
+                state.vigil.witnesses(self.world.now()).filter(|peer| state.table.contains(*peer)).collect()
             };
             let Some(witness) =
                 witnesses.into_iter().min_by_key(|peer| (self.net.is_silent(*peer), self.patience(*peer)))

@@ -86,6 +86,10 @@ impl Table {
         }
     }
 
+    pub fn contains(&self, peer: PeerId) -> bool {
+        self.entries.contains_key(&peer)
+    }
+
     pub fn is_silent(&self, peer: PeerId) -> bool {
         self.entries.get(&peer).is_some_and(|entry| entry.silence.is_some())
     }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use hivemesh_ids::PeerId;
 
-use crate::limits::{HEARD_LATELY, TABLE_PEERS_MAX};
+use crate::limits::{HEARD_LATELY, LEASE, TABLE_PEERS_MAX};
 
 pub(crate) struct Vigil {
     awake_until: Instant,
@@ -34,8 +34,15 @@ impl Vigil {
         time <= self.awake_until
     }
 
+    /// Those worth waiting for, however silent. Once they are older than a lease, so is all that they brought.
+    pub fn witnesses(&self, now: Instant) -> impl Iterator<Item = PeerId> {
+        let recent =
+            self.heard.iter().filter(move |(_, heard)| self.covers(**heard) && now < **heard + LEASE);
+        recent.map(|(peer, _)| *peer)
+    }
+
     /// Whether hearing `peer` again would show any sleep that has gone unnoticed so far.
-    pub fn is_witness(&self, peer: PeerId) -> bool {
+    fn is_witness(&self, peer: PeerId) -> bool {
         self.heard.get(&peer).is_some_and(|heard| self.covers(*heard))
     }
 
