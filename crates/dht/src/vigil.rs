@@ -22,7 +22,7 @@ impl Vigil {
     }
 
     pub fn heard(&mut self, peer: PeerId, now: Instant) {
-        if self.is_witness(peer) {
+        if self.is_witness(peer) || self.witnesses(now).next().is_none() {
             self.awake_until = now;
         }
         if self.heard.len() < TABLE_PEERS_MAX || self.heard.contains_key(&peer) {
@@ -46,7 +46,8 @@ impl Vigil {
         self.heard.get(&peer).is_some_and(|heard| self.covers(*heard))
     }
 
-    /// For a node with no witness left, which has nothing better to go by than its own clock.
+    /// For a node whose only witnesses are guests, which can't be called. It has
+    /// nothing better to go by than its own clock.
     pub fn begin_again(&mut self, now: Instant) {
         self.awake_until = now;
     }
