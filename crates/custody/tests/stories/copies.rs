@@ -10,7 +10,8 @@ use crate::swarm::Swarm;
 async fn copies_on_disk(swarm: &Swarm, part: PartId) -> usize {
     let mut copies = 0;
     for node in swarm.up() {
-        let found = read_checkpoint(swarm.life(node).world.disk(), part, swarm.saved(part).unwrap()).await;
+        let found =
+            read_checkpoint(swarm.life(node).net.world().disk(), part, swarm.saved(part).unwrap()).await;
         copies += usize::from(found.is_some());
     }
     copies

@@ -11,8 +11,6 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Nat, Testbed};
 
-use hivemesh_world::World;
-
 use crate::referee::{History, Referee, Witness};
 use crate::tenant::Learner;
 
@@ -36,7 +34,7 @@ pub struct Life {
     pub custody: Custody,
     pub learner: Arc<Learner>,
     pub archive: Archive,
-    pub world: World,
+    pub net: Net,
 }
 
 pub fn seconds(count: u64) -> Duration {
@@ -113,10 +111,10 @@ impl Swarm {
             let learner = Learner::start(world.clone(), config.checkpoint_bytes.0, training);
             let archive = Archive::new(net.clone(), dht.clone(), config.parts, config.organiser);
             Life {
-                custody: Custody::start(net, dht, config, learner.clone()).await.unwrap(),
+                custody: Custody::start(net.clone(), dht, config, learner.clone()).await.unwrap(),
                 learner,
                 archive,
-                world,
+                net,
             }
         });
         let life = life.await;
