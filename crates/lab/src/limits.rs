@@ -56,13 +56,11 @@ pub const FORMING_MAX_S: f64 = 120.0;
 pub const SLICE_FORMING_S: f64 = 60.0;
 /// Time for 1,000 processes to hear when time 0 is.
 pub const BEGIN_NOTICE_S: f64 = 0.5;
-/// The roll call takes 4 s to ask 4,096 experts and gives each 10 s, and its last call 3 s more.
-pub const ROLL_CALL_MAX_S: f64 = 30.0;
 /// A node that hasn't handed over by then is killed, as its owner would do.
 pub const LEAVE_MAX: Duration = Duration::from_secs(90);
 /// A process acknowledges a pause from a thread that does nothing else.
 pub const PAUSE_NOTICE_MAX: Duration = Duration::from_secs(1);
-/// A call's deadline, and a little: a storm client lets its last calls return.
+/// A call's deadline, and a little: time for a probe's last calls to return.
 pub const LAST_CALLS: Duration = Duration::from_millis(3500);
 
 /// A slice forwards its record this often: sooner than any packet crosses a home link, so that the first

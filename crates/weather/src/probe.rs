@@ -117,6 +117,11 @@ pub async fn roll_call(client: &Client) -> f64 {
     present as f64 / f64::from(experts)
 }
 
+/// The longest that [`roll_call`] can take, but for the 3 s of its last call.
+pub fn roll_call_limit(experts: u32) -> Duration {
+    ROLL_CALL_GAP * experts + JOIN_LIMIT
+}
+
 /// Keeps calling until the owner answers, if only to say that it is busy, or until `deadline` has passed.
 async fn answers(client: &Client, part: PartId, deadline: Instant) -> bool {
     let world = client.world();

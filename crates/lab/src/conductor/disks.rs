@@ -2,12 +2,53 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use hivemesh_world::Rng;
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_world::{Disk, Rng};
 use rand::{Rng as _, SeedableRng};
 
 use crate::folder::{files_in, remove};
+
+/// A folder as the scorer sees it: it can't be changed, and is read on the caller's own thread. Two hops
+/// between threads for each of thousands of files took many seconds on a busy machine.
+pub struct Shelf(pub PathBuf);
+
+const READ_ONLY: io::ErrorKind = io::ErrorKind::ReadOnlyFilesystem;
+
+#[async_trait]
+impl Disk for Shelf {
+    async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
+        Ok(fs::read(self.0.join(name)).ok().map(Bytes::from))
+    }
+
+    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        let names =
+            files_in(&self.0).into_iter().filter_map(|file| Some(file.file_name()?.to_str()?.to_owned()));
+        Ok(names.filter(|name| name.starts_with(prefix)).collect())
+    }
+
+    async fn write(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(READ_ONLY.into())
+    }
+
+    async fn append(&self, _: &str, _: Bytes) -> io::Result<()> {
+        Err(READ_ONLY.into())
+    }
+
+    async fn sync(&self, _: &str) -> io::Result<()> {
+        Err(READ_ONLY.into())
+    }
+
+    async fn rename(&self, _: &str, _: &str) -> io::Result<()> {
+        Err(READ_ONLY.into())
+    }
+
+    async fn remove(&self, _: &str) -> io::Result<()> {
+        Err(READ_ONLY.into())
+    }
+}
 
 pub fn copy(disk: &Path, copy: &Path) -> io::Result<()> {
     remove(copy)?;

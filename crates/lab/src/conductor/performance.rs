@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hivemesh_links::Host;
-use hivemesh_weather::{Director, Order};
+use hivemesh_weather::{Director, Order, probe};
 use hivemesh_witness::View;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -145,10 +145,11 @@ impl<'a> Performance<'a> {
     /// Lets the roll be called and the last checkpoints be read, and then judges the lab itself.
     async fn close(&mut self, zero_s: f64, scoring: Option<&Scoring>) {
         let stage = self.stage.clone();
-        let end_s = zero_s + stage.plan.scenario.train_s;
+        let roll_call = probe::roll_call_limit(stage.witness.setup().spec.experts()) + LAST_CALLS;
+        let end_s = zero_s + stage.plan.scenario.train_s + roll_call.as_secs_f64();
         let alone = stage.switchboard.machines.len() == 1;
         let roll_called = || alone && stage.census.lock().callable_share.is_some();
-        while stage.clock.now_s() < end_s + ROLL_CALL_MAX_S && !roll_called()
+        while stage.clock.now_s() < end_s && !roll_called()
             || scoring.is_some_and(|scoring| !scoring.has_gathered())
         {
             self.wait_until(stage.clock.now_s() + TICK.as_secs_f64()).await;

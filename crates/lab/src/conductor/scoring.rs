@@ -6,13 +6,14 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
+use futures::executor::block_on;
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::files::{self, Versions};
 use hivemesh_witness::{Gathered, Scorer, View};
-use hivemesh_world::real::Folder;
 use parking_lot::Mutex;
 
+use super::disks::Shelf;
 use super::stage::Stage;
 use crate::error::LabError;
 use crate::limits::{CORES_PER_SCORING_THREAD, MIRROR_FRESH_S, SCORES_WAITING_MAX};
@@ -26,15 +27,10 @@ type Sample = (Gathered, Versions);
 
 impl Scoring {
     pub fn start(stage: Arc<Stage>, held_out: Bytes, zero_s: f64, every_s: f64) -> Self {
-        let (sender, receiver) = mpsc::sync_channel(SCORES_WAITING_MAX);
+        let (samples, receiver) = mpsc::sync_channel(SCORES_WAITING_MAX);
         let gatherer = thread::spawn({
             let stage = stage.clone();
-            move || {
-                let tokio = tokio::runtime::Builder::new_current_thread().enable_time().build();
-                tokio
-                    .map_err(LabError::system("start its scorer"))?
-                    .block_on(gather(&stage, zero_s, every_s, sender))
-            }
+            move || gather(&stage, zero_s, every_s, samples)
         });
         Self { gatherer, scorer: thread::spawn(move || score(&stage, &held_out, receiver)) }
     }
@@ -52,23 +48,18 @@ impl Scoring {
     }
 }
 
-async fn gather(
-    stage: &Stage,
-    zero_s: f64,
-    every_s: f64,
-    samples: SyncSender<Sample>,
-) -> Result<(), LabError> {
+fn gather(stage: &Stage, zero_s: f64, every_s: f64, samples: SyncSender<Sample>) -> Result<(), LabError> {
     let mut view = View::new(stage.witness.setup());
     let end_s = stage.plan.scenario.train_s;
     let mut takes_s = 0.0;
     for due_s in (0..=(end_s / every_s).ceil() as u32).map(|turn| (f64::from(turn) * every_s).min(end_s)) {
         // A sample is dated when its last file was read, so start early enough to be done on time.
-        stage.clock.sleep_until(zero_s + due_s - 1.5 * takes_s - 0.1).await;
+        thread::sleep(stage.clock.until(zero_s + due_s - 1.5 * takes_s - 0.1));
         let (began_s, versions) = (stage.clock.now_s(), Mutex::new(Versions::new()));
         let read = async |holder, part, version| {
             read(stage, holder, part, version).await.inspect(|_| _ = versions.lock().insert(part, version))
         };
-        let mut gathered = Gathered::from_holders(&stage.witness, &mut view, read).await?;
+        let mut gathered = block_on(Gathered::from_holders(&stage.witness, &mut view, read))?;
         takes_s = (stage.clock.now_s() - began_s).max(takes_s / 2.0).min(every_s / 4.0);
         gathered.t = gathered.t.max(due_s);
         if samples.send((gathered, versions.into_inner())).is_err() {
@@ -87,8 +78,8 @@ async fn read(stage: &Stage, holder: PeerId, part: PartId, version: Version) -> 
         stage.clock.now_s() - stage.census.lock().heard_s[stage.switchboard.machine_of(host)]?
             < MIRROR_FRESH_S
     };
-    let disk = Some(stage.folder.disk(host)).filter(|disk| running && disk.exists())?;
-    Some(read_checkpoint(&Folder::open(disk).ok()?, part, version).await?.bytes)
+    let disk = running.then(|| Shelf(stage.folder.disk(host)))?;
+    Some(read_checkpoint(&disk, part, version).await?.bytes)
 }
 
 fn score(stage: &Stage, held_out: &[u8], samples: Receiver<Sample>) -> Result<(), LabError> {

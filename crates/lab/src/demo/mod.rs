@@ -60,12 +60,9 @@ fn perform(Args { out: kept }: Args) -> Result<ExitCode, LabError> {
 
     let report = hivemesh_witness::conclude(std::slice::from_ref(&out))?;
     let (trained, _) = files::load(&out.join("model"))?;
-    for (title, model) in
-        [("Before, it wrote", &Model::initial(trained.spec())), ("The saved model writes", &trained)]
-    {
-        let length = if std::ptr::eq(model, &trained) { SAMPLE_BYTES } else { LINE_WIDTH - PROMPT.len() };
-        println!("\n{}\n{}", style(title).bold(), sample(model, length, &scenario));
-    }
+    let before = sample(&Model::initial(trained.spec()), LINE_WIDTH - PROMPT.len() - 2, &scenario);
+    println!("\n{}\n{before}", style("With its first weights, the model wrote").bold());
+    println!("\n{}\n{}", style("Now it writes").bold(), sample(&trained, SAMPLE_BYTES, &scenario));
     println!("\n{}", verdict(&report));
     match kept {
         Some(out) => println!("The model and report.html are in {}.", out.display()),
@@ -124,7 +121,7 @@ fn verdict(report: &Report) -> String {
     format!(
         "On text it never saw, the saved model went from {first:.2} to {} bits per byte.\n\
          Without what its experts learned it would score {:.2}.\n\
-         {} The history was checked against the five promises, and all of them held.",
+         {} The history was checked against the five promises, and all held.",
         style(format!("{last:.2}")).bold(),
         figures.experts_reset_bpb.unwrap_or(f64::NAN),
         style("✓").green(),
