@@ -40,8 +40,6 @@ const DATAGRAM_BYTES_MAX: usize = PACKET_BYTES_MAX + 40;
 pub struct ShapedSocket {
     host: Host,
     udp: UdpSocket,
-    /// The same socket, known to tokio, in the design that wakes for every packet that comes in.
-    eager: Option<tokio::net::UdpSocket>,
     switchboard: Switchboard,
     clock: LabClock,
     link: Mutex<Link>,
@@ -78,9 +76,7 @@ impl ShapedSocket {
             drain_gap: DRAIN_GAP_MIN,
             lateness: Lateness::new(processor),
         };
-        let eager =
-            std::env::var_os("HIVEMESH_LAB_EAGER").map(|_| tokio::net::UdpSocket::from_std(udp.try_clone()?));
-        Ok(Self { host, udp, eager: eager.transpose()?, switchboard, clock, link: Mutex::new(link) })
+        Ok(Self { host, udp, switchboard, clock, link: Mutex::new(link) })
     }
 
     pub fn set_internet(&self, internet: Internet) {
@@ -160,15 +156,7 @@ impl Socket for ShapedSocket {
         let link = &mut *self.link.lock();
         loop {
             let now = self.clock.now();
-            if let Some(eager) = &self.eager {
-                while eager.poll_recv_ready(context).is_ready() {
-                    let _ = eager.try_io(tokio::io::Interest::READABLE, || {
-                        self.drain(link, now);
-                        Err::<(), _>(io::ErrorKind::WouldBlock.into())
-                    });
-                }
-                (link.drained, link.drain_gap) = (link.drained.min(now), Duration::from_secs(1000));
-            } else if now >= link.drained + link.drain_gap {
+            if now >= link.drained + link.drain_gap {
                 self.drain(link, now);
             }
             if let Some(delivery) = link.endpoint.deliver(now) {
