@@ -113,9 +113,11 @@ fn the_first_machine_keeps_the_record_of_one_that_is_lost() {
     let mut ports = (9000..16_000).step_by(20).skip(std::process::id() as usize % 300).filter(free);
     let port = ports.find(|&port| TcpListener::bind(("0.0.0.0", port)).is_ok()).unwrap();
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 2;
+    // Links long enough that the record always outruns the packets, as it does on home links.
     let [mut first, _second, third] = [0, 1, 2].map(|slice| {
         bench.start(&format!(
-            "run test.toml --calm --data text --out {slice} --slice {slice}/3 --form-s 10 --port {port} \
+            "run test.toml --calm --data text --out {slice} --slice {slice}/3 --form-s 15 --port {port} \
+             --set links.rtt_ms=300 \
              --machines 127.0.0.1,localhost,127.0.0.1 --start-at {start_at}"
         ))
     });

@@ -156,7 +156,8 @@ impl Socket for ShapedSocket {
         let link = &mut *self.link.lock();
         loop {
             let now = self.clock.now();
-            if now >= link.drained + link.drain_gap {
+            // Early if we are awake anyway, which saves waking for it.
+            if now >= link.drained + link.drain_gap / 2 {
                 self.drain(link, now);
             }
             if let Some(delivery) = link.endpoint.deliver(now) {
