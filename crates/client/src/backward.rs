@@ -37,8 +37,12 @@ impl Client {
     ) -> Arrival<Receipt<Option<Packed>>> {
         let (host, deadline) = (calls[0].1.ticket.host, asked + GIVE_UP_AFTER);
         let describe = |(position, Gradient { ticket, rows, tokens })| {
-            let Ticket { part, id, version, number, .. } = ticket;
-            ((position, part, id), BackwardItem { part, version, ticket: number, gradient: rows, tokens })
+            let Ticket { part, id, version, number, unused, .. } = ticket;
+            let unused_ms = unused.as_millis().try_into().unwrap_or(u32::MAX);
+            (
+                (position, part, id),
+                BackwardItem { part, version, ticket: number, gradient: rows, tokens, unused_ms },
+            )
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let reply = match to {

@@ -1,6 +1,6 @@
 //! Forward calls: rows to experts, and pulls of shards.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Packed;
@@ -81,7 +81,15 @@ impl Client {
                     }
                     let Output { version, weights, ticket, rows } = result?;
                     knowledge.show(part, *host, version)?;
-                    let ticket = Ticket { part, id, version, host: *host, number: ticket, len };
+                    let ticket = Ticket {
+                        part,
+                        id,
+                        version,
+                        host: *host,
+                        number: ticket,
+                        len,
+                        unused: Duration::ZERO,
+                    };
                     Ok(Answer { output: rows, version, weights, ticket })
                 });
             let shown = result.as_ref().ok().map(|answer| (answer.version, answer.weights));

@@ -1,5 +1,7 @@
 //! What calls take and return.
 
+use std::time::Duration;
+
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
 use hivemesh_model::Packed;
 
@@ -13,6 +15,8 @@ pub struct Ticket {
     pub number: u64,
     /// How many numbers the gradient must have.
     pub len: usize,
+    /// How long the answer lay unused, if it was fetched ahead. Zero unless the caller says so.
+    pub unused: Duration,
 }
 
 /// What a forward call returns: an expert's output rows, or a shard's weights.

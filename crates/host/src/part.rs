@@ -165,7 +165,7 @@ impl State {
         gradient: &Packed,
         tokens: u32,
         width: usize,
-        now: Instant,
+        took: Duration,
     ) -> Result<Option<Packed>, Refusal> {
         let (input_gradient, teaches) = match &kept.input {
             None => {
@@ -186,7 +186,7 @@ impl State {
         };
         if teaches {
             // One caller that dawdles must not slow the part's steps for everyone.
-            let took = now.saturating_duration_since(kept.issued).min(self.turnaround * 8);
+            let took = took.min(self.turnaround * 8);
             self.turnaround = self.turnaround.mul_f32(0.95) + took.mul_f32(0.05);
         }
         self.pending.push((kept.call, kept.version));

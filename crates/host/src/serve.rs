@@ -127,7 +127,9 @@ impl Host {
         let kept = self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
 
         let width = self.spec.expert_width;
-        let job = move || state.backward(&kept, &item.gradient, item.tokens, width, now);
+        let held = now.saturating_duration_since(kept.issued);
+        let took = held.saturating_sub(Duration::from_millis(item.unused_ms.into()));
+        let job = move || state.backward(&kept, &item.gradient, item.tokens, width, took);
         let input_gradient = self.processor.run(cost.flops, job).await?;
 
         part.work.notify_one();

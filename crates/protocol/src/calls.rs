@@ -82,6 +82,8 @@ pub struct BackwardItem {
     pub gradient: Packed,
     /// How many tokens a shard's gradient sums over. An expert counts its rows instead.
     pub tokens: u32,
+    /// How long the answer lay unused. Owners pace their steps by how long the rest took.
+    pub unused_ms: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

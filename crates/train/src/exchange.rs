@@ -67,7 +67,8 @@ impl Exchange {
         let (bases, fresh): (Vec<_>, Vec<_>) = {
             let mut books = self.books.lock();
             books.next_step = None;
-            books.shards.iter_mut().filter_map(Shard::begin_step).unzip()
+            let now = self.client.world().now();
+            books.shards.iter_mut().filter_map(|shard| shard.begin_step(now)).unzip()
         };
         let parts = self.parts.clone();
         let load = move || {
@@ -120,11 +121,12 @@ impl Exchange {
         let Books { shards, next_step } = &mut *self.books.lock();
         let size = |index: usize| self.sizes[index];
         let mut in_flight: usize = (0..shards.len()).filter(|&index| shards[index].pulling).map(size).sum();
-        let mut wanted: Vec<usize> =
-            (0..shards.len()).filter(|&index| shards[index].wants_pull(now)).collect();
+        let mut wanted: Vec<usize> = (0..shards.len())
+            .filter(|&index| shards[index].wants_pull(now, UNUSED_MAX.max(10 * self.period(index))))
+            .collect();
         wanted.sort_by_key(|&index| shards[index].pull_due);
         wanted.retain(|&index| {
-            let is_time = !shards[index].has_weights()
+            let is_time = !shards[index].is_in_use()
                 || self.period(index) > EVERY_STEP_PERIOD
                 || next_step.is_some_and(|step| {
                     now + self.client.round_trip(self.parts[index]).unwrap_or_default() + PULL_MARGIN >= step
@@ -157,7 +159,7 @@ impl Exchange {
                 // The first pulls all come together; spread the next ones over a period.
                 let spread = if shard.has_weights() { 1.0 } else { rng.random_range(0.1..1.0) };
                 shard.pull_due = Some(began + self.period(wanted[position]).mul_f64(spread));
-                shard.receive(answer);
+                shard.receive(answer, world.now());
             }
         }
     }

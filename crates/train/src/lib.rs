@@ -11,6 +11,7 @@ mod shard;
 mod step;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hivemesh_client::Client;
@@ -20,7 +21,7 @@ use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 
 use exchange::Exchange;
 use limits::*;
@@ -63,7 +64,7 @@ pub struct TrainStatus {
 #[derive(Clone)]
 pub struct Trainer {
     shared: Arc<Shared>,
-    running: Arc<Mutex<Option<Task>>>,
+    _training: Arc<Task>,
 }
 
 struct Shared {
@@ -72,6 +73,8 @@ struct Shared {
     bits: Bits,
     pace: Mutex<Pace>,
     cores: Mutex<f32>,
+    running: AtomicBool,
+    resumed: Notify,
     sabotage: Sabotage,
     status: Mutex<TrainStatus>,
 }
@@ -80,28 +83,25 @@ impl Trainer {
     pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
         client.watch_all();
         let bits = if client.spec().expert_width >= FOUR_BIT_WIDTH_MIN { Bits::Four } else { Bits::Eight };
-        let shared = Shared {
+        let shared = Arc::new(Shared {
             pace: Mutex::new(Pace::new(client.spec(), bits, config.step_tokens_max)),
             cores: Mutex::new(1.0),
+            running: AtomicBool::new(false),
+            resumed: Notify::new(),
             sabotage: Sabotage::default(),
             status: Mutex::default(),
             client,
             batches,
             bits,
-        };
-        Self { shared: Arc::new(shared), running: Arc::default() }
+        });
+        let training = shared.client.world().spawn_owned(shared.clone().train());
+        Self { shared, _training: Arc::new(training) }
     }
 
-    /// Pausing lets the steps in flight finish and frees the trunk, which would only go stale.
+    /// Pausing lets the steps in flight finish.
     pub fn set_running(&self, run: bool) {
-        let mut running = self.running.lock();
-        if run {
-            running
-                .get_or_insert_with(|| self.shared.client.world().spawn_owned(self.shared.clone().train()));
-        } else {
-            *running = None;
-            self.shared.status.lock().activity = Activity::Paused;
-        }
+        self.shared.running.store(run, Ordering::Relaxed);
+        self.shared.resumed.notify_one();
     }
 
     /// How many cores' worth of time training may use.
@@ -115,7 +115,9 @@ impl Trainer {
     }
 
     pub fn status(&self) -> TrainStatus {
-        self.shared.status.lock().clone()
+        let status = self.shared.status.lock().clone();
+        let running = self.shared.running.load(Ordering::Relaxed);
+        if running { status } else { TrainStatus { activity: Activity::Paused, ..status } }
     }
 }
 
@@ -123,7 +125,6 @@ impl Shared {
     async fn train(self: Arc<Self>) {
         let (world, net) = (self.client.world(), self.client.net());
         let mut rng = world.rng();
-        world.sleep(STAGGER.mul_f32(rng.random())).await;
         let exchange = Arc::new(Exchange::new(self.client.clone(), self.sabotage.clone()).await);
         let _pulling = world.spawn_owned(exchange.clone().keep_pulling());
 
@@ -135,6 +136,11 @@ impl Shared {
                 return;
             };
             self.wait_for_parts(&exchange).await;
+            if !self.running.load(Ordering::Relaxed) {
+                self.resumed.notified().await;
+                world.sleep(STAGGER.mul_f32(rng.random())).await;
+                continue;
+            }
 
             let length = self.client.spec().context;
             let Some(tokens) = self.batches.draw(&mut rng, plan.sequences, length + 1) else {

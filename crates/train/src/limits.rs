@@ -35,6 +35,8 @@ pub const PULL_BYTES_MAX: usize = 512 << 10;
 pub const PULL_MARGIN: Duration = Duration::from_millis(120);
 /// A shard that may be pulled this often is pulled for every step: no step is much shorter.
 pub const EVERY_STEP_PERIOD: Duration = Duration::from_secs(2);
+/// A paused trainer keeps its trunk about this fresh, so that it can resume at once.
+pub const UNUSED_MAX: Duration = Duration::from_secs(10);
 pub const PULL_RETRY: Duration = Duration::from_millis(500);
 pub const EXCHANGE_TICK: Duration = Duration::from_millis(50);
 

@@ -5,7 +5,7 @@
 //! gradient thus names the version that it was really computed from.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, Gradient, Ticket};
 use hivemesh_ids::CallId;
@@ -23,8 +23,8 @@ struct Basis {
 pub struct Shard {
     /// Oldest first; no more than there are steps in flight, and one.
     bases: VecDeque<Basis>,
-    /// Pulled, and waiting for the next step to begin.
-    arrived: Option<Answer<Packed>>,
+    /// Pulled, and waiting since then for the next step to begin.
+    arrived: Option<(Answer<Packed>, Instant)>,
     pub pulling: bool,
     pub pull_due: Option<Instant>,
 }
@@ -34,17 +34,25 @@ impl Shard {
         self.arrived.is_some() || !self.bases.is_empty()
     }
 
-    pub fn wants_pull(&self, now: Instant) -> bool {
-        !self.pulling && self.arrived.is_none() && self.pull_due.is_none_or(|due| due <= now)
+    /// Whether steps are taking its pulls as they come.
+    pub fn is_in_use(&self) -> bool {
+        self.arrived.is_none() && !self.bases.is_empty()
     }
 
-    pub fn receive(&mut self, answer: Answer<Packed>) {
-        self.arrived = Some(answer);
+    /// Weights that have lain unused for `unused_max` are fetched again.
+    pub fn wants_pull(&self, now: Instant, unused_max: Duration) -> bool {
+        let waiting = self.arrived.as_ref().is_some_and(|&(_, at)| now < at + unused_max);
+        !self.pulling && !waiting && self.pull_due.is_none_or(|due| due <= now)
+    }
+
+    pub fn receive(&mut self, answer: Answer<Packed>, now: Instant) {
+        self.arrived = Some((answer, now));
     }
 
     /// Names the weights that a step beginning now uses, and gives them if the trunk lacks them.
-    pub fn begin_step(&mut self) -> Option<(CallId, Option<Packed>)> {
-        let fresh = self.arrived.take().map(|Answer { output, ticket, .. }| {
+    pub fn begin_step(&mut self, now: Instant) -> Option<(CallId, Option<Packed>)> {
+        let fresh = self.arrived.take().map(|(Answer { output, ticket, .. }, at)| {
+            let ticket = Ticket { unused: now.saturating_duration_since(at), ..ticket };
             self.bases.push_back(Basis { ticket, steps_open: 0, sum: Vec::new(), tokens: 0 });
             output
         });
@@ -95,6 +103,7 @@ impl Complete {
 }
 
 #[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
 mod tests {
     use hivemesh_ids::{ClientId, Fingerprint, PartId, PeerId, Version};
     use hivemesh_model::Bits;
@@ -103,7 +112,15 @@ mod tests {
 
     fn pulled(number: u64) -> Answer<Packed> {
         let (id, version) = (CallId { client: ClientId(1), number }, Version::default());
-        let ticket = Ticket { part: PartId(0), id, version, host: PeerId([0; 32]), number, len: 1 };
+        let ticket = Ticket {
+            part: PartId(0),
+            id,
+            version,
+            host: PeerId([0; 32]),
+            number,
+            len: 1,
+            unused: Duration::ZERO,
+        };
         Answer {
             output: Packed::pack(&[0.0], 1, Bits::Eight),
             version,
@@ -114,15 +131,15 @@ mod tests {
 
     #[test]
     fn overlapping_steps_are_pushed_under_the_weights_that_each_used() {
-        let mut shard = Shard::default();
-        shard.receive(pulled(1));
-        let (first, _) = shard.begin_step().unwrap();
-        let (second, reloaded) = shard.begin_step().unwrap();
+        let (mut shard, now) = (Shard::default(), Instant::now());
+        shard.receive(pulled(1), now);
+        let (first, _) = shard.begin_step(now).unwrap();
+        let (second, reloaded) = shard.begin_step(now).unwrap();
         assert!(first == second && reloaded.is_none());
         shard.end_step(first, Some((vec![1.0], 10)));
 
-        shard.receive(pulled(2));
-        let (third, _) = shard.begin_step().unwrap();
+        shard.receive(pulled(2), now);
+        let (third, _) = shard.begin_step(now).unwrap();
         shard.end_step(third, Some((vec![100.0], 10)));
         assert!(shard.take_complete().is_none(), "a step with the old weights is still open");
 
