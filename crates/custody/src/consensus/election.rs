@@ -4,12 +4,16 @@ use std::collections::BTreeMap;
 
 use super::quorum::{self, Standing};
 use super::{Roster, SeatId};
-use crate::limits::ELECTION_TICKS;
+use crate::limits::{ELECTION_STAGGER_TICKS, ELECTION_TICKS};
 
-/// Ticks without a leader before a seat stands: between one and two election timeouts, by chance.
-pub fn patience_ticks(life: u64, term: u64, attempt: u64) -> usize {
-    let lot = blake3::hash(&crate::codec::encode(&(life, term, attempt))).as_bytes()[0];
-    ELECTION_TICKS + 1 + usize::from(lot) % ELECTION_TICKS
+/// Ticks without a leader before `seat` stands.
+///
+/// Random waits of a few seconds split the vote too often when a round trip takes one. So voters
+/// stand in turn, and the order moves on with each term.
+pub fn patience_ticks(roster: &Roster, seat: SeatId, term: u64) -> usize {
+    let place = roster.voters().position(|(voter, _)| voter == seat).unwrap_or(0);
+    let turn = (place as u64 + term) % roster.voters().count().max(1) as u64;
+    ELECTION_TICKS + 1 + turn as usize * ELECTION_STAGGER_TICKS
 }
 
 /// Votes that Raft has not been shown, because they may not be enough.

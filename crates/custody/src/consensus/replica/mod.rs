@@ -22,7 +22,6 @@ pub struct Replica<M: Machine> {
     node: RawNode<Log<M>>,
     life: u64,
     sure: bool,
-    attempts: u64,
     second_opinion: Option<u64>,
     tally: Tally,
     /// The term that this seat leads, if it does.
@@ -70,7 +69,6 @@ impl<M: Machine> Replica<M> {
             node: RawNode::new(&config, log, &logger).expect("the settings are fixed and the image is sound"),
             life,
             sure: false,
-            attempts: 0,
             second_opinion: None,
             tally: Tally::default(),
             led: None,
@@ -149,9 +147,9 @@ impl<M: Machine> Replica<M> {
                 self.node.campaign().unwrap_or_default();
             } else {
                 // The library draws its own from the thread's generator, which a seed can't replay.
-                let ticks = patience_ticks(self.life, self.node.raft.term, self.attempts);
+                let ticks = patience_ticks(roster, self.seat(), self.node.raft.term);
                 self.node.raft.set_randomized_election_timeout(ticks);
-                self.attempts += u64::from(self.node.tick());
+                self.node.tick();
             }
         }
         if self.probation.highest_barrier() > self.node.raft.raft_log.last_index() {
