@@ -165,6 +165,7 @@ impl Council {
 fn nothing_decided_is_undone_while_at_most_two_voters_have_forgotten() {
     let mut decided = 0;
     for seed in 0..300 {
+        println!("seed {seed}");
         let mut council = Council::of(4 + (seed % 6) as u8, seed);
         council.storm(20_000);
 
