@@ -1,0 +1,61 @@
+//! Voters whose disks go back in time.
+
+use super::Council;
+use crate::consensus::message::Body;
+
+#[test]
+fn nothing_decided_is_undone_while_at_most_two_voters_have_forgotten() {
+    let mut decided = 0;
+    for seed in 0..300 {
+        println!("seed {seed}");
+        let mut council = Council::of(4 + (seed % 6) as u8, seed);
+        council.storm(20_000);
+
+        council.sides.fill(true);
+        council.calm(200);
+        let leader = council.leader(0..council.voters.len());
+        council.voters[leader.unwrap()].replica.propose(&[u32::MAX]);
+        council.calm(12);
+        for voter in &council.voters {
+            assert!(voter.replica.is_sure());
+            assert_eq!(voter.replica.state().unwrap().1.0.last(), Some(&u32::MAX));
+        }
+        decided += council.decided.len();
+    }
+    assert!(decided > 300 * 20, "the storms must leave room for decisions, but there were {decided}");
+}
+
+#[test]
+fn a_deposed_leader_cannot_commit_with_a_voter_that_has_forgotten_the_election() {
+    let mut council = Council::of(5, 0);
+    council.sides = vec![false, false, true, true, true];
+    council.pass(80, |place| place >= 2, |_| true);
+    let new_leader = council.leader(2..5).unwrap();
+    council.voters[new_leader].replica.propose(&[1]);
+    council.pass(8, |place| place >= 2, |_| true);
+
+    // With this one, the old leader has three of five again.
+    let forgetful = if new_leader == 2 { 3 } else { 2 };
+    council.restart_stale(forgetful);
+    council.sides[forgetful] = false;
+    council.voters[0].replica.propose(&[2]);
+    council.pass(12, |place| place == 0, |_| true);
+    assert_eq!(council.leader(0..2), Some(0));
+    assert_eq!(council.decided, [1]);
+    assert!(!council.voters[forgetful].replica.is_sure());
+}
+
+#[test]
+fn a_leader_that_has_forgotten_its_term_does_not_win_it_again() {
+    let mut council = Council::of(5, 0);
+    council.voters[0].replica.hand_lead_to(2);
+    council.pass(2, |_| false, |envelope| !matches!(envelope.body, Body::Append { .. }));
+    let term = council.voters[1].replica.term_elected().unwrap();
+
+    council.restart_stale(1);
+    for _ in 0..200 {
+        council.pass(1, |place| place == 1, |_| true);
+        assert_ne!(council.voters[1].replica.term_elected(), Some(term));
+    }
+    assert!(council.voters[1].replica.term_led() > Some(term));
+}
