@@ -1,5 +1,7 @@
 //! Promise 5: a newcomer reaches any live expert within 10 s, and lookups forget a crashed host within 30 s.
 
+use std::collections::BTreeSet;
+
 use super::facts::{Facts, Part};
 use super::verdict::Verdict;
 use crate::Fault;
@@ -59,7 +61,10 @@ fn excuse(facts: &Facts, part: &Part, join: &Join) -> Option<String> {
 }
 
 pub fn check_dead_records(facts: &Facts, verdict: &mut Verdict) {
-    let crashes: Vec<_> = facts.outages.all().filter(|(_, outage)| outage.is(Fault::Down)).collect();
+    let hosts: BTreeSet<_> =
+        facts.lookups.iter().flat_map(|lookup| &lookup.hosts).map(|&host| facts.text(host)).collect();
+    let crashes: Vec<_> =
+        facts.outages.all().filter(|(node, outage)| outage.is(Fault::Down) && hosts.contains(node)).collect();
     for lookup in &facts.lookups {
         let mut long_dead = crashes
             .iter()

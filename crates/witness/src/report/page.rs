@@ -111,7 +111,7 @@ fn charts(figures: &Figures, ledger: &Ledger) -> String {
         figures.calls.keys().map(String::as_str).filter(|name| !["ok", "busy", "timeout"].contains(name));
     let target = [0.0, figures.train_s].map(|t| (t, figures.target_bpb)).into();
     let loss = [
-        Series { name: "saved model", class: "amber", points: figures.saved_bpb.clone() },
+        Series { name: "saved model", class: "amber dotted", points: figures.saved_bpb.clone() },
         Series { name: "target", class: "grey dashed", points: target },
     ];
     let points = figures.useful_tokens.iter().map(|&(t, rate)| (t - BIN_S as f64 / 2.0, rate)).collect();
@@ -175,7 +175,11 @@ fn tables(figures: &Figures) -> String {
     let counts = |counts: &BTreeMap<String, u64>, unit: f64| -> Vec<_> {
         let total = counts.values().sum::<u64>() as f64;
         let row = |(name, &count): (&String, &u64)| {
-            vec![name.clone(), number(count as f64 / unit), percent(ratio(count as f64, total))]
+            vec![
+                name.clone(),
+                number(count as f64 / unit),
+                percent((total > 0.0).then(|| count as f64 / total)),
+            ]
         };
         counts.iter().map(row).collect()
     };

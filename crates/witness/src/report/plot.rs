@@ -11,7 +11,7 @@ const LANE_HEIGHT: f64 = 22.0;
 
 pub struct Series {
     pub name: &'static str,
-    /// One of the page's colour classes, and perhaps `dashed`.
+    /// One of the page's colour classes, and perhaps `dashed`, or `dotted` to mark each point.
     pub class: &'static str,
     pub points: Vec<(f64, f64)>,
 }
@@ -72,7 +72,7 @@ impl TimeLine {
     pub fn chart(&self, title: &str, height: f64, from_zero: bool, series: &[Series]) -> String {
         let values = || series.iter().flat_map(|series| &series.points).map(|&(_, value)| value);
         let least = values().reduce(f64::min).filter(|_| !from_zero).unwrap_or(0.0);
-        let levels = ticks(least, values().fold(least, f64::max), height / 36.0);
+        let levels = ticks(least, values().fold(least + 1.0, f64::max), height / 36.0);
         let (bottom, top) = (levels[0], levels[levels.len() - 1]);
         let y = |value: f64| height - (value - bottom) / (top - bottom) * (height - TOP);
         let shaded = self.faults.iter().filter(|span| span.nodes > 1 && span.until < self.train_s);
@@ -88,6 +88,10 @@ impl TimeLine {
             let points: String =
                 points.iter().map(|&(t, value)| format!("{:.1},{:.1} ", self.x(t), y(value))).collect();
             drawing += &format!(r#"<polyline class="{class}" points="{points}"/>"#);
+            if class.contains("dotted") {
+                let dots: String = points.split_whitespace().map(|point| format!("M{point}h0")).collect();
+                drawing += &format!(r#"<path class="dots {class}" d="{dots}"/>"#);
+            }
             legend += &format!(r#"<span class="key {class}">{name}</span>"#);
         }
         self.frame(title, &legend, height, &drawing)

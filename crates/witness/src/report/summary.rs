@@ -16,7 +16,9 @@ pub fn number(value: impl Into<Option<f64>>) -> String {
 }
 
 pub fn percent(share: Option<f64>) -> String {
-    share.map_or_else(|| number(None), |share| format!("{:.1}%", share * 100.0))
+    // Only everything is 100%.
+    let shown = |share: f64| if share < 1.0 { share.min(0.999) } else { share };
+    share.map_or_else(|| number(None), |share| format!("{:.1}%", shown(share) * 100.0))
 }
 
 pub fn seconds(time: Option<f64>) -> String {
@@ -29,7 +31,8 @@ impl Figures {
     }
 
     pub fn calls_ok_share(&self) -> Option<f64> {
-        super::spread::ratio(self.calls["ok"] as f64, self.calls.values().sum::<u64>() as f64)
+        let total: u64 = self.calls.values().sum();
+        (total > 0).then(|| self.calls["ok"] as f64 / total as f64)
     }
 
     pub(super) fn spreads(&self) -> [(&'static str, Spread); 11] {
