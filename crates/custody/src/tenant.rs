@@ -41,7 +41,7 @@ pub trait Tenant: Send + Sync + 'static {
     /// One version always gives the same weights.
     async fn snapshot(&self, part: PartId) -> Option<Snapshot>;
 
-    /// Applies pending gradients and stops serving, for a handover. Only `install` undoes it.
+    /// Applies pending gradients and takes no more, for a handover. Only `install` undoes it.
     async fn freeze(&self, part: PartId) -> Option<Snapshot>;
 
     fn evict(&self, part: PartId);

@@ -57,6 +57,8 @@ pub struct Host {
     spec: Arc<ModelSpec>,
     schedule: Mutex<Schedule>,
     parts: Mutex<BTreeMap<PartId, Tenancy>>,
+    /// Parts that were handed over, and answer forward calls until callers have found their heirs.
+    parting: Mutex<BTreeMap<PartId, Arc<Part>>>,
     /// Raised when the parts to announce may have changed.
     changed: Notify,
     admission: Mutex<Admission>,
@@ -88,6 +90,7 @@ impl Host {
             this: this.clone(),
             schedule: Mutex::new(Schedule { planned: config.planned, rate_scale: 1.0 }),
             parts: Mutex::default(),
+            parting: Mutex::default(),
             changed: Notify::new(),
             admission: Mutex::default(),
             processor: Processor::new(world.clone()),
@@ -126,6 +129,10 @@ impl Host {
     }
 
     fn part(&self, id: PartId) -> Option<Arc<Part>> {
+        self.held(id).or_else(|| self.parting.lock().get(&id).cloned())
+    }
+
+    fn held(&self, id: PartId) -> Option<Arc<Part>> {
         self.parts.lock().get(&id).map(|held| held.part.clone())
     }
 
@@ -135,11 +142,14 @@ impl Host {
             self.changed.notified().await;
             // Parts come and go several at a time.
             self.world.sleep(Duration::from_millis(50)).await;
-            let listed = |Tenancy { part, .. }: &Tenancy| {
+            let listed = |part: &Arc<Part>| {
                 let summary = part.summary.lock();
-                (!summary.closed && summary.lease.is_some()).then_some((part.id, summary.version))
+                summary.lease.is_some().then_some((part.id, summary.version))
             };
-            let parts: Vec<_> = self.parts.lock().values().filter_map(listed).collect();
+            let mut parts: Vec<_> =
+                self.parts.lock().values().filter_map(|held| listed(&held.part)).collect();
+            parts.extend(self.parting.lock().values().filter_map(listed));
+            parts.sort();
             dht.announce(listing::announcement(&self.spec, &parts));
         }
     }
@@ -152,6 +162,10 @@ impl Host {
             self.shard_tickets.lock().expire(self.world.now());
             self.admission.lock().age(UPKEEP_INTERVAL);
             self.processor.age();
+            let now = self.world.now();
+            if self.parting.lock().extract_if(.., |_, part| !part.is_leased(now)).count() > 0 {
+                self.changed.notify_one();
+            }
             for held in self.parts.lock().values() {
                 held.part.summary.lock().recent_bytes *= kept;
             }

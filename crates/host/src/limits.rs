@@ -51,3 +51,7 @@ pub const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
 pub const FAIR_ROWS_MAX: f32 = 16_384.0;
 
 pub const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// How long a part that was handed over goes on answering forward calls. In the simulator its heir
+/// took 3 to 5 s more to get a lease and be found.
+pub const PARTING: Duration = Duration::from_secs(6);

@@ -33,7 +33,7 @@ pub struct Summary {
     pub bias: f32,
     pub deed: Option<Deed>,
     pub lease: Option<Instant>,
-    /// Frozen or evicted. Nothing reopens a part: a new epoch is a new `Part`.
+    /// Frozen or evicted, so it learns no more. Nothing reopens a part: a new epoch is a new `Part`.
     pub closed: bool,
     pub answered: bool,
     /// Trainers' rows since the last step, and what an even gate would have sent.
@@ -95,8 +95,12 @@ impl Part {
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {
-        let summary = self.summary.lock();
-        !summary.closed && summary.lease.is_some_and(|until| now < until)
+        self.is_leased(now) && !self.summary.lock().closed
+    }
+
+    /// Enough for a forward call: a frozen part's weights are the very ones that its heir starts from.
+    pub fn is_leased(&self, now: Instant) -> bool {
+        self.summary.lock().lease.is_some_and(|until| now < until)
     }
 
     /// Applies the pending gradients, and lets the bias follow the load.

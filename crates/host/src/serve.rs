@@ -92,7 +92,7 @@ impl Host {
             return Err(Refusal::Invalid);
         }
         let mut state = part.lock().await;
-        if !part.is_serving(self.world.now()) {
+        if !part.is_leased(self.world.now()) {
             return Err(Refusal::Moved);
         }
 
@@ -185,11 +185,13 @@ impl Host {
     }
 
     fn notice(&self, deeds_wanted: &[PartId]) -> Notice {
-        let parts = self.parts.lock();
         let deed = |&id| {
-            let summary = parts.get(&id)?.part.summary.lock();
+            let part = self.part(id)?;
+            let summary = part.summary.lock();
             Some((id, summary.version, summary.deed.clone()?))
         };
+        let deeds = deeds_wanted.iter().take(DEEDS_MAX).filter_map(deed).collect();
+        let parts = self.parts.lock();
         let experts = parts.range(..PartId(self.spec.experts()));
         let count = experts.clone().count();
         let first = {
@@ -202,7 +204,7 @@ impl Host {
             biases: biases
                 .map(|(&id, held)| (id, (held.part.summary.lock().bias / Notice::BIAS_UNIT) as i16))
                 .collect(),
-            deeds: deeds_wanted.iter().take(DEEDS_MAX).filter_map(deed).collect(),
+            deeds,
             pressure: (self.admission.lock().pressure() * 255.0) as u8,
         }
     }

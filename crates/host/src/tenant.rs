@@ -10,6 +10,7 @@ use hivemesh_model::Learner;
 use hivemesh_world::history::Event;
 use tokio::sync::OwnedMutexGuard;
 
+use crate::limits::PARTING;
 use crate::limits::USAGE_HALF_LIFE;
 use crate::part::{Part, State};
 use crate::{Host, Tenancy};
@@ -48,6 +49,7 @@ impl Tenant for Host {
 
         let part = Arc::new(Part::new(id, learner, version, weights, self.world.now()));
         self.evict(id);
+        self.parting.lock().remove(&id);
         self.world.record(Event::Own { part: id, parent, version, weights });
         let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
         self.parts.lock().insert(id, Tenancy { part, _stepping });
@@ -55,25 +57,24 @@ impl Tenant for Host {
     }
 
     fn entitle(&self, id: PartId, deed: Deed) {
-        if let Some(part) = self.part(id) {
+        if let Some(part) = self.held(id) {
             part.summary.lock().deed = Some(deed);
         }
     }
 
     fn version(&self, part: PartId) -> Option<Version> {
-        Some(self.part(part)?.summary.lock().version)
+        Some(self.held(part)?.summary.lock().version)
     }
 
     async fn snapshot(&self, id: PartId) -> Option<Snapshot> {
-        let part = self.part(id)?;
+        let part = self.held(id)?;
         let state = part.lock().await;
         Some(self.processor.run(flops(&part), move || state.snapshot()).await)
     }
 
     async fn freeze(&self, id: PartId) -> Option<Snapshot> {
-        let part = self.part(id)?;
+        let part = self.held(id)?;
         part.summary.lock().closed = true;
-        self.changed.notify_one();
         let state = part.lock().await;
         let state = if state.has_pending() { self.step(&part, state).await } else { state };
         Some(self.processor.run(flops(&part), move || state.snapshot()).await)
@@ -82,19 +83,23 @@ impl Tenant for Host {
     fn evict(&self, id: PartId) {
         let evicted = self.parts.lock().remove(&id);
         if let Some(Tenancy { part, .. }) = evicted {
-            part.summary.lock().closed = true;
+            let mut summary = part.summary.lock();
+            let was_frozen = std::mem::replace(&mut summary.closed, true);
+            summary.lease = summary.lease.min(was_frozen.then(|| self.world.now() + PARTING));
+            drop(summary);
+            self.parting.lock().insert(id, part);
             self.changed.notify_one();
         }
     }
 
     fn lease(&self, id: PartId, until: Instant) {
-        if self.part(id).is_some_and(|part| part.summary.lock().lease.replace(until).is_none()) {
+        if self.held(id).is_some_and(|part| part.summary.lock().lease.replace(until).is_none()) {
             self.changed.notify_one();
         }
     }
 
     fn load(&self, id: PartId) -> f32 {
-        let recent_bytes = self.part(id).map_or(0.0, |part| part.summary.lock().recent_bytes);
+        let recent_bytes = self.held(id).map_or(0.0, |part| part.summary.lock().recent_bytes);
         let bytes_per_s = recent_bytes * std::f64::consts::LN_2 / USAGE_HALF_LIFE.as_secs_f64();
         (bytes_per_s / self.net.uplink_bytes_per_s() as f64) as f32
     }

@@ -5,12 +5,12 @@
 
 use hivemesh_sim::Trial;
 
-#[track_caller]
 fn pass(seeds: impl IntoIterator<Item = u64>) {
-    for seed in seeds {
+    let run = |seed| {
         let outcome = Trial::drawn(seed).run();
         assert!(outcome.passed(), "seed {seed} failed:\n{outcome}");
-    }
+    };
+    std::thread::scope(|scope| seeds.into_iter().for_each(|seed| drop(scope.spawn(move || run(seed)))));
 }
 
 #[test]
@@ -23,4 +23,14 @@ fn a_seed_replays_exactly() {
 #[test]
 fn running_owners_answer_while_their_council_has_no_leader() {
     pass([0, 39, 42, 55]);
+}
+
+#[test]
+fn newcomers_reach_a_part_that_is_being_handed_over() {
+    pass([2, 50, 105, 206, 239]);
+}
+
+#[test]
+fn a_council_with_blank_voters_gets_a_leader_that_can_commit() {
+    pass([12, 32, 46, 61, 212, 259, 279, 292]);
 }

@@ -163,6 +163,26 @@ fn an_owner_goes_on_answering_while_its_council_has_no_majority() {
 }
 
 #[test]
+fn a_part_answers_forward_calls_all_through_a_handover() {
+    race(async |swarm| {
+        let (client, old) = (swarm.client(), swarm.answer().await.version);
+        swarm.node(swarm.owner(PART).unwrap()).unwrap().custody().set_parts_max(Some(0));
+        for _ in 0..100 {
+            match client.forward(PART, &ROW).await {
+                Ok(answer) if answer.version.epoch > old.epoch => return,
+                Ok(_) | Err(CallError::Timeout) => {}
+                // The client had heard from the heir while this call was on its way to the old owner.
+                Err(CallError::Moved) => {
+                    return assert!(client.forward(PART, &ROW).await.unwrap().version.epoch > old.epoch);
+                }
+                Err(refused) => panic!("{refused}"),
+            }
+        }
+        panic!("the part was never handed over");
+    });
+}
+
+#[test]
 fn a_handover_dies_halfway() {
     // From before the part is frozen until after its new owner has it.
     for delay_ms in [300, 1200, 2500, 4500] {
