@@ -63,7 +63,7 @@ fn node(status: Option<&Status>) -> Check {
     Check::of("node", &status.summary)
         .failing_if(!status.troubles.is_empty(), status.troubles.join(" "))
         .failing_if(status.state == State::Resting, "Raise the limit with `hivemesh limits`.")
-        .failing_if(status.state == State::Banned, "Ask the organiser why.")
+        .failing_if(status.state == State::Refused, "Ask the organiser.")
 }
 
 fn disk(home: &Home) -> Check {

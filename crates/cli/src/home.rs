@@ -38,6 +38,8 @@ pub struct Settings {
     /// Kept, so that peers and invites that know the node's address still find it after a restart.
     pub port: Option<u16>,
     pub organiser_folder: Option<PathBuf>,
+    pub host_only: bool,
+    pub no_port_mapping: bool,
     pub paused: bool,
     pub limits: Limits,
 }

@@ -1,5 +1,6 @@
 //! The command's defaults and paces. All are choices of comfort, not measurements.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// Unassigned by IANA. UDP for peers, and TCP on loopback for the page.
@@ -15,6 +16,9 @@ pub const RATE_WINDOW: Duration = Duration::from_secs(30);
 pub const CURVE_STEP_S_MIN: f64 = 4.0;
 /// Between progress lines, when the output is a log and not a terminal.
 pub const PROGRESS_EVERY: Duration = Duration::from_secs(30);
+
+/// How often a node without peers asks whether it is being turned away.
+pub const REFUSAL_CHECK_EVERY: Duration = Duration::from_secs(10);
 
 /// The node rests at this share of its monthly traffic, and hands over with the remainder.
 pub const MONTHLY_REST_SHARE: f64 = 0.95;
@@ -39,8 +43,9 @@ pub const CARDS_KEPT_MAX: usize = 8192;
 /// A survey is about 200 bytes a part; this pace keeps it under 20 KB/s.
 pub const SURVEY_PARTS_PER_S: u32 = 100;
 
-/// Parts fetched at once by `export`: enough to hide a round trip of a second.
-pub const EXPORT_PARTS_AT_ONCE: usize = 32;
+/// What `export` fetches at once: two seconds of a slow link, so that round trips overlap and no fetch times out.
+pub const EXPORT_BYTES_AT_ONCE: usize = 2_500_000;
+pub const EXPORT_PARTS_AT_ONCE: RangeInclusive<usize> = 3..=128;
 pub const EXPORT_TRIES: usize = 4;
 pub const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(120);
 pub const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);

@@ -53,7 +53,7 @@ enum Command {
     /// Check the network, the disk and the version, and say how to mend what is wrong
     Doctor(local::Args),
     /// Print a fresh invite, through members that can be reached now
-    Invite(local::Args),
+    Invite(local::InviteArgs),
     /// List the run's members and what each has contributed
     Members(local::Args),
     /// Prepare a new run: its run file, its key, its corpus and an invite
@@ -107,6 +107,10 @@ fn main() -> ExitCode {
 fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        // That is how `println!` says that a pipe's reader, such as `head`, has had enough.
+        if panic.payload_as_str().is_some_and(|message| message.starts_with("failed printing to std")) {
+            std::process::exit(141);
+        }
         report(panic);
         std::process::abort();
     }));

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Instant;
 
-use hivemesh_net::Reachability;
+use hivemesh_net::{DialError, Reachability};
 use hivemesh_node::NodeStatus;
 use hivemesh_train::Activity;
 use serde::{Deserialize, Serialize};
@@ -42,7 +42,7 @@ pub enum State {
     HandingOver,
     Paused,
     Resting,
-    Banned,
+    Refused,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -67,9 +67,15 @@ pub struct Status {
 
 impl Status {
     /// Fills in `state` and `summary` from the rest.
-    pub fn explain(&mut self, phase: Phase, short_of_memory: bool) {
+    pub fn explain(&mut self, phase: Phase, refusal: Option<DialError>, short_of_memory: bool) {
         let parts = self.node.as_ref().map_or(0, |node| node.host.parts.len());
         (self.state, self.summary) = match (phase, &self.node) {
+            (Phase::Running, Some(node)) if node.banned || refusal == Some(DialError::Banned) => {
+                (State::Refused, "The organiser has banned this node, so nobody will talk to it.".into())
+            }
+            (Phase::Running, _) if let Some(refusal) = refusal => {
+                (State::Refused, format!("The swarm turns this node away: {refusal}."))
+            }
             (Phase::Running, Some(node)) => self.at_work(node, short_of_memory),
             (Phase::Joining { since }, _) if since.elapsed().as_secs() > JOIN_S => (
                 State::Joining,
@@ -99,9 +105,6 @@ impl Status {
     }
 
     fn at_work(&self, node: &NodeStatus, short_of_memory: bool) -> (State, String) {
-        if node.banned {
-            return (State::Banned, "The organiser has banned this node, so nobody will talk to it.".into());
-        }
         let hosting = match node.peers {
             0 => format!("Hosting {}; no other member is in touch yet.", some(node.host.parts.len(), "part")),
             peers => {

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 
+use futures::future::join_all;
 use hivemesh_dht::Dht;
-use hivemesh_net::Net;
+use hivemesh_net::{DialError, Net};
 use hivemesh_world::World;
 use rand::seq::SliceRandom;
 
-use crate::limits::{REMEMBER_EVERY, REMEMBERED_PEERS_MAX};
+use crate::limits::{ASK_TIMEOUT, REMEMBER_EVERY, REMEMBERED_PEERS_MAX};
 use crate::notes;
 
 const FILE: &str = "peers";
@@ -25,6 +26,15 @@ pub(crate) async fn recall(world: &World) -> Vec<SocketAddr> {
     let mut remembered: Vec<SocketAddr> = notes::read(world, FILE).await.unwrap_or_default();
     remembered.truncate(REMEMBERED_PEERS_MAX);
     remembered
+}
+
+/// Why the members at `doors` turn this node away, if all that answer do.
+pub(crate) async fn refusal(net: &Net, doors: &[SocketAddr]) -> Option<DialError> {
+    let deadline = net.world().now() + ASK_TIMEOUT;
+    let answers = join_all(doors.iter().map(|&door| net.dial(door, deadline))).await;
+    let refuses = |why: &DialError| matches!(why, DialError::Banned | DialError::WrongVersion { .. });
+    let refusal = answers.iter().find_map(|answer| answer.err().filter(refuses));
+    refusal.filter(|_| answers.iter().all(Result::is_err))
 }
 
 /// A missing peer is forgotten only to make room for a live one: it may be we who are cut off.

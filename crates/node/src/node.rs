@@ -9,7 +9,7 @@ use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, Tenant, W
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_net::{Net, NetConfig, Reachability};
+use hivemesh_net::{DialError, Net, NetConfig, Reachability};
 use hivemesh_run::{Invite, OrderBook, RunFile};
 use hivemesh_train::{TrainStatus, Trainer};
 use hivemesh_world::{Socket, World};
@@ -181,6 +181,13 @@ impl Node {
             train: trainer.as_ref().map(Trainer::status),
             corpus: library.as_deref().map(Library::status),
         }
+    }
+
+    /// For a node without peers: whether members do answer, but turn it away. It knocks to find out.
+    pub async fn refusal(&self) -> Option<DialError> {
+        let mut doors = address_book::recall(self.0.net.world()).await;
+        doors.extend(self.0.invite.addresses());
+        address_book::refusal(&self.0.net, &doors).await
     }
 
     /// An invite through members that can be reached now, this one first if it can.

@@ -12,7 +12,7 @@ use hivemesh_node::Guest;
 use indicatif::ProgressBar;
 
 use crate::guest::{self, Target};
-use crate::limits::{EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
+use crate::limits::{EXPORT_BYTES_AT_ONCE, EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
 use crate::tokens::TOKENIZER_FILE;
 use crate::{files, mirror};
 
@@ -51,9 +51,10 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
     std::fs::create_dir_all(&args.out).map_err(|error| files::unwritable(&args.out, error))?;
     let (mut model, mut versions, mut missed) = (Model::initial(spec), Versions::new(), Vec::new());
     let progress = ProgressBar::new(spec.parts().into());
+    let at_once = EXPORT_BYTES_AT_ONCE / spec.checkpoint_bytes(PartId(0));
     let mut parts = futures::stream::iter((0..spec.parts()).map(PartId))
         .map(|part| async move { (part, fetch(guest, part).await) })
-        .buffer_unordered(EXPORT_PARTS_AT_ONCE);
+        .buffer_unordered(at_once.clamp(*EXPORT_PARTS_AT_ONCE.start(), *EXPORT_PARTS_AT_ONCE.end()));
     while let Some((part, fetched)) = parts.next().await {
         let name = spec.part_name(part);
         match fetched {

@@ -80,7 +80,7 @@ pub fn main(args: Args) -> Result<()> {
     Ok(())
 }
 
-fn resolve(address: &str) -> Result<SocketAddr> {
+pub fn resolve(address: &str) -> Result<SocketAddr> {
     let found = address.to_socket_addrs().or_else(|_| (address, DEFAULT_PORT).to_socket_addrs());
     let usable = |found: &SocketAddr| found.is_ipv4() && found.port() != 0 && !found.ip().is_unspecified();
     found.ok().and_then(|mut found| found.find(usable)).with_context(|| {

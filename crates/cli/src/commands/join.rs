@@ -28,9 +28,9 @@ pub struct Args {
     /// For the organiser: the folder that `init` made. The first join with it founds the run
     #[arg(long, value_name = "DIR")]
     key: Option<PathBuf>,
-    /// Host experts and keep saves, but don't train
-    #[arg(long)]
-    host_only: bool,
+    /// Host experts and keep saves, but don't train (remembered; =false undoes it)
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    host_only: Option<bool>,
     /// The UDP port for peers [default: last time's, or 7423, or any that is free]
     #[arg(long)]
     port: Option<u16>,
@@ -40,9 +40,10 @@ pub struct Args {
     /// The web page's port on 127.0.0.1 [default: 7423, or any that is free]
     #[arg(long)]
     page_port: Option<u16>,
-    /// Don't ask the router to forward a port (UPnP, NAT-PMP or PCP)
-    #[arg(long, env = "HIVEMESH_NO_PORT_MAPPING", value_parser = clap::builder::FalseyValueParser::new())]
-    no_port_mapping: bool,
+    /// Don't ask the router to forward a port (UPnP, NAT-PMP or PCP; remembered; =false undoes it)
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
+    #[arg(env = "HIVEMESH_NO_PORT_MAPPING", value_parser = clap::builder::FalseyValueParser::new())]
+    no_port_mapping: Option<bool>,
     #[command(flatten)]
     limits: LimitFlags,
 }
@@ -54,6 +55,8 @@ pub fn main(args: Args) -> Result<()> {
     let invite = choose_invite(given, &settings, folder.as_ref(), &args.home)?;
     settings.limits = args.limits.applied_to(settings.limits)?;
     settings.name = args.name.clone().unwrap_or(settings.name);
+    settings.host_only = args.host_only.unwrap_or(settings.host_only);
+    settings.no_port_mapping = args.no_port_mapping.unwrap_or(settings.no_port_mapping);
     settings.organiser_folder = folder.as_ref().map(|folder| folder.dir.clone());
 
     let _lock = args.home.lock()?;
@@ -66,14 +69,14 @@ pub fn main(args: Args) -> Result<()> {
         let port = args.port.or(promised).filter(|&port| port != 0);
         let wished = args.port.or(port).or(settings.port).unwrap_or(DEFAULT_PORT);
         let mut config = NodeConfig::new(identity.clone(), invite.clone());
-        config.train = !args.host_only;
+        config.train = !settings.host_only;
         config.mirror = Some(mirror::on_the_web);
         config.corpus_originals = folder.as_ref().map_or(Ok(None), originals)?;
         let plan = Plan {
             config,
             address: SocketAddr::new(args.bind, wished),
             any_port_will_do: port.is_none(),
-            map_port: !args.no_port_mapping,
+            map_port: !settings.no_port_mapping,
             folder,
         };
 

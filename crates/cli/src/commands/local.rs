@@ -4,6 +4,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use hivemesh_run::Invite;
 use serde::Serialize;
 use serde_json::json;
 
@@ -35,12 +36,19 @@ pub struct LimitsArgs {
     limits: LimitFlags,
 }
 
+#[derive(clap::Args)]
+pub struct InviteArgs {
+    #[command(flatten)]
+    node: Args,
+    /// Lead to this member instead, as HOST or HOST:PORT
+    #[arg(long)]
+    address: Vec<String>,
+}
+
 impl Args {
     pub fn print(&self, value: &impl Serialize, words: impl std::fmt::Display) -> Result<()> {
         let text = if self.json { serde_json::to_string_pretty(value)? } else { words.to_string() };
-        // Not `println!`, which panics when a pipe's reader has had enough.
-        let _ =
-            std::io::Write::write_all(&mut std::io::stdout(), format!("{}\n", text.trim_end()).as_bytes());
+        println!("{}", text.trim_end());
         Ok(())
     }
 
@@ -93,8 +101,12 @@ pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()
     args.print(&limits, limits)
 }
 
-pub fn invite(args: Args) -> Result<()> {
-    let Invites { invite, .. } = Control::find(&args.home)?.get("invite")?;
+pub fn invite(InviteArgs { node: args, address }: InviteArgs) -> Result<()> {
+    let chosen = address.iter().map(|address| super::init::resolve(address)).collect::<Result<Vec<_>>>()?;
+    let Invites { mut invite, .. } = Control::find(&args.home)?.get("invite")?;
+    if !chosen.is_empty() {
+        invite = invite.parse::<Invite>()?.with_addresses(chosen).to_string();
+    }
     args.print(&json!({ "invite": invite }), &invite)
 }
 

@@ -153,13 +153,13 @@ mod tests {
         meter.count("bytes_sent", "calls", 10);
         meter.set("train_bits_per_token", 3.0);
         let hour = Duration::from_secs(3600);
-        let january_and_a_day = (0..32 * 24).map(|hours| OffsetDateTime::UNIX_EPOCH + hour * hours);
+        let mut january_and_a_day = (0..32 * 24).map(|hours| OffsetDateTime::UNIX_EPOCH + hour * hours);
         january_and_a_day.clone().for_each(|wall| books.enter(wall, hour, &meter.readings(), 1));
         books.save();
 
         let books = Books::open(folder.path().join("ledger"));
         assert_eq!((books.totals().tokens, books.totals().month_bytes), (2 * 32 * 24, 11 * 24));
-        let curve = books.card("", january_and_a_day.last().unwrap()).curve;
+        let curve = books.card("", january_and_a_day.next_back().unwrap()).curve;
         assert_eq!((curve.len(), curve[0].age_s), (CURVE_POINTS_MAX, (32.0 * 24.0 - 1.0) * 3600.0));
         assert!(curve.windows(2).all(|pair| (1.0..8.0 * 3600.0).contains(&(pair[0].age_s - pair[1].age_s))));
     }

@@ -16,6 +16,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use hivemesh_ids::PeerId;
+use hivemesh_net::DialError;
 use hivemesh_node::Node;
 use parking_lot::Mutex;
 
@@ -49,6 +50,7 @@ struct State {
     phase: Phase,
     /// From when a life has joined until it ends.
     node: Option<Node>,
+    refusal: Option<DialError>,
     run_name: String,
     leaving: bool,
 }
@@ -78,6 +80,7 @@ impl Volunteer {
             memory: MemoryGuard::new(Instant::now()),
             phase: Phase::Joining { since: Instant::now() },
             node: None,
+            refusal: None,
             run_name: String::new(),
             leaving: false,
         };
@@ -128,7 +131,7 @@ impl Volunteer {
             node: state.node.as_ref().map(Node::status),
             ..Status::default()
         };
-        status.explain(state.phase, state.memory.diet() != Diet::Full);
+        status.explain(state.phase, state.refusal, state.memory.diet() != Diet::Full);
         status
     }
 

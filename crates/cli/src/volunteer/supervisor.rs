@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use super::Volunteer;
 use super::life::{self, Life};
 use super::memory::{self, Diet};
-use crate::limits::{CORPUS_PATIENCE, HAND_OVER_TIMEOUT, TICK};
+use crate::limits::{CORPUS_PATIENCE, HAND_OVER_TIMEOUT, REFUSAL_CHECK_EVERY, TICK};
 use crate::mirror;
 use crate::organiser_folder::OrganiserFolder;
 use crate::status::{Phase, Rest};
@@ -93,7 +93,11 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
             (Some(node.clone()), node.run().name.clone(), Phase::Running);
     }
 
-    let reason = reason_to_rest(volunteer).await;
+    let reason = tokio::select! {
+        biased;
+        reason = reason_to_rest(volunteer) => reason,
+        never = notice_refusals(volunteer, life, &node) => never,
+    };
     volunteer.state.lock().phase = Phase::HandingOver(reason);
     hand_over(life, node, plan.config.corpus_originals.is_some()).await;
     Ok(())
@@ -112,6 +116,17 @@ async fn reason_to_rest(volunteer: &Volunteer) -> Rest {
             return reason;
         }
         sleep(TICK).await;
+    }
+}
+
+/// A node that is banned, or too old for its swarm, would otherwise just seem lonely.
+async fn notice_refusals(volunteer: &Volunteer, life: &Life, node: &Node) -> ! {
+    loop {
+        let node = node.clone();
+        let knock = async move { if node.dht().peers().is_empty() { node.refusal().await } else { None } };
+        let refusal = life::within(&life.world, knock).await.flatten();
+        volunteer.state.lock().refusal = refusal;
+        sleep(REFUSAL_CHECK_EVERY).await;
     }
 }
 

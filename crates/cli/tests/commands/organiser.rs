@@ -55,7 +55,9 @@ fn the_key_pauses_the_run_scales_its_rate_and_bans() {
     nodes[1].until("it trains again", |status| status["state"] == "training");
 
     desk.run(&format!("order --key run ban {}", nodes[3].json("status")["id"].as_str().unwrap()));
-    nodes[3].until("it is alone", |status| status["node"]["peers"] == 0);
+    nodes[3].until("it knows why it is alone", |status| {
+        status["node"]["peers"] == 0 && status["state"] == "refused"
+    });
     nodes[0].until("it has let the outcast go", |status| status["node"]["peers"] == 2);
 }
 
