@@ -14,6 +14,7 @@ mod limits;
 mod net;
 mod pace;
 mod quic;
+mod rivals;
 mod rpc;
 mod touch;
 mod wire;

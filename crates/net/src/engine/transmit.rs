@@ -56,7 +56,10 @@ impl Engine {
                 burst.bytes.extend_from_slice(&burst.scratch);
                 burst.ends.push(burst.bytes.len());
             }
-            let twice = elicits && connection.hurried && is_handshake(&burst.scratch);
+            let twice = elicits
+                && !crate::rivals::on("handshake-once")
+                && connection.hurried
+                && is_handshake(&burst.scratch);
             (0..=u8::from(twice)).for_each(|_| self.send_quic(number, &burst.scratch));
         }
         if !burst.ends.is_empty() {
@@ -74,7 +77,11 @@ impl Engine {
     /// Guards packets that were just sent against loss.
     fn protect(&mut self, number: ConnectionNumber, packets: &[&[u8]], scratch: &mut Vec<u8>) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
-        if std::mem::take(&mut connection.guarded) {
+        let guarded = std::mem::take(&mut connection.guarded);
+        if guarded && crate::rivals::on("last-twice") {
+            let last = packets[packets.len() - 1];
+            self.link.send(self.now, connection.route, Packet::Quic(last), connection.purpose);
+        } else if guarded && !crate::rivals::on("no-parity") {
             let bare = &packets[packets.iter().take_while(|packet| is_handshake(packet)).count()..];
             for group in bare.chunks(limits::PARITY_GROUP) {
                 scratch.clear();
@@ -175,7 +182,7 @@ impl Engine {
                 connection.repair.due = Some(again);
                 self.repeat_tail(number);
             }
-        } else if connection.repair.tail.is_empty() {
+        } else if connection.repair.tail.is_empty() || crate::rivals::on("no-repeat") {
             if connection.asked.is_some() {
                 connection.repair.due = Some(again.max(self.now + limits::TICK));
                 self.try_every_route(number);
