@@ -47,6 +47,8 @@ pub const ROUND_TRIP_GUESS: Duration = ms(500);
 pub const HANDSHAKE_TIME: Duration = s(10);
 /// How often a dial that somebody waits for is repeated; just over the longest usual round trip.
 pub const REDIAL_PERIOD: Duration = ms(1100);
+/// How often a silent peer is sought by every route, at most.
+pub const SEARCH_PERIOD_MIN: Duration = ms(700);
 /// What the side that dials sends in all, as measured.
 pub const HANDSHAKE_BYTES: usize = 3300;
 /// Of the uplink, what dials may take: those that a call waits for, and those made ahead.

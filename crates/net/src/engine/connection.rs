@@ -8,6 +8,7 @@ use quinn_proto::{ConnectionHandle, StreamId};
 
 use super::CallNumber;
 use super::dial::Dial;
+use super::tails::Tails;
 use crate::pace::{RoundTrip, TransferPace};
 use crate::wire::envelope::Route;
 use crate::{Purpose, limits};
@@ -43,7 +44,9 @@ pub struct Connection {
     pub spoke: Instant,
     /// When we first sent something, since we last heard, that should have been answered.
     pub asked: Option<Instant>,
-    pub repair: Repair,
+    /// When to try other routes, if nothing is heard by then.
+    pub search_due: Option<Instant>,
+    pub tails: Tails,
 
     /// Packets received since we last sent, and when they must be acknowledged.
     pub unacknowledged: u8,
@@ -66,14 +69,6 @@ pub struct Connection {
     pub granted: f64,
 }
 
-/// QUIC takes two round trips or more to mend the loss of a message's last packets, since no later
-/// acknowledgement shows the gap. Sending them again, unchanged, takes one.
-#[derive(Default)]
-pub struct Repair {
-    pub tail: Vec<Vec<u8>>,
-    pub due: Option<Instant>,
-}
-
 impl Connection {
     pub fn new(handle: ConnectionHandle, quic: quinn_proto::Connection, route: Route, now: Instant) -> Self {
         Self {
@@ -94,7 +89,8 @@ impl Connection {
             heard: None,
             spoke: now,
             asked: None,
-            repair: Repair::default(),
+            search_due: None,
+            tails: Tails::default(),
             unacknowledged: 0,
             ack_due: None,
             guarded: false,
@@ -126,6 +122,14 @@ impl Connection {
         self.round_trip.usual() * 17 / 16 + limits::ACK_DELAY * 3
     }
 
+    pub fn expect_answer(&mut self, now: Instant) {
+        self.asked.get_or_insert(now);
+        // A relay is as likely to have died as the peer is.
+        let waits = if self.peer.is_some() && !self.is_relayed() { 2 } else { 1 };
+        let due = now + (self.patience() * waits).max(limits::SEARCH_PERIOD_MIN);
+        self.search_due.get_or_insert(due);
+    }
+
     /// A packet and its repetition have both gone unanswered.
     pub fn is_silent(&self, now: Instant) -> bool {
         self.asked.is_some_and(|asked| now - asked > self.patience() * 2 + limits::QUEUE_PROBING * 2)
@@ -133,6 +137,9 @@ impl Connection {
 
     pub fn next_due(&mut self) -> Option<Instant> {
         let punch = self.punch.map(|(due, _)| due);
-        [self.quic.poll_timeout(), self.ack_due, self.repair.due, punch].into_iter().flatten().min()
+        [self.quic.poll_timeout(), self.ack_due, self.tails.due(), self.search_due, punch]
+            .into_iter()
+            .flatten()
+            .min()
     }
 }

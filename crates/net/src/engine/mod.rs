@@ -15,6 +15,7 @@ mod receive;
 mod relay;
 mod routes;
 mod serve;
+mod tails;
 mod transmit;
 mod upkeep;
 mod write;

@@ -7,7 +7,8 @@ use bytes::BytesMut;
 use quinn_proto::{ConnectionEvent, DatagramEvent, Dir, Event, StreamEvent};
 
 use super::Engine;
-use super::connection::{ConnectionNumber, Repair};
+use super::connection::ConnectionNumber;
+use super::tails::Tails;
 use crate::contact::Detour;
 use crate::pace::Place;
 use crate::quic::{self, ANYWHERE};
@@ -125,6 +126,7 @@ impl Engine {
             round_trip.sample(self.now, self.now - newest, self.link.up.queue_at(newest));
             let queued = |sent: Instant| (self.now - sent).saturating_sub(round_trip.floor());
             for &(sent, bytes) in &self.news.acked {
+                connection.tails.acknowledged(sent, bytes);
                 self.link.up.acked(
                     self.now,
                     sent,
@@ -136,7 +138,7 @@ impl Engine {
             self.touch.acknowledged(self.now, newest);
         }
         if self.news.all_acked {
-            connection.repair = Repair::default();
+            connection.tails = Tails::default();
         }
         let lost_bytes = self.news.lost_bytes;
         connection.transfers.count(self.news.acked.iter().map(|(_, bytes)| bytes).sum(), lost_bytes);

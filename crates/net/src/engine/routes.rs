@@ -40,7 +40,7 @@ impl Engine {
     pub(super) fn heard_on(&mut self, number: ConnectionNumber, route: Route) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         self.touch.heard(self.now);
-        connection.asked = None;
+        (connection.asked, connection.search_due) = (None, None);
         let straggler = matches!((connection.route, route), (Route::Direct(_), Route::Relayed(_)))
             && connection.heard.is_some_and(|heard| self.now - heard < limits::STRAGGLER_TIME);
         if straggler {
@@ -56,9 +56,13 @@ impl Engine {
     pub(super) fn route_changed(&mut self, number: ConnectionNumber) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         match connection.route {
-            Route::Relayed(_) => drop(connection.punch.get_or_insert((self.now, 0))),
+            Route::Relayed(_) => {
+                connection.punch.get_or_insert((self.now, 0));
+                connection.transfers.set_ceiling(limits::RATE_GUESS * limits::RELAY_SHARE);
+            }
             Route::Direct(address) => {
                 connection.punch = None;
+                connection.transfers.set_ceiling(f64::INFINITY);
                 if connection.told.replace(address) != Some(address) {
                     self.send_note(number, &Note::Seen(address));
                 }
@@ -81,10 +85,8 @@ impl Engine {
     /// For a peer that may have moved or lost its relay, or after we have moved ourselves.
     pub(super) fn try_every_route(&mut self, number: ConnectionNumber) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
-        let Some(id) = connection.peer else { return self.repeat_tail(number) };
-        connection.asked.get_or_insert(self.now);
-        let again = self.now + connection.patience();
-        connection.repair.due.get_or_insert(again);
+        connection.expect_answer(self.now);
+        let Some(id) = connection.peer else { return self.repeat_dial(number) };
         let current = connection.route;
         let others = self.routes_to(id).into_iter().filter(|route| *route != current);
         self.ping_over(number, &[current].into_iter().chain(others).collect::<Vec<_>>());

@@ -2,11 +2,12 @@
 
 use super::Engine;
 use super::connection::ConnectionNumber;
+use crate::quic::is_handshake;
 use crate::wire::envelope::{Packet, Route};
 use crate::wire::parity;
 use crate::{limits, quic};
 
-/// The packets of one flush that call for an acknowledgement.
+/// The packets of one flush that carry data.
 #[derive(Default)]
 pub struct Burst {
     bytes: Vec<u8>,
@@ -19,10 +20,6 @@ impl Burst {
         let starts = [0].into_iter().chain(self.ends.iter().copied());
         starts.zip(&self.ends).map(|(start, &end)| &self.bytes[start..end]).collect()
     }
-}
-
-fn is_handshake(quic: &[u8]) -> bool {
-    quic.first().is_some_and(|first| first & 0x80 != 0)
 }
 
 impl Engine {
@@ -44,19 +41,23 @@ impl Engine {
         burst.bytes.clear();
         burst.ends.clear();
         while let Some(connection) = self.connections.get_mut(&number) {
-            let before = quic::eliciting(&connection.quic.stats().frame_tx);
+            let before = connection.quic.stats().frame_tx;
             burst.scratch.clear();
             if connection.quic.poll_transmit(self.now, 1, &mut burst.scratch).is_none() {
                 break;
             }
             (connection.unacknowledged, connection.ack_due) = (0, None);
-            let elicits = quic::eliciting(&connection.quic.stats().frame_tx) > before;
-            if elicits {
+            let after = connection.quic.stats().frame_tx;
+            if quic::eliciting(&after) > quic::eliciting(&before) {
                 self.link.up.expect_ack(self.now, burst.scratch.len());
+                connection.expect_answer(self.now);
+            }
+            let has_data = after.stream + after.crypto > before.stream + before.crypto;
+            if has_data {
                 burst.bytes.extend_from_slice(&burst.scratch);
                 burst.ends.push(burst.bytes.len());
             }
-            let twice = elicits
+            let twice = has_data
                 && !crate::rivals::on("handshake-once")
                 && connection.hurried
                 && is_handshake(&burst.scratch);
@@ -89,18 +90,15 @@ impl Engine {
                 self.link.send(self.now, connection.route, Packet::Parity(scratch), connection.purpose);
             }
         }
-        connection.asked.get_or_insert(self.now);
-        if !connection.is_silent(self.now) || connection.repair.due.is_none() {
-            connection.repair.due = Some(self.now + self.link.up.delay(self.now, 0) + connection.patience());
-        }
-        let last = &packets[packets.len().saturating_sub(limits::TAIL_PACKETS)..];
-        let tail = &mut connection.repair.tail;
-        // A ping that follows a message must not take its place.
-        if tail.is_empty() || last.iter().any(|packet| packet.len() > PING_BYTES_MAX) {
-            tail.clear();
-        }
-        if tail.len() < limits::TAIL_PACKETS {
-            tail.extend(last.iter().map(|packet| packet.to_vec()));
+        let patience = connection.patience() + self.link.up.delay(self.now, 0);
+        match &mut connection.dial {
+            Some(dial) => {
+                dial.flight =
+                    packets.iter().take(limits::TAIL_PACKETS).map(|packet| packet.to_vec()).collect()
+            }
+            // Only the side that dials insists, so that a forged address can't aim our packets.
+            None if connection.peer.is_none() => {}
+            None => connection.tails.keep(self.now, patience, packets),
         }
     }
 
@@ -134,13 +132,12 @@ impl Engine {
         self.set_timer(number);
     }
 
-    pub(super) fn repeat_tail(&mut self, number: ConnectionNumber) {
-        let Some(connection) = self.connections.get_mut(&number) else { return };
-        let tail = std::mem::take(&mut connection.repair.tail);
-        tail.iter().for_each(|packet| self.send_quic(number, packet));
-        if let Some(connection) = self.connections.get_mut(&number) {
-            connection.repair.tail = tail;
-        }
+    pub(super) fn repeat_dial(&mut self, number: ConnectionNumber) {
+        let flight = self
+            .connections
+            .get(&number)
+            .and_then(|connection| Some(connection.dial.as_ref()?.flight.clone()));
+        flight.iter().flatten().for_each(|packet| self.send_quic(number, packet));
     }
 
     pub(super) fn set_timer(&mut self, number: ConnectionNumber) {
@@ -158,48 +155,23 @@ impl Engine {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         connection.timer = None;
         connection.ack_due.take_if(|due| *due <= now);
-        let repair = connection.repair.due.take_if(|due| *due <= now).is_some();
+        let (tails, route) = (connection.tails.take_overdue(now), connection.route);
+        let search = connection.search_due.take_if(|due| *due <= now).is_some();
         let punch = connection.punch.take_if(|(due, _)| *due <= now);
         connection.quic.handle_timeout(now);
         self.take_feedback(number);
         self.handle_events(number);
-        if repair {
-            self.repair(number);
+        if !tails.is_empty() && !crate::rivals::on("no-repeat") {
+            tails.iter().for_each(|packet| self.send_quic(number, packet));
+            // If it was the acknowledgement that was lost, only a new packet brings another.
+            self.ping_over(number, &[route]);
+        }
+        if search {
+            self.try_every_route(number);
         }
         if let Some((_, tries)) = punch {
             self.punch(number, tries);
         }
         self.mark_dirty(number);
     }
-
-    /// Something has gone unacknowledged for too long.
-    fn repair(&mut self, number: ConnectionNumber) {
-        let Some(connection) = self.connections.get_mut(&number) else { return };
-        let again = self.now + connection.patience();
-        if connection.peer.is_none() {
-            // Only the side that dials insists, so that a forged address can't aim our packets.
-            if connection.dial.is_some() {
-                connection.repair.due = Some(again);
-                self.repeat_tail(number);
-            }
-        } else if connection.repair.tail.is_empty() || crate::rivals::on("no-repeat") {
-            if connection.asked.is_some() {
-                connection.repair.due = Some(again.max(self.now + limits::TICK));
-                self.try_every_route(number);
-            }
-        } else {
-            // If it was the acknowledgement that was lost, only a new packet brings another.
-            let route = connection.route;
-            connection.asked.get_or_insert(self.now);
-            connection.repair.due = Some(again);
-            self.repeat_tail(number);
-            self.ping_over(number, &[route]);
-            if let Some(connection) = self.connections.get_mut(&number) {
-                connection.repair.tail.clear();
-            }
-        }
-    }
 }
-
-/// A ping with an acknowledgement beside it.
-const PING_BYTES_MAX: usize = 40;

@@ -21,7 +21,10 @@ impl Engine {
             self.woke();
         }
         if self.link.up.tick(self.now) {
-            self.connections.values_mut().for_each(|connection| connection.transfers.lift_ceiling());
+            // The losses that lowered them were our own doing.
+            self.connections
+                .values_mut()
+                .for_each(|connection| connection.transfers.set_ceiling(f64::INFINITY));
         }
         self.link.down.tick();
         self.link.report(self.world.meter());
@@ -96,7 +99,7 @@ impl Engine {
         }
         let idle = self.now - connection.used;
         // QUIC may still be delivering the last reply.
-        if idle < limits::CROSSING_TIME || !connection.is_idle() || connection.repair.due.is_some() {
+        if idle < limits::CROSSING_TIME || !connection.is_idle() || connection.asked.is_some() {
             return None;
         }
         let peer = self.peers.get(&id);

@@ -33,9 +33,8 @@ impl TransferPace {
         self.grant.min(self.ceiling).max(RATE_MIN)
     }
 
-    /// The losses have turned out to be our own uplink's.
-    pub fn lift_ceiling(&mut self) {
-        (self.ceiling, self.overflowed) = (f64::INFINITY, false);
+    pub fn set_ceiling(&mut self, rate: f64) {
+        (self.ceiling, self.overflowed) = (rate, false);
     }
 
     pub fn wait(&self, now: Instant) -> Duration {

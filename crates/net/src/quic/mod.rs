@@ -75,6 +75,10 @@ fn transport(feedback: &Feedback) -> TransportConfig {
     config
 }
 
+pub fn is_handshake(quic: &[u8]) -> bool {
+    quic.first().is_some_and(|first| first & 0x80 != 0)
+}
+
 /// How many of these frames call for an acknowledgement, of the kinds that we wait for.
 pub fn eliciting(frames: &FrameStats) -> u64 {
     frames.stream

@@ -95,3 +95,27 @@ fn the_meter_accounts_for_every_byte_and_a_seed_replays_exactly() {
     assert_eq!(story(5), story(5));
     assert_ne!(story(5), story(6));
 }
+
+#[test]
+fn a_lost_last_packet_costs_little_more_than_one_round_trip() {
+    for reply_is_lost in [false, true] {
+        run(7, |bed| async move {
+            bed.set_links(Links::steady(600.0));
+            let (a, b) = pair(&bed);
+            // Enough for QUIC's own probes to come sooner than our repetition.
+            for _ in 0..10 {
+                a.meet(std::slice::from_ref(&b)).await;
+            }
+            bed.sleep(s(3.0)).await;
+            let (from, to) = if reply_is_lost { (&b, &a) } else { (&a, &b) };
+            bed.block(&[&from.machine], &[&to.machine]);
+            let heal = async {
+                bed.sleep(s(0.5)).await;
+                bed.heal();
+                a.call(&b).await.expect("a later message must not put off the repetition");
+            };
+            let took = futures::future::join(a.call(&b), heal).await.0.unwrap();
+            assert!((s(1.2)..s(1.35)).contains(&took), "{took:?}");
+        });
+    }
+}

@@ -1,0 +1,58 @@
+//! QUIC takes two round trips or more to mend the loss of a message's last packets, since no later
+//! acknowledgement shows the gap. Sending them again, unchanged, takes one.
+
+use std::time::{Duration, Instant};
+
+use crate::limits::TAIL_PACKETS;
+use crate::quic::is_handshake;
+
+/// The ends of a connection's recent bursts, oldest first. They are at least a quarter of a round
+/// trip apart, so there are few.
+#[derive(Default)]
+pub struct Tails(Vec<Tail>);
+
+struct Tail {
+    sent: Instant,
+    due: Instant,
+    /// Of all that was sent at that instant.
+    unacknowledged_bytes: usize,
+    packets: Vec<Vec<u8>>,
+}
+
+impl Tails {
+    /// `patience` is how long an acknowledgement may take.
+    pub fn keep(&mut self, now: Instant, patience: Duration, burst: &[&[u8]]) {
+        // This burst's acknowledgement will show any gap in one that left just before it.
+        let superseded = self.0.pop_if(|tail| now - tail.sent < patience / 4);
+        let earlier = superseded.filter(|tail| tail.sent == now).map_or(0, |tail| tail.unacknowledged_bytes);
+        // The end of a handshake is never acknowledged, but nothing beside it could be without it.
+        let bytes = burst.iter().map(|packet| if is_handshake(packet) { 0 } else { packet.len() });
+        self.0.push(Tail {
+            sent: now,
+            due: now + patience,
+            unacknowledged_bytes: earlier + bytes.sum::<usize>(),
+            packets: burst[burst.len().saturating_sub(TAIL_PACKETS)..]
+                .iter()
+                .map(|packet| packet.to_vec())
+                .collect(),
+        });
+    }
+
+    /// Once anything later is acknowledged, QUIC can see for itself what is missing.
+    pub fn acknowledged(&mut self, sent: Instant, bytes: usize) {
+        self.0.retain_mut(|tail| {
+            if tail.sent == sent {
+                tail.unacknowledged_bytes = tail.unacknowledged_bytes.saturating_sub(bytes);
+            }
+            tail.sent > sent || tail.sent == sent && tail.unacknowledged_bytes > 0
+        });
+    }
+
+    pub fn due(&self) -> Option<Instant> {
+        self.0.iter().map(|tail| tail.due).min()
+    }
+
+    pub fn take_overdue(&mut self, now: Instant) -> Vec<Vec<u8>> {
+        self.0.extract_if(.., |tail| tail.due <= now).flat_map(|tail| tail.packets).collect()
+    }
+}
