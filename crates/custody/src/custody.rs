@@ -118,6 +118,11 @@ impl Custody {
         Ok(())
     }
 
+    #[cfg(test)]
+    pub(crate) fn life(&self) -> u64 {
+        self.0.life
+    }
+
     pub fn status(&self) -> CustodyStatus {
         let (Member { posts, vault, .. }, world) = (&*self.0, self.0.world());
         let (copies_held, disk_bytes) = vault.usage();

@@ -13,6 +13,9 @@ mod config;
 mod consensus;
 mod custody;
 mod directory;
+#[cfg(test)]
+#[allow(dead_code, reason = "it borrows the stories' swarm")]
+mod hostile;
 mod ledger;
 mod limits;
 mod member;
@@ -23,6 +26,9 @@ mod tenant;
 mod vault;
 mod warrant;
 mod wire;
+
+#[cfg(test)]
+extern crate self as hivemesh_custody;
 
 pub use archive::{Archive, ArchiveError};
 pub use config::{CustodyConfig, council_of, councils};

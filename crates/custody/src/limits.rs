@@ -176,6 +176,8 @@ pub const BUNDLE_PARTS_MAX: usize = 16;
 pub const BUNDLE_BYTES_MAX: usize = 1 << 20;
 /// Ten times a full-size expert's.
 pub const CHECKPOINT_BYTES_MAX: usize = 32 << 20;
+/// A holder takes a checkpoint of up to twice the size that the run expects, and this much more.
+pub const CHECKPOINT_SLACK_BYTES: usize = 4 << 10;
 /// Between a failed save or restore and the next attempt.
 pub const SAVE_RETRY: Duration = seconds(1);
 pub const RESTORE_RETRY: Duration = seconds(2);

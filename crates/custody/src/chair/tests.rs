@@ -1,1 +1,124 @@
+use hivemesh_net::Identity;
 
+use super::*;
+use crate::Warrant;
+use crate::consensus::Machine;
+
+fn peer(number: u8) -> PeerId {
+    PeerId([number; 32])
+}
+
+/// A chair whose members all answer at once and run whatever they are given.
+struct Meeting {
+    chair: Chair,
+    ledger: Ledger,
+    reports: BTreeMap<PeerId, Report>,
+}
+
+impl Meeting {
+    fn of(members: u8, experts: u32, shards: u32) -> Self {
+        let layout = Layout { parts: experts + shards, vital_from: experts };
+        let report = |number: u8| Report {
+            writable: true,
+            has_room: true,
+            open: true,
+            site: number.into(),
+            ..Report::default()
+        };
+        Self {
+            chair: Chair::new(layout, 0, peer(1)),
+            ledger: Ledger::new(Warrant::founding(&Identity::from_seed([9; 32])), layout.parts_of(0)),
+            reports: (1..=members).map(|number| (peer(number), report(number))).collect(),
+        }
+    }
+
+    fn owned(&self, by: PeerId) -> Vec<(PartId, u32)> {
+        let lines =
+            self.ledger.lines.iter().filter(|(_, line)| line.owner.is_some_and(|owner| owner.peer == by));
+        lines.map(|(&part, line)| (part, line.epoch)).collect()
+    }
+
+    fn run(&mut self, time: Duration) {
+        for _ in 0..time.as_millis() / TICK.as_millis() {
+            self.chair.tick();
+            for (&peer, report) in &self.reports {
+                self.chair.enrol(peer);
+                self.chair.hear(peer, Report { running: self.owned(peer), ..report.clone() });
+            }
+            self.chair.observe(&Roster::of_founder(peer(1)), &self.ledger);
+            let mut commands = self.chair.plan_owners(&self.ledger);
+            for &peer in self.reports.keys() {
+                let mut released = self.owned(peer);
+                released.retain(|&(part, _)| self.chair.owners.heir(part).is_some());
+                commands.extend(self.chair.pass_on(&self.ledger, Owner { peer, life: 0 }, &released));
+            }
+            commands.into_iter().for_each(|command| self.ledger.apply(command, &mut Vec::new()));
+        }
+    }
+
+    /// Each member's experts, or its shards.
+    fn counts(&self, vital: bool) -> Vec<usize> {
+        let count = |&peer| {
+            self.owned(peer).iter().filter(|&&(part, _)| self.chair.layout.is_vital(part) == vital).count()
+        };
+        self.reports.keys().map(count).collect()
+    }
+}
+
+const A_WHILE: Duration = Duration::from_secs(10);
+
+#[test]
+fn as_many_experts_as_hosts_is_one_each_whatever_the_shards() {
+    let mut meeting = Meeting::of(16, 16, 40);
+    meeting.run(A_WHILE);
+    assert_eq!(meeting.counts(false), [1; 16]);
+    assert!(meeting.counts(true).iter().all(|count| (2..=3).contains(count)));
+}
+
+#[test]
+fn shards_go_to_open_hosts_with_fast_links_and_not_to_the_leader() {
+    let mut meeting = Meeting::of(6, 12, 2);
+    for (number, open, uplink_bytes_per_s) in
+        [(1, true, 6_000_000), (2, false, 6_000_000), (3, true, 5_000_000), (4, true, 3_000_000)]
+    {
+        meeting
+            .reports
+            .entry(peer(number))
+            .and_modify(|report| *report = Report { open, uplink_bytes_per_s, ..report.clone() });
+    }
+    meeting.run(A_WHILE);
+    assert_eq!(meeting.counts(true), [0, 0, 1, 1, 0, 0]);
+}
+
+#[test]
+fn only_a_dead_hosts_parts_move_and_then_all_is_still() {
+    let mut meeting = Meeting::of(7, 42, 0);
+    meeting.run(A_WHILE);
+    meeting.reports.remove(&peer(4));
+    meeting.run(MEMBER_DEAD - TICK);
+    assert_eq!(meeting.owned(peer(4)).len(), 6);
+
+    meeting.run(30 * A_WHILE);
+    assert_eq!(meeting.counts(false), [7; 6]);
+    assert_eq!(meeting.ledger.lines.values().map(|line| line.epoch).sum::<u32>(), 42 + 6);
+}
+
+#[test]
+fn no_host_gets_more_than_its_limit_even_if_parts_go_without() {
+    let mut meeting = Meeting::of(3, 12, 0);
+    meeting.reports.values_mut().for_each(|report| report.parts_max = Some(3));
+    meeting.run(A_WHILE);
+    assert_eq!(meeting.counts(false), [3; 3]);
+    assert!(!meeting.chair.owners.is_settled());
+}
+
+#[test]
+fn copies_go_to_other_addresses_first_and_never_to_a_full_disk() {
+    let mut meeting = Meeting::of(7, 7, 0);
+    for (number, site) in [(2, 1), (4, 3)] {
+        meeting.reports.entry(peer(number)).and_modify(|report| report.site = site);
+    }
+    meeting.reports.entry(peer(5)).and_modify(|report| report.writable = false);
+    meeting.run(A_WHILE);
+    assert_eq!(Ring::of(&meeting.chair.members).partners(peer(1), 1), [3, 6, 7, 2, 4].map(peer));
+}

@@ -36,7 +36,7 @@ pub struct Member {
     pub posts: Vec<Post>,
     pub wishes: Mutex<Wishes>,
     /// Drawn at each start. Parts are given to a life, so none outlasts a restart.
-    life: u64,
+    pub life: u64,
     started: Instant,
     restores: Semaphore,
 }

@@ -7,7 +7,7 @@ use hivemesh_net::{Contact, Rpc};
 
 use super::{Member, Post};
 use crate::checkpoint::hashing;
-use crate::limits::BUNDLE_PARTS_MAX;
+use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES};
 use crate::seat::Seat;
 use crate::warrant::Mandate;
 use crate::wire::*;
@@ -90,7 +90,9 @@ impl Member {
     async fn store(&self, from: PeerId, Store { deposits }: Store) -> bool {
         let is_current = |deposit: &Deposit| {
             let (part, version) = (deposit.checkpoint.part, deposit.checkpoint.label.version);
+            let bytes_max = 2 * self.config.checkpoint_bytes_of(part) + CHECKPOINT_SLACK_BYTES;
             part.0 < self.layout.parts
+                && deposit.checkpoint.bytes.len() <= bytes_max
                 && version.generation == self.directory.generation(self.layout.council_of(part))
         };
         if !(1..=BUNDLE_PARTS_MAX).contains(&deposits.len()) || !deposits.iter().all(is_current) {

@@ -14,10 +14,7 @@ use hivemesh_world::{Rng, World};
 use parking_lot::Mutex;
 use rand::Rng as _;
 
-#[cfg(test)]
 pub use bundle::Bundle;
-#[cfg(not(test))]
-use bundle::Bundle;
 pub use bundle::{is_checkpoint_file, read_checkpoint};
 
 use crate::checkpoint::{Digest, Label, hashing};

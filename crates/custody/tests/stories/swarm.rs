@@ -11,8 +11,8 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Nat, Testbed};
 
-use crate::referee::{History, Referee, Witness};
-use crate::tenant::Learner;
+use super::referee::{History, Referee, Witness};
+use super::tenant::Learner;
 
 pub struct Swarm {
     pub bed: Testbed,

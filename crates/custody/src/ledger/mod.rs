@@ -2,6 +2,9 @@
 //!
 //! Every command names the epoch that it was meant for, so one that is late or repeated does nothing.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_ids::{PartId, PeerId, Version};

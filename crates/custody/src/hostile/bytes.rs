@@ -1,0 +1,84 @@
+//! Every decoder of network and disk bytes, on noise and on damaged real values.
+
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_net::{Identity, Rpc};
+use proptest::prelude::*;
+
+use crate::checkpoint::Checkpoint;
+use crate::codec::{decode, encode};
+use crate::consensus::{Image, Machine, Replica};
+use crate::ledger::{Command, Ledger, Owner, Save, SaveBatch};
+use crate::vault::Bundle;
+use crate::warrant::Mandate;
+use crate::wire::*;
+use crate::{Deed, Snapshot, Warrant};
+
+fn decode_call<R: Rpc>(bytes: &[u8]) {
+    drop((decode::<R>(bytes), decode::<R::Reply>(bytes)));
+}
+
+/// Mostly small numbers, since lengths and tags must be small for decoding to get far.
+fn noise() -> impl Strategy<Value = Vec<u8>> {
+    prop::collection::vec(prop_oneof![4 => 0..4u8, 1 => any::<u8>()], 0..400)
+}
+
+fn damage() -> impl Strategy<Value = Vec<(prop::sample::Index, u8)>> {
+    prop::collection::vec((any::<prop::sample::Index>(), 1..=u8::MAX), 1..4)
+}
+
+fn damaged(mut bytes: Vec<u8>, damage: &[(prop::sample::Index, u8)]) -> Vec<u8> {
+    damage.iter().for_each(|(place, bits)| *place.get_mut(&mut bytes) ^= bits);
+    bytes
+}
+
+fn checkpoint(part: u32) -> Checkpoint {
+    let version = Version { generation: 0, epoch: 1, step: 7 };
+    Checkpoint::new(
+        PartId(part),
+        Snapshot { version, weights: Default::default(), bytes: vec![part as u8; 40].into() },
+    )
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 2000, failure_persistence: None, ..ProptestConfig::default() })]
+
+    #[test]
+    fn noise_panics_no_decoder(bytes in noise()) {
+        let calls = [
+            decode_call::<Consent>, decode_call::<Inquire>, decode_call::<Poll>, decode_call::<Commit>,
+            decode_call::<Audit>, decode_call::<Search>, decode_call::<Survey>, decode_call::<Store>,
+            decode_call::<Fetch>, decode_call::<Invite>, decode_call::<Recollect>,
+        ];
+        calls.iter().for_each(|decode| decode(&bytes));
+        let organiser = PeerId([1; 32]);
+        prop_assert!(!decode::<Mandate>(&bytes).is_some_and(|mandate| mandate.is_from(organiser)));
+        prop_assert!(!decode::<Deed>(&bytes).is_some_and(|deed| deed.grants(organiser, PartId(0), organiser, Version::default())));
+        prop_assert!(Image::<Ledger>::read(&bytes).map(|image| Replica::new(image, 0)).is_none());
+        prop_assert!(Bundle::read(&bytes.into()).is_none_or(|bundle| bundle.deposits.is_empty()));
+    }
+
+    #[test]
+    fn a_damaged_bundle_yields_only_checkpoints_that_were_in_it(damage in damage()) {
+        let originals = [checkpoint(1), checkpoint(2)];
+        let deposits = originals.iter().map(|checkpoint| Deposit { checkpoint: checkpoint.clone(), serial: 1, keep: None });
+        let file = damaged(encode(&Bundle { sender: PeerId([1; 32]), deposits: deposits.collect() }), &damage);
+        for deposit in Bundle::read(&file.into()).into_iter().flat_map(|bundle| bundle.deposits) {
+            prop_assert!(originals.contains(&deposit.checkpoint));
+        }
+    }
+
+    #[test]
+    fn no_damaged_command_saves_on_fewer_than_three_peers(damage in damage()) {
+        let by = Owner { peer: PeerId([1; 32]), life: 1 };
+        let holders = [1, 2, 3].map(|peer| PeerId([peer; 32])).to_vec();
+        let saves = vec![Save { part: PartId(1), serial: 1, label: checkpoint(1).label, held_by: vec![0, 1, 2] }];
+        let commands = vec![Command::Assign { to: by, parts: vec![(PartId(1), 0)] }, Command::Save { by, batch: SaveBatch { holders, saves } }];
+        let mut ledger = Ledger::new(Warrant::founding(&Identity::from_seed([1; 32])), (0..3).map(PartId));
+        for command in decode::<Vec<Command>>(&damaged(encode(&commands), &damage)).unwrap_or_default() {
+            ledger.apply(command, &mut Vec::new());
+        }
+        for saved in ledger.lines.values().filter_map(|line| line.saved.as_ref()) {
+            prop_assert!(saved.holders.len() == 3 && saved.holders.is_sorted_by(|a, b| a < b));
+        }
+    }
+}

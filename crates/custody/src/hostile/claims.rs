@@ -1,0 +1,130 @@
+//! A member with an invite and no scruples.
+
+use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+use hivemesh_net::{Identity, Rpc};
+use hivemesh_testbed::run;
+
+use super::swarm::{Swarm, seconds};
+use crate::chair::Brief;
+use crate::checkpoint::Checkpoint;
+use crate::codec::decode;
+use crate::ledger::{Save, SaveBatch};
+use crate::wire::*;
+use crate::{Snapshot, Warrant};
+
+/// A node that neither votes nor owns `part`.
+fn villain(swarm: &Swarm, part: PartId) -> usize {
+    swarm.up().into_iter().find(|node| !swarm.voters().contains(node) && *node != swarm.owner(part)).unwrap()
+}
+
+async fn call<R: Rpc>(swarm: &Swarm, from: usize, to: usize, request: &R) -> R::Reply {
+    let (net, target) = (&swarm.life(from).net, &swarm.life(to).net);
+    net.learn(target.contact());
+    swarm
+        .machine(from)
+        .run(net.call(target.id(), request, net.world().now() + seconds(15)))
+        .await
+        .unwrap()
+        .unwrap()
+}
+
+fn forgery(part: PartId, version: Version) -> Checkpoint {
+    Checkpoint::new(part, Snapshot { version, weights: Fingerprint([6; 8]), bytes: vec![6; 2000].into() })
+}
+
+#[test]
+fn a_member_can_neither_save_nor_release_anothers_part() {
+    run(60, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let (part, owner) = swarm.ordinary_part();
+        let (villain, (version, _), epochs) = (villain(&swarm, part), swarm.served()[&part], swarm.epochs());
+
+        // A life is no secret: it is in every report. What counts is who is on the other end of the connection.
+        let life = swarm.life(owner).custody.life();
+        let label = forgery(part, Version { step: 1 << 40, ..version }).label;
+        let saves = vec![Save { part, serial: u32::MAX, label, held_by: vec![0, 1, 2] }];
+        let batch = SaveBatch { holders: [1, 2, 3].map(|peer| PeerId([peer; 32])).into(), saves };
+        let commit = Commit { council: 0, life, batch, released: vec![(part, version.epoch)] };
+        assert_eq!(call(&swarm, villain, swarm.voters()[0], &commit).await, Some(vec![part]));
+
+        swarm.save_all(20).await;
+        assert_eq!(swarm.epochs(), epochs);
+    });
+}
+
+#[test]
+fn a_member_cannot_pose_as_a_leader_or_a_voter() {
+    run(61, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let (part, owner) = swarm.ordinary_part();
+        let (villain, voters, epochs) = (villain(&swarm, part), swarm.voters(), swarm.epochs());
+        let (real, _) =
+            call(&swarm, villain, voters[0], &Inquire { council: 0, enrol: false }).await.unwrap();
+        let forged =
+            Warrant::founding(&Identity::from_seed([6; 32])).mandate(0, 99, swarm.life(villain).net.id());
+        for mandate in [real, forged] {
+            let brief =
+                Some((u64::MAX, Brief { life: swarm.life(owner).custody.life(), ..Brief::default() }));
+            let (rank, mandate) = (mandate.rank(), Some(mandate));
+            let poll = Poll {
+                council: 0,
+                rank,
+                mandate,
+                echo: None,
+                brief,
+                deeds: Vec::new(),
+                contacts: Vec::new(),
+            };
+            assert!(matches!(call(&swarm, villain, owner, &poll).await, Some(Polled::ShowMandate)));
+        }
+
+        // From a real seat and from an unknown one: "I lead term 99", to every seat that there might be.
+        for (from, to) in [2, 99].into_iter().flat_map(|from| (1..=9).map(move |to| (from, to))) {
+            let envelope = decode(&[from, to, 0, 0, 99, 3, 0, 0]).unwrap();
+            call(
+                &swarm,
+                villain,
+                voters[0],
+                &Consent { council: 0, generation: 0, pass: Some([0; 16]), envelope },
+            )
+            .await;
+            assert_eq!(swarm.voters(), voters);
+        }
+        swarm.save_all(20).await;
+        assert_eq!(swarm.epochs(), epochs);
+    });
+}
+
+#[test]
+fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
+    run(62, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        swarm.rest().await;
+        let (part, _) = swarm.ordinary_part();
+        let (villain, holder, saved) =
+            (villain(&swarm, part), swarm.holders(part)[0], swarm.saved(part).unwrap());
+        let store = |checkpoint| Store { deposits: vec![Deposit { checkpoint, serial: 1, keep: None }] };
+        let in_epoch = |epoch| forgery(part, Version { epoch, ..saved });
+
+        let mut accepted = 0;
+        for epoch in (100..120).rev() {
+            accepted += usize::from(call(&swarm, villain, holder, &store(in_epoch(epoch))).await);
+        }
+        assert_eq!(accepted, crate::limits::COPIES_PER_SENDER_AND_PART_MAX);
+        let other = PartId(part.0 + 1);
+        let misfits = [
+            Checkpoint { part: other, ..in_epoch(5) },
+            forgery(PartId(24), saved),
+            forgery(other, Version { generation: 1, ..saved }),
+            Checkpoint::new(other, Snapshot { bytes: vec![6; 50_000].into(), ..in_epoch(5).into_snapshot() }),
+        ];
+        for checkpoint in misfits {
+            assert!(!call(&swarm, villain, holder, &store(checkpoint)).await);
+        }
+
+        swarm.wait(70).await;
+        let disk = swarm.life(holder).net.world().disk();
+        assert!(crate::read_checkpoint(disk, part, saved).await.is_some());
+        assert!(crate::read_checkpoint(disk, part, in_epoch(119).label.version).await.is_none());
+    });
+}

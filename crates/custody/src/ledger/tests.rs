@@ -1,0 +1,63 @@
+use hivemesh_net::Identity;
+
+use super::*;
+
+const PART: PartId = PartId(0);
+const ANN: Owner = Owner { peer: PeerId([1; 32]), life: 1 };
+const BOB: Owner = Owner { peer: PeerId([2; 32]), life: 1 };
+
+fn anns_ledger() -> Ledger {
+    let mut ledger = Ledger::new(Warrant::founding(&Identity::from_seed([9; 32])), [PART].into_iter());
+    ledger.apply(Command::Assign { to: ANN, parts: vec![(PART, 0)] }, &mut Vec::new());
+    ledger
+}
+
+/// Returns whether the save was accepted. Its digest is made of its serial.
+fn save(ledger: &mut Ledger, by: Owner, (epoch, step): (u32, u64), serial: u32, held_by: &[u16]) -> bool {
+    let version = Version { generation: 0, epoch, step };
+    let label = Label { version, weights: Default::default(), digest: Digest([serial as u8; 16]) };
+    let holders = [1, 2, 3, 1].map(|peer| PeerId([peer; 32])).into();
+    let batch =
+        SaveBatch { holders, saves: vec![Save { part: PART, serial, label, held_by: held_by.into() }] };
+    let mut effects = Vec::new();
+    ledger.apply(Command::Save { by, batch }, &mut effects);
+    !effects.is_empty()
+}
+
+#[test]
+fn a_save_needs_three_distinct_holders() {
+    let ledger = &mut anns_ledger();
+    for held_by in [&[0, 1][..], &[0, 1, 1], &[0, 1, 3], &[0, 1, 9]] {
+        assert!(!save(ledger, ANN, (1, 5), 1, held_by));
+    }
+    assert!(save(ledger, ANN, (1, 5), 1, &[0, 1, 2]));
+}
+
+#[test]
+fn only_the_present_life_of_the_present_owner_saves() {
+    let ledger = &mut anns_ledger();
+    assert!(!save(ledger, BOB, (1, 5), 1, &[0, 1, 2]));
+    assert!(!save(ledger, Owner { life: 2, ..ANN }, (1, 5), 1, &[0, 1, 2]));
+
+    // Ann loses the part and gets it back. Her old epoch stays closed.
+    ledger.apply(Command::Assign { to: BOB, parts: vec![(PART, 1)] }, &mut Vec::new());
+    ledger.apply(Command::Assign { to: ANN, parts: vec![(PART, 2)] }, &mut Vec::new());
+    assert!(!save(ledger, ANN, (1, 5), 1, &[0, 1, 2]));
+    assert!(save(ledger, ANN, (3, 5), 1, &[0, 1, 2]));
+}
+
+#[test]
+fn commands_that_come_late_do_nothing() {
+    let ledger = &mut anns_ledger();
+    assert!(save(ledger, ANN, (1, 5), 1, &[0, 1, 2]) && save(ledger, ANN, (1, 5), 2, &[0, 1, 2]));
+    let before = ledger.clone();
+
+    assert!(!save(ledger, ANN, (1, 5), 1, &[0, 1, 2]));
+    let late = [
+        Command::Assign { to: BOB, parts: vec![(PART, 0)] },
+        Command::Strike { holder: BOB.peer, copies: vec![(PART, Digest([1; 16]))] },
+        Command::Resume { part: PART, epoch: 1, serial: 1, from: None },
+    ];
+    late.into_iter().for_each(|command| ledger.apply(command, &mut Vec::new()));
+    assert_eq!(*ledger, before);
+}
