@@ -1,0 +1,167 @@
+//! One client of a swarm, and its calls to single parts.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use hivemesh_client::Client;
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::{Bits, Learner};
+use hivemesh_net::Identity;
+use hivemesh_node::Guest;
+use hivemesh_run::Invite;
+use hivemesh_world::real::{NoDisk, Udp};
+use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
+use pyo3::prelude::*;
+
+use crate::errors::{ConnectError, Invalid, Unavailable, bad_value, raise};
+use crate::limits::FAREWELL;
+use crate::worker::Worker;
+
+pub type Numbers<'py> = Bound<'py, PyArray1<f32>>;
+type Triple = (u32, u32, u64);
+
+fn triple(version: Version) -> Triple {
+    (version.generation, version.epoch, version.step)
+}
+
+fn names(peers: &[PeerId]) -> Vec<String> {
+    peers.iter().map(PeerId::to_string).collect()
+}
+
+/// The right to one backward call.
+#[pyclass(frozen, module = "hivemesh")]
+pub struct Ticket(hivemesh_client::Ticket);
+
+#[pyclass(frozen, module = "hivemesh._native")]
+pub struct Connection {
+    pub worker: Worker,
+    pub client: Client,
+    pub bits: Bits,
+    guest: Arc<Guest>,
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(py: Python<'_>, invite: &str, bits: u8) -> PyResult<Self> {
+        let invite: Invite = invite.parse().map_err(bad_value)?;
+        let bits = match bits {
+            4 => Bits::Four,
+            8 => Bits::Eight,
+            32 => Bits::Full,
+            _ => return Err(bad_value(format!("bits must be 4, 8 or 32, not {bits}"))),
+        };
+        let worker = Worker::start(Arc::new(NoDisk))?;
+        let world = worker.world.clone();
+        let guest = worker.run(py, async move {
+            // A swarm on this machine alone is no reason for a firewall to ask questions.
+            let local = invite.addresses().iter().all(|address| address.ip().is_loopback());
+            let ip = IpAddr::from(if local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED });
+            let socket = Udp::bind(SocketAddr::new(ip, 0)).map_err(|error| error.to_string())?;
+            let identity = Identity::generate(&mut world.rng());
+            let guest = hivemesh_node::connect(world, Arc::new(socket), identity, &invite).await;
+            guest.map_err(|error| error.to_string())
+        })?;
+        let guest = Arc::new(guest.map_err(ConnectError::new_err)?);
+        Ok(Self { worker, client: guest.client.with_bits(bits), bits, guest })
+    }
+
+    fn close(&self, py: Python<'_>) {
+        let net = self.guest.net.clone();
+        let _already_closed = self.worker.run(py, async move {
+            net.close();
+            net.world().sleep(FAREWELL).await;
+        });
+        self.worker.stop(py);
+    }
+
+    /// The run's name, and its model as `config.json` has it.
+    fn describe(&self) -> PyResult<(String, String)> {
+        Ok((self.guest.run.name.clone(), serde_json::to_string(&self.guest.run.model).map_err(bad_value)?))
+    }
+
+    /// Starts following every expert's owner, and names those that a gate may choose now.
+    fn live_experts(&self, py: Python<'_>) -> PyResult<Vec<String>> {
+        let client = self.client.clone();
+        self.worker.run(py, async move {
+            client.watch_all();
+            client.offers().into_iter().map(|(part, _)| client.spec().part_name(part)).collect()
+        })
+    }
+
+    fn lookup(&self, py: Python<'_>, part: &str) -> PyResult<Vec<String>> {
+        let (client, part) = (self.client.clone(), self.part(part)?);
+        Ok(names(&self.worker.run(py, async move { client.lookup(part).await })?.map_err(raise)?))
+    }
+
+    fn forward<'py>(
+        &self,
+        py: Python<'py>,
+        expert: &str,
+        rows: PyReadonlyArray2<f32>,
+    ) -> PyResult<(Numbers<'py>, Triple, Ticket)> {
+        let (client, part, rows) = (self.client.clone(), self.part(expert)?, rows.to_vec()?);
+        let answer = self.worker.run(py, async move { client.forward(part, &rows).await })?.map_err(raise)?;
+        Ok((answer.output.into_pyarray(py), triple(answer.version), Ticket(answer.ticket)))
+    }
+
+    fn backward<'py>(
+        &self,
+        py: Python<'py>,
+        ticket: &Ticket,
+        gradient: PyReadonlyArray2<f32>,
+    ) -> PyResult<Numbers<'py>> {
+        let (client, ticket, gradient) = (self.client.clone(), ticket.0.clone(), gradient.to_vec()?);
+        let receipt = self.worker.run(py, async move { client.backward(&ticket, &gradient).await })?;
+        Ok(receipt.map_err(raise)?.input_gradient.into_pyarray(py))
+    }
+
+    fn saved(&self, py: Python<'_>, part: &str) -> PyResult<Option<(Triple, Vec<String>)>> {
+        let (guest, part) = (self.guest.clone(), self.part(part)?);
+        let saved = self.worker.run(py, async move { guest.archive.saved(part).await })?;
+        let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
+        Ok(saved.map(|saved| (triple(saved.version), names(&saved.holders))))
+    }
+
+    /// The last saved weights, or the initial ones and no version.
+    fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, Option<Triple>)> {
+        let (guest, part, spec) = (self.guest.clone(), self.part(part)?, self.client.spec());
+        let snapshot = self.worker.run(py, async move { guest.archive.fetch(part).await })?;
+        let snapshot = snapshot.map_err(|error| Unavailable::new_err(error.to_string()))?;
+        let learner = match &snapshot {
+            Some(snapshot) => Learner::restore(spec, part, &snapshot.bytes).map_err(|why| {
+                Invalid::new_err(format!("{why}; check that this package is of the run's version"))
+            })?,
+            None => Learner::initial(spec, part),
+        };
+        Ok((learner.weights().to_vec().into_pyarray(py), snapshot.map(|snapshot| triple(snapshot.version))))
+    }
+
+    fn gate_width(&self, layer: usize) -> PyResult<usize> {
+        Ok(self.client.spec().gate_width(self.layer(layer)?))
+    }
+
+    /// For each of a layer's experts, its name and the gate's scores that add up to its own.
+    fn experts_in(&self, layer: usize) -> PyResult<Vec<(String, Vec<usize>)>> {
+        let spec = self.client.spec();
+        let experts = spec.experts_in(self.layer(layer)?).map(PartId);
+        Ok(experts.map(|expert| (spec.part_name(expert), spec.score_columns(expert))).collect())
+    }
+}
+
+impl Connection {
+    pub fn layer(&self, layer: usize) -> PyResult<usize> {
+        let layers = self.client.spec().layers;
+        (layer < layers)
+            .then_some(layer)
+            .ok_or(bad_value(format!("layer must be under {layers}, not {layer}")))
+    }
+
+    fn part(&self, name: &str) -> PyResult<PartId> {
+        let spec = self.client.spec();
+        spec.parse_part(name).ok_or_else(|| {
+            let (first, last) = (spec.part_name(PartId(0)), spec.part_name(PartId(spec.experts() - 1)));
+            bad_value(format!("there is no part {name:?}; this run's experts are {first:?} to {last:?}"))
+        })
+    }
+}

@@ -1,0 +1,78 @@
+//! A researcher's own parameters, kept in the trunk's shards.
+
+use std::ops::Range;
+
+use hivemesh_client::{Gradient, Ticket};
+use hivemesh_ids::PartId;
+use hivemesh_model::Feedback;
+use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
+use pyo3::prelude::*;
+
+use crate::connection::{Connection, Numbers};
+use crate::errors::bad_value;
+use crate::mixture::unless_all_failed;
+
+#[pyclass(module = "hivemesh._native")]
+pub struct Dense {
+    connection: Py<Connection>,
+    shards: Vec<Shard>,
+    values: Vec<f32>,
+}
+
+struct Shard {
+    part: PartId,
+    range: Range<usize>,
+    pulled: bool,
+    /// Of the pull that `values` came from, until a gradient spends it.
+    ticket: Option<Ticket>,
+    feedback: Feedback,
+}
+
+#[pymethods]
+impl Dense {
+    #[new]
+    fn new(connection: Py<Connection>) -> Self {
+        let spec = connection.get().client.spec().clone();
+        let mut end = 0;
+        let shard = |part| {
+            let range = end..end + spec.shard_len(part);
+            end = range.end;
+            Shard { part, range, pulled: false, ticket: None, feedback: Feedback::default() }
+        };
+        let shards = spec.shard_parts().map(shard).collect();
+        Self { connection, shards, values: vec![0.0; end] }
+    }
+
+    /// All the values, or `None` while some shard has never answered. One that fails later keeps its last.
+    fn pull<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Numbers<'py>>> {
+        let Connection { worker, client, .. } = self.connection.get();
+        let (client, calls) = (client.clone(), self.shards.iter().map(|shard| (shard.part, None)).collect());
+        let answers = worker.run(py, async move { client.forward_packed(calls).all().await })?;
+        for (shard, answer) in self.shards.iter_mut().zip(unless_all_failed(answers)?) {
+            if let Ok(answer) = answer
+                && let Ok(values) = answer.output.unpack_row(shard.range.len())
+            {
+                self.values[shard.range.clone()].copy_from_slice(&values);
+                (shard.pulled, shard.ticket) = (true, Some(answer.ticket));
+            }
+        }
+        Ok(self.shards.iter().all(|shard| shard.pulled).then(|| PyArray1::from_slice(py, &self.values)))
+    }
+
+    /// Sends a gradient that is a sum over `tokens`, and doesn't wait. A shard whose last pull failed is
+    /// skipped: the gradient is of weights that it no longer has a ticket for.
+    fn push(&mut self, py: Python<'_>, gradient: PyReadonlyArray1<f32>, tokens: u32) -> PyResult<()> {
+        let gradient = gradient.to_vec()?;
+        if gradient.len() != self.values.len() {
+            return Err(bad_value(format!("the gradient needs {} numbers", self.values.len())));
+        }
+        let call = |shard: &mut Shard| {
+            let ticket = shard.ticket.take()?;
+            shard.feedback.add(&gradient[shard.range.clone()], tokens);
+            shard.feedback.take().map(|(rows, tokens)| Gradient { ticket, rows, tokens })
+        };
+        let calls = py.detach(|| self.shards.iter_mut().filter_map(call).collect());
+        drop(self.connection.get().client.backward_packed(calls));
+        Ok(())
+    }
+}

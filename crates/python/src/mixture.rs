@@ -1,0 +1,187 @@
+//! One batch's trip to its experts and back. Each leg is begun and awaited apart, so that trips overlap.
+//!
+//! A token has `top_k` slots, and the slots of a batch are numbered token by token.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hivemesh_client::{CallError, Client, Gradient, Ticket};
+use hivemesh_ids::PartId;
+use hivemesh_model::Packed;
+use hivemesh_net::Class;
+use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
+use pyo3::prelude::*;
+
+use crate::connection::{Connection, Numbers};
+use crate::errors::{Unavailable, bad_value, raise};
+use crate::limits::{BACKLOG_MAX, BACKLOG_WAIT_MAX};
+use crate::worker::Pending;
+
+/// One result for each expert that was called.
+type Results<T> = Vec<Result<T, CallError>>;
+
+/// Rows on their way to the experts.
+#[pyclass(frozen, module = "hivemesh._native")]
+pub struct Dispatch {
+    connection: Py<Connection>,
+    first_expert: u32,
+    slots: usize,
+    /// The slots that each expert fills, in the order of its rows.
+    visits: Vec<Arc<[usize]>>,
+    answers: Pending<Results<(Vec<f32>, Ticket)>>,
+}
+
+/// The right to send the experts that answered their gradients.
+#[pyclass(frozen, module = "hivemesh._native")]
+pub struct Tickets {
+    connection: Py<Connection>,
+    slots: usize,
+    visits: Vec<(Arc<[usize]>, Ticket)>,
+}
+
+/// Gradients on their way to the experts.
+#[pyclass(frozen, module = "hivemesh._native")]
+pub struct Return {
+    tickets: Py<Tickets>,
+    receipts: Pending<Results<Vec<f32>>>,
+}
+
+#[pymethods]
+impl Dispatch {
+    #[new]
+    fn new(
+        py: Python<'_>,
+        connection: Py<Connection>,
+        layer: usize,
+        rows: PyReadonlyArray2<f32>,
+        scores: PyReadonlyArray2<f32>,
+    ) -> PyResult<Self> {
+        let Connection { worker, client, bits, .. } = connection.get();
+        let (spec, layer) = (client.spec(), connection.get().layer(layer)?);
+        let (rows, scores) = (rows.to_vec()?, scores.to_vec()?);
+        let (width, gate_width, top_k) = (spec.expert_width, spec.gate_width(layer), spec.top_k);
+        let tokens = rows.len() / width;
+        if (rows.len(), scores.len()) != (tokens * width, tokens * gate_width) {
+            return Err(bad_value(format!("each token needs {width} inputs and {gate_width} scores")));
+        }
+
+        let (chosen, calls) = py.detach(|| {
+            let routes = client.routes();
+            let mut chosen = BTreeMap::<PartId, Vec<usize>>::new();
+            for (token, scores) in scores.chunks(gate_width).enumerate() {
+                for (rank, expert) in routes.choose(layer, scores).into_iter().enumerate() {
+                    chosen.entry(expert).or_default().push(token * top_k + rank);
+                }
+            }
+            client
+                .count_visits(chosen.iter().map(|(expert, slots)| (*expert, slots.len())), routes.present());
+            let call = |(expert, slots): (&PartId, &Vec<usize>)| {
+                let input = gather(&rows, width, slots.iter().map(|slot| slot / top_k));
+                (*expert, Some(Packed::pack(&input, width, *bits)))
+            };
+            let calls: Vec<_> = chosen.iter().map(call).collect();
+            (chosen, calls)
+        });
+        if calls.is_empty() && tokens > 0 {
+            return Err(Unavailable::new_err(format!("no running node serves an expert of layer {layer}")));
+        }
+
+        let client = client.clone();
+        let answers = worker.begin(async move {
+            wait_for_room(&client).await;
+            let answers = client.forward_packed(calls).all().await.into_iter();
+            answers
+                .map(|answer| {
+                    answer.and_then(|it| Ok((client.unpack(Some(&it.output), &it.ticket)?, it.ticket)))
+                })
+                .collect()
+        });
+        let (first_expert, visits) =
+            (spec.experts_in(layer).start, chosen.into_values().map(Arc::from).collect());
+        Ok(Self { connection, first_expert, slots: tokens * top_k, visits, answers })
+    }
+
+    /// For each slot, its expert's place in the layer (-1 if none answered) and its output.
+    fn wait<'py>(&self, py: Python<'py>) -> PyResult<(Bound<'py, PyArray1<i64>>, Numbers<'py>, Tickets)> {
+        let width = self.connection.get().client.spec().expert_width;
+        let answers = unless_all_failed(self.answers.wait(py)?)?;
+        let (mut experts, mut outputs) = (vec![-1; self.slots], vec![0.0; self.slots * width]);
+        let mut visits = Vec::new();
+        for (slots, answer) in self.visits.iter().zip(answers) {
+            let Ok((rows, ticket)) = answer else { continue };
+            scatter(&rows, width, slots, &mut outputs);
+            slots.iter().for_each(|&slot| experts[slot] = i64::from(ticket.part.0 - self.first_expert));
+            visits.push((slots.clone(), ticket));
+        }
+        let tickets = Tickets { connection: self.connection.clone_ref(py), slots: self.slots, visits };
+        Ok((experts.into_pyarray(py), outputs.into_pyarray(py), tickets))
+    }
+}
+
+#[pymethods]
+impl Return {
+    /// `gradients` has a row for each slot.
+    #[new]
+    fn new(py: Python<'_>, tickets: Py<Tickets>, gradients: PyReadonlyArray2<f32>) -> PyResult<Self> {
+        let Tickets { connection, slots, visits } = tickets.get();
+        let Connection { worker, client, bits, .. } = connection.get();
+        let (width, gradients) = (client.spec().expert_width, gradients.to_vec()?);
+        if gradients.len() != slots * width {
+            return Err(bad_value(format!("the gradient needs {slots} rows of {width} numbers")));
+        }
+        let call = |(slots, ticket): &(Arc<[usize]>, Ticket)| {
+            let rows = Packed::pack(&gather(&gradients, width, slots.iter().copied()), width, *bits);
+            (Gradient { ticket: ticket.clone(), rows, tokens: 0 }, ticket.clone())
+        };
+        let (calls, spent): (Vec<_>, Vec<_>) = py.detach(|| visits.iter().map(call).unzip());
+        let client = client.clone();
+        let receipts = worker.begin(async move {
+            wait_for_room(&client).await;
+            let receipts = client.backward_packed(calls).all().await.into_iter().zip(spent);
+            receipts
+                .map(|(receipt, ticket)| client.unpack(receipt?.input_gradient.as_ref(), &ticket))
+                .collect()
+        });
+        Ok(Self { tickets, receipts })
+    }
+
+    /// The gradient of each slot's input (zero where the call failed), and how many slots' were taken.
+    fn wait<'py>(&self, py: Python<'py>) -> PyResult<(Numbers<'py>, usize)> {
+        let Tickets { connection, slots, visits } = self.tickets.get();
+        let width = connection.get().client.spec().expert_width;
+        let (mut gradients, mut taken) = (vec![0.0; slots * width], 0);
+        for ((slots, _), receipt) in visits.iter().zip(unless_all_failed(self.receipts.wait(py)?)?) {
+            let Ok(rows) = receipt else { continue };
+            scatter(&rows, width, slots, &mut gradients);
+            taken += slots.len();
+        }
+        Ok((gradients.into_pyarray(py), taken))
+    }
+}
+
+async fn wait_for_room(client: &Client) {
+    let room = async {
+        while let Some(excess) = client.net().backlog(Class::Call).checked_sub(BACKLOG_MAX) {
+            client.world().sleep(excess + BACKLOG_MAX / 10).await;
+        }
+    };
+    client.world().within(BACKLOG_WAIT_MAX, room).await;
+}
+
+/// A batch goes on without some experts, but a batch without any is worth an exception.
+pub fn unless_all_failed<T>(results: Results<T>) -> PyResult<Results<T>> {
+    match results.first() {
+        Some(Err(error)) if results.iter().all(Result::is_err) => Err(raise(error.clone())),
+        _ => Ok(results),
+    }
+}
+
+fn gather(all: &[f32], width: usize, rows: impl Iterator<Item = usize>) -> Vec<f32> {
+    rows.flat_map(|row| &all[row * width..][..width]).copied().collect()
+}
+
+fn scatter(rows: &[f32], width: usize, slots: &[usize], all: &mut [f32]) {
+    for (row, slot) in rows.chunks(width).zip(slots) {
+        all[slot * width..][..width].copy_from_slice(row);
+    }
+}

@@ -1,0 +1,155 @@
+"""A connection to a swarm, and calls to single experts."""
+
+from __future__ import annotations
+
+import json
+import math
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from . import _native
+from ._arrays import Numbers, as_rows
+from ._native import Ticket
+from .errors import Unavailable
+
+POLL_S = 0.1
+
+
+class Version(NamedTuple):
+    """Names one set of a part's weights for good. Versions compare as tuples, and never fall."""
+
+    generation: int
+    epoch: int
+    step: int
+
+
+class Answer(NamedTuple):
+    output: Numbers
+    version: Version
+    ticket: Ticket
+
+
+class Saved(NamedTuple):
+    version: Version
+    holders: list[str]
+    """The ids of the peers that have it on disk."""
+
+
+class ExpertWeights(NamedTuple):
+    """An expert computes `relu(x @ input.T) ** 2 @ output.T`."""
+
+    input: Numbers
+    output: Numbers
+    version: Version | None
+    """`None` for the initial weights of an expert that has never been saved."""
+
+
+@dataclass(frozen=True)
+class Run:
+    """What the organiser chose."""
+
+    name: str
+    seed: int
+    layers: int
+    grid: tuple[int, ...]
+    """The first axis is divided among the layers."""
+    expert_width: int
+    expert_hidden: int
+    top_k: int
+    dense_params: int | None
+    """Room for the trainers' own parameters; `None` if the trunk is Hivemesh's transformer."""
+
+
+def connect(invite: str, *, bits: Literal[4, 8, 32] = 8) -> Swarm:
+    """Joins a swarm as a client, which hosts nothing and keeps nothing on disk.
+
+    `bits` is the precision of each number sent to an expert and back. Use the result in a `with`
+    block, or close it. Raises `ConnectError` if nobody at the invite's addresses answers.
+    """
+    return Swarm(_native.Connection(invite, bits))
+
+
+class Swarm:
+    """A client of a swarm, made by `connect`. Any number of threads may use it at once.
+
+    Experts are named by their coordinates in the grid, as in `"3.0.15"`, and the trunk's shards as in
+    `"trunk.7"`. Forward and backward calls return or raise a `CallError` within 3 seconds.
+    """
+
+    def __init__(self, connection: _native.Connection) -> None:
+        self._connection = connection
+        name, config = connection.describe()
+        model = json.loads(config)
+        same = ("seed", "layers", "expert_width", "expert_hidden", "top_k", "dense_params")
+        self.run = Run(name=name, grid=tuple(model["grid"]), **{key: model[key] for key in same})
+
+    def __enter__(self) -> Swarm:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return (
+            f"<Swarm {self.run.name!r}: {math.prod(self.run.grid)} experts of width {self.run.expert_width}>"
+        )
+
+    def close(self) -> None:
+        """Calls that are waiting, and any made later, raise `Closed`."""
+        self._connection.close()
+
+    def experts(self, layer: int | None = None) -> list[str]:
+        """The names of all the experts, or of one layer's, in grid order."""
+        layers = range(self.run.layers) if layer is None else [layer]
+        return [name for layer in layers for name, _ in self._connection.experts_in(layer)]
+
+    def live_experts(self) -> list[str]:
+        """The experts that a gate may choose now. The list fills in the seconds after the first call."""
+        return self._connection.live_experts()
+
+    def wait_for_experts(self, experts: Iterable[str] | None = None, *, timeout_s: float = 30.0) -> None:
+        """Returns once these experts, or all, are live. Raises `Unavailable` if time runs out."""
+        wanted, deadline = set(self.experts() if experts is None else experts), time.monotonic() + timeout_s
+        while missing := wanted.difference(self.live_experts()):
+            if time.monotonic() >= deadline:
+                raise Unavailable(f"no running node serves {len(missing)} experts, such as {min(missing)}")
+            time.sleep(POLL_S)
+
+    def lookup(self, part: str) -> list[str]:
+        """The ids of the hosts that say they own the part, the newest claim first."""
+        return self._connection.lookup(part)
+
+    def forward(self, expert: str, rows: ArrayLike) -> Answer:
+        """Sends `rows`, of shape `[..., expert_width]`, through one expert."""
+        checked = as_rows(rows, self.run.expert_width, "the input")
+        output, version, ticket = self._connection.forward(expert, checked)
+        return Answer(output.reshape(np.shape(rows)), Version(*version), ticket)
+
+    def backward(self, ticket: Ticket, gradient: ArrayLike) -> Numbers:
+        """Gives an expert the gradient of its output to learn from, and returns the gradient of its input.
+
+        However often a ticket is used, at most one gradient is applied.
+        """
+        checked = as_rows(gradient, self.run.expert_width, "the gradient")
+        return self._connection.backward(ticket, checked).reshape(np.shape(gradient))
+
+    def saved(self, part: str) -> Saved | None:
+        """The last version that at least 3 peers have on disk, if there is one yet."""
+        saved = self._connection.saved(part)
+        return None if saved is None else Saved(Version(*saved[0]), saved[1])
+
+    def expert_weights(self, expert: str) -> ExpertWeights:
+        """Downloads an expert as it was last saved."""
+        if expert.startswith("trunk."):
+            raise ValueError(f"{expert} is a shard of the trunk, not an expert")
+        values, version = self._connection.weights(expert)
+        first, second = values.reshape(2, -1)
+        width = self.run.expert_width
+        return ExpertWeights(
+            first.reshape(-1, width), second.reshape(width, -1), version and Version(*version)
+        )

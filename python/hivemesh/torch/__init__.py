@@ -1,0 +1,7 @@
+"""PyTorch layers over a swarm. They need `pip install ".[torch]"`."""
+
+from .exported import ExportedModel, load_export
+from .moe import Pending, RemoteMoE, Visits
+from .shared import SharedParameters
+
+__all__ = ["ExportedModel", "Pending", "RemoteMoE", "SharedParameters", "Visits", "load_export"]

@@ -1,0 +1,171 @@
+"""A mixture of experts that other people's machines compute.
+
+In the shapes, `N` is tokens, `K` the experts that each visits, `W` their width and `G` the gate's.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import threading
+from dataclasses import dataclass
+from typing import Any
+
+import torch
+from torch import Tensor, nn
+from torch.autograd.function import once_differentiable
+
+from .. import _native
+from .._arrays import Numbers, as_rows
+from ..errors import Unavailable
+from ..swarm import Swarm
+
+# A gate that starts before it has heard of the experts would learn to shun the late ones.
+FIRST_WAIT_S = 10.0
+
+
+@dataclass
+class Visits:
+    """Counts of one token going to one expert."""
+
+    asked: int = 0
+    answered: int = 0
+    learned: int = 0
+    """Those whose gradient the expert took."""
+
+
+class RemoteMoE(nn.Module):
+    """Sends each token to the best `top_k` live experts of one layer, and mixes their outputs.
+
+    Its only parameters are the gate's. The experts learn on their hosts, from the gradients that
+    `backward` sends them. An expert that fails is left out and the others' weights are renormalised;
+    a `CallError` is raised only if all fail. Both passes release the GIL while they wait.
+
+    Args:
+        swarm: from `hivemesh.connect`. The width, the grid and `top_k` come from its run.
+        layer: which of the run's layers to use.
+    """
+
+    columns: Tensor
+
+    def __init__(self, swarm: Swarm, layer: int = 0) -> None:
+        super().__init__()
+        if not 0 <= layer < swarm.run.layers:
+            raise ValueError(f"this run has layers 0 to {swarm.run.layers - 1}, not {layer}")
+        self.swarm, self.layer, self.width = swarm, layer, swarm.run.expert_width
+        self.visits = Visits()
+        self.gate = nn.Linear(self.width, swarm._connection.gate_width(layer), bias=False)
+        # [experts, axes]: the gate's scores that add up to each expert's.
+        columns = [columns for _, columns in swarm._connection.experts_in(layer)]
+        self.register_buffer("columns", torch.tensor(columns), persistent=False)
+        self._waited = False
+
+    def forward(self, x: Tensor) -> Tensor:
+        """`[..., W]` to `[..., W]`, on the same device and of the same type."""
+        return self.submit(x).result()
+
+    def submit(self, x: Tensor) -> Pending:
+        """Sends `x` and returns at once, so that one thread can have several batches in flight.
+
+        Batches whose forward passes overlap also overlap in one `backward` through their summed losses.
+        """
+        if not isinstance(x, Tensor) or not x.is_floating_point():
+            found = x.dtype if isinstance(x, Tensor) else type(x).__name__
+            raise TypeError(f"the input must be a floating-point tensor, not {found}")
+        rows = as_rows(to_numpy(x), self.width, "the input")
+        scores = self.gate(x.reshape(-1, self.width))  # [N, G]
+        if not self._waited:
+            with contextlib.suppress(Unavailable):
+                self.swarm.wait_for_experts(self.swarm.experts(self.layer), timeout_s=FIRST_WAIT_S)
+            self._waited = True
+        checked = as_rows(to_numpy(scores), scores.shape[1], "the gate's output")
+        dispatch = _native.Dispatch(self.swarm._connection, self.layer, rows, checked)
+        return Pending(self, _Trip(dispatch, self.visits, self.swarm.run.top_k), x, scores)
+
+    def extra_repr(self) -> str:
+        return f"layer={self.layer}, experts={len(self.columns)}, top_k={self.swarm.run.top_k}"
+
+
+class Pending:
+    """A batch that is on its way to the experts."""
+
+    def __init__(self, moe: RemoteMoE, trip: _Trip, x: Tensor, scores: Tensor) -> None:
+        self._columns, self._trip, self._scores = moe.columns, trip, scores
+        self._received: tuple[Tensor, Tensor] | None = None
+        # The experts have weights to learn even if nothing before them has.
+        learner = torch.empty(0, requires_grad=True)
+        self._sent: Tensor = _Send.apply(x, learner, trip)
+
+    def result(self) -> Tensor:
+        """Waits for the experts, and returns what `RemoteMoE.forward` would have."""
+        experts, outputs = self._receive()  # [N, K], [N, K, W]
+        scores = self._scores.gather(1, self._columns[experts].flatten(1))  # [N, K·axes]
+        scores = scores.unflatten(1, (self._trip.top_k, -1)).sum(2)  # [N, K]
+        # A token with no answer at all gets even weights, on outputs that are zero.
+        weights = scores.masked_fill(experts < 0, torch.finfo(scores.dtype).min).softmax(1)
+        mixed: Tensor = (weights.unsqueeze(2) * outputs).sum(1)  # [N, W]
+        return mixed.reshape(self._sent.shape).to(self._sent.dtype)
+
+    def experts(self) -> Tensor:
+        """Waits, and returns `[..., K]`: places in `swarm.experts(layer)`, or -1 where a call failed."""
+        return self._receive()[0].reshape(*self._sent.shape[:-1], self._trip.top_k)
+
+    def _receive(self) -> tuple[Tensor, Tensor]:
+        if self._received is None:
+            self._received = _Receive.apply(self._sent, self._trip)
+        return self._received
+
+
+@dataclass
+class _Trip:
+    dispatch: _native.Dispatch
+    visits: Visits
+    top_k: int
+    tickets: _native.Tickets | None = None
+    returning: _native.Return | None = None
+
+
+_counting = threading.Lock()
+
+
+# Sending and receiving are two nodes of the graph, and going backward they swap jobs. Autograd runs later
+# nodes first, so it sends the gradients of all batches in flight before it waits for any.
+
+
+class _Send(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: Any, x: Tensor, _learner: Tensor, trip: _Trip) -> Tensor:
+        ctx.trip = trip
+        return x.new_zeros(()).expand(x.shape)
+
+    @staticmethod
+    @once_differentiable
+    def backward(ctx: Any, like: Tensor) -> tuple[Tensor, None, None]:
+        gradients, taken = ctx.trip.returning.wait()
+        with _counting:
+            ctx.trip.visits.learned += taken
+        by_slot = torch.from_numpy(gradients).view(*like.shape[:-1], ctx.trip.top_k, like.shape[-1])
+        return by_slot.sum(-2).to(like), None, None
+
+
+class _Receive(torch.autograd.Function):
+    @staticmethod
+    def forward(ctx: Any, sent: Tensor, trip: _Trip) -> tuple[Tensor, Tensor]:
+        ctx.trip, ctx.shape = trip, sent.shape
+        experts, outputs, trip.tickets = trip.dispatch.wait()
+        with _counting:
+            trip.visits.asked += len(experts)
+            trip.visits.answered += int((experts >= 0).sum())
+        by_token = torch.from_numpy(experts.reshape(-1, trip.top_k)).to(sent.device)  # [N, K]
+        ctx.mark_non_differentiable(by_token)
+        return by_token, torch.from_numpy(outputs.reshape(*by_token.shape, sent.shape[-1])).to(sent)
+
+    @staticmethod
+    @once_differentiable
+    def backward(ctx: Any, _experts: Tensor, gradient: Tensor) -> tuple[Tensor, None]:
+        rows = as_rows(to_numpy(gradient), ctx.shape[-1], "the gradient")
+        ctx.trip.returning = _native.Return(ctx.trip.tickets, rows)
+        return gradient.new_zeros(()).expand(ctx.shape), None
+
+
+def to_numpy(tensor: Tensor) -> Numbers:
+    return tensor.detach().to("cpu", torch.float32).numpy()

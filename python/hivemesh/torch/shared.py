@@ -1,0 +1,87 @@
+"""Training one's own parameters together with other trainers."""
+
+from __future__ import annotations
+
+import contextlib
+import time
+from collections.abc import Iterable
+
+import numpy as np
+import torch
+from torch import Tensor, nn
+
+from .. import _native
+from .._arrays import Numbers, as_rows
+from ..errors import CallError, Unavailable
+from ..swarm import POLL_S, Swarm
+from .moe import to_numpy
+
+
+class SharedParameters:
+    """Takes an optimizer's place: the swarm keeps the parameters, steps them and saves them.
+
+    The run must set `dense_params` to at least their number. The swarm holds what has been learned, as
+    an offset from the initial values, so **every trainer must build the same model from the same seed**:
+    call `torch.manual_seed(swarm.run.seed)` first. A trainer that starts late then picks up where the
+    others are.
+
+    Args:
+        swarm: from `hivemesh.connect`.
+        parameters: at their initial values, and in the same order on every trainer.
+        timeout_s: how long to try for the first download, before raising `Unavailable`.
+    """
+
+    def __init__(self, swarm: Swarm, parameters: Iterable[nn.Parameter], *, timeout_s: float = 30.0) -> None:
+        self._parameters = [parameter for parameter in parameters if parameter.requires_grad]
+        self._sizes = [parameter.numel() for parameter in self._parameters]
+        self._room = swarm.run.dense_params or 0
+        if not 0 < sum(self._sizes) <= self._room:
+            raise ValueError(
+                f"there are {sum(self._sizes)} parameters to share, and the run has room for {self._room}; "
+                "set dense_params under [model] in the run file"
+            )
+        self._initial = [
+            parameter.detach().to("cpu", torch.float32, copy=True) for parameter in self._parameters
+        ]
+        self._dense = _native.Dense(swarm._connection)
+        self._load(self._first_pull(timeout_s))
+
+    def step(self, tokens: int) -> None:
+        """Sends the gradients, clears them, and loads the swarm's newest parameters.
+
+        `tokens` is how many the loss was the mean of; it weighs this batch against other trainers'.
+        Takes one round trip. Raises a `CallError` only if no shard answers.
+        """
+        if tokens < 1:
+            raise ValueError(f"tokens must be at least 1, not {tokens}")
+        gradient = np.zeros(self._room, dtype=np.float32)
+        for parameter, place in zip(self._parameters, self._split(gradient), strict=True):
+            if parameter.grad is not None:
+                place.numpy()[:] = to_numpy(parameter.grad.to_dense()).ravel() * tokens
+            parameter.grad = None
+        self._dense.push(as_rows(gradient, self._room, "the gradient")[0], tokens)
+        self.pull()
+
+    def pull(self) -> None:
+        """Loads the swarm's newest parameters without sending anything."""
+        if (offsets := self._dense.pull()) is not None:
+            self._load(offsets)
+
+    def _first_pull(self, timeout_s: float) -> Numbers:
+        deadline = time.monotonic() + timeout_s
+        while time.monotonic() < deadline:
+            with contextlib.suppress(CallError):
+                if (offsets := self._dense.pull()) is not None:
+                    return offsets
+            time.sleep(POLL_S)
+        raise Unavailable("some of the shared parameters have no running owner; try again in a minute")
+
+    @torch.no_grad()
+    def _load(self, offsets: Numbers) -> None:
+        for parameter, initial, offset in zip(
+            self._parameters, self._initial, self._split(offsets), strict=True
+        ):
+            parameter.copy_(initial + offset.view_as(initial))
+
+    def _split(self, values: Numbers) -> list[Tensor]:
+        return list(torch.split(torch.from_numpy(values)[: sum(self._sizes)], self._sizes))

@@ -1,0 +1,126 @@
+"""`RemoteMoE` against the same experts computed here."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import torch
+from conftest import WIDTH, eventually, train_and_save
+
+import hivemesh
+from hivemesh.torch import RemoteMoE, Visits
+
+
+@pytest.fixture(autouse=True)
+def seed():
+    torch.manual_seed(1)
+
+
+def download(swarm, layer):
+    return [tuple(map(torch.from_numpy, swarm.expert_weights(name)[:2])) for name in swarm.experts(layer)]
+
+
+def local_mixture(moe, experts, x, chosen):
+    """Written without the package's help, for a slab of 2 x 3. `chosen` is `[..., 2]`."""
+    gate = moe.gate(x)
+    scores = (gate[..., :2, None] + gate[..., None, 2:]).flatten(-2).take_along_dim(chosen, -1)
+    outputs = torch.stack([(x @ first.T).relu().square() @ second.T for first, second in experts], -2)
+    return (scores.softmax(-1)[..., None] * outputs.take_along_dim(chosen[..., None], -2)).sum(-2)
+
+
+def error(found, expected):
+    return ((found - expected).norm() / expected.norm()).item()
+
+
+@pytest.mark.parametrize(("bits", "tolerance"), [(32, 1e-4), (8, 0.03), (4, 0.25)])
+def test_outputs_and_gradients_match_local_experts(local, layer, bits, tolerance):
+    with hivemesh.connect(local.invite, bits=bits) as swarm:
+        # Experts may start alike, which would hide a mix-up.
+        train_and_save(swarm, swarm.experts(layer))
+        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer)
+        x = torch.randn(3, 4, 5, WIDTH, requires_grad=True)
+        pending = moe.submit(x)
+        # As small as the gradient of a mean over a large batch.
+        upstream = 1e-7 * torch.randn_like(x)
+        results = []
+        for output in (pending.result(), local_mixture(moe, experts, x, pending.experts())):
+            results.append((output, *torch.autograd.grad(output, (x, moe.gate.weight), upstream)))
+        assert moe.visits == Visits(asked=120, answered=120, learned=120)
+        # The gate's gradient is a difference of young experts' outputs, smaller than 4 bits can resolve.
+        for found, expected in list(zip(*results, strict=True))[: 2 if bits == 4 else 3]:
+            assert found.shape == expected.shape and error(found, expected) < tolerance
+
+
+def test_each_token_goes_to_the_experts_that_its_gate_prefers(swarm):
+    moe = RemoteMoE(swarm).requires_grad_(False)
+    # Scores so far apart that no host's bias can outweigh them.
+    moe.gate.weight.copy_(1000 * torch.eye(5, WIDTH))
+    x = torch.zeros(2, WIDTH)
+    x[0, :5], x[1, :5] = torch.tensor([9, 0, 1, 3, 2]), torch.tensor([0, 1, 9, 0, 3])
+    assert moe.submit(x).experts().tolist() == [[1, 2], [3, 0]]
+
+
+@pytest.mark.parametrize("shape", [(WIDTH,), (1, WIDTH), (2, 1, 3, WIDTH), (0, WIDTH), (2, 0, WIDTH)])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])
+def test_any_leading_dimensions_and_float_type(swarm, shape, dtype):
+    device = "cuda" if torch.cuda.is_available() else "cpu"
+    moe = RemoteMoE(swarm).to(device, dtype)
+    x = torch.randn(shape, dtype=dtype, device=device, requires_grad=True)
+    output = moe(x)
+    output.sum().backward()
+    assert (output.shape, output.dtype, output.device) == (x.shape, dtype, x.device)
+    assert x.grad.shape == x.shape and x.grad.isfinite().all()
+    assert moe.visits.learned == 2 * x.numel() // WIDTH
+
+
+def test_experts_learn_even_if_nothing_local_does(swarm, layer):
+    moe = RemoteMoE(swarm, layer).requires_grad_(False)
+    x = torch.randn(WIDTH, 64).t()
+
+    def step():
+        loss = (moe(x) - 1).square().mean()
+        loss.backward()
+        return loss.item()
+
+    first = step()
+    eventually(lambda: step() < first / 2)
+
+
+def test_batches_in_flight_on_one_thread_get_their_own_answers(local, layer):
+    with hivemesh.connect(local.invite, bits=32) as swarm:
+        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer)
+        batches = [torch.randn(8 + index, WIDTH, requires_grad=True) for index in range(4)]
+        in_flight = [moe.submit(x) for x in batches]
+        for x, pending in zip(batches, in_flight, strict=True):
+            assert error(pending.result(), local_mixture(moe, experts, x, pending.experts())) < 1e-4
+        sum(pending.result().sum() for pending in in_flight).backward()
+        assert moe.visits.learned == 2 * (8 + 9 + 10 + 11) and all(x.grad.any() for x in batches)
+
+
+def test_many_threads_share_one_module(swarm):
+    moe = RemoteMoE(swarm)
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda _: moe(torch.randn(16, WIDTH)).sum().backward(), range(20)))
+    assert moe.visits == Visits(asked=640, answered=640, learned=640)
+
+
+def test_a_second_backward_is_refused(swarm):
+    loss = RemoteMoE(swarm)(torch.randn(4, WIDTH)).sum()
+    loss.backward(retain_graph=True)
+    with pytest.raises(hivemesh.Duplicate):
+        loss.backward()
+
+
+def test_bad_tensors_are_named(swarm):
+    moe = RemoteMoE(swarm)
+    with pytest.raises(ValueError, match=rf"shape \[\.\.\., {WIDTH}\], not \[{WIDTH}, 2\]"):
+        moe(torch.zeros(WIDTH, 2))
+    with pytest.raises(TypeError, match="torch.int64"):
+        moe(torch.zeros(2, WIDTH, dtype=torch.long))
+    with pytest.raises(TypeError, match="list"):
+        moe([0.0] * WIDTH)
+    with pytest.raises(ValueError, match="the input holds NaN"):
+        moe(torch.full((2, WIDTH), torch.nan))
+    with pytest.raises(ValueError, match="the gradient holds NaN"):
+        (moe(torch.randn(2, WIDTH)) * torch.inf).sum().backward()
+    with pytest.raises(ValueError, match="layers 0 to 9"):
+        RemoteMoE(swarm, 10)

@@ -1,0 +1,58 @@
+"""Several trainers, one model."""
+
+import re
+import subprocess
+import sys
+
+import pytest
+import torch
+from conftest import ROOT, eventually
+from torch import nn
+
+import hivemesh
+from hivemesh.torch import SharedParameters
+
+
+def trainer(swarm):
+    torch.manual_seed(swarm.run.seed)
+    model = nn.Linear(50, 50)
+    return model, SharedParameters(swarm, model.parameters())
+
+
+def test_two_trainers_each_teach_half_and_a_latecomer_knows_both(local):
+    def losses(model):
+        """Of the first half of the outputs, which should be 1, and of the second, which should be -1."""
+        first, second = model(torch.eye(50)).chunk(2, dim=1)
+        return (first - 1).square().mean(), (second + 1).square().mean()
+
+    with hivemesh.connect(local.invite) as one, hivemesh.connect(local.invite) as other:
+        trainers = [trainer(one), trainer(other)]
+        assert min(losses(trainers[0][0])) > 0.8
+
+        def step():
+            for half, (model, shared) in enumerate(trainers):
+                losses(model)[half].backward()
+                shared.step(tokens=50)
+            return max(losses(trainers[0][0])) < 0.1
+
+        eventually(step)
+    with hivemesh.connect(local.invite) as late:
+        assert max(losses(trainer(late)[0])) < 0.2
+
+
+def test_a_model_too_large_for_the_run_and_a_bad_gradient_are_named(swarm):
+    with pytest.raises(ValueError, match="10100 parameters to share, and the run has room for 3000"):
+        SharedParameters(swarm, nn.Linear(100, 100).parameters())
+    model, shared = trainer(swarm)
+    model.bias.grad = torch.full((50,), torch.nan)
+    with pytest.raises(ValueError, match="NaN"):
+        shared.step(tokens=1)
+
+
+def test_the_example_learns_and_is_short():
+    example = ROOT / "python/examples/language_model.py"
+    command = [sys.executable, example, ROOT / "LICENSE", "--steps", "300"]
+    output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
+    losses = [float(loss) for loss in re.findall(r"step \d+: ([\d.]+) bits", output)]
+    assert losses[0] > 7.5 and losses[-1] < 4
+    assert len(example.read_text().splitlines()) < 100
