@@ -1,0 +1,79 @@
+"""Every few seconds, starts a new process that has one address and must reach some experts."""
+
+import argparse
+import json
+import os
+import random
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from record import Record
+from verdict import JOIN_S
+
+EXPERTS = 8
+#: It goes on after the promise is broken, to show by how much.
+PATIENCE_S = 2 * JOIN_S
+
+
+def join_once(invite):
+    """Prints when each of some experts first answered. The imports count towards its time."""
+    import hivemesh
+    import numpy as np
+
+    end = time.time() + PATIENCE_S
+
+    def persist(action):
+        errors = []
+        while time.time() < end:
+            try:
+                return action(), errors
+            except hivemesh.Error as error:
+                errors.append(type(error).__name__)
+                time.sleep(0.2)
+        return None, errors
+
+    def reach(part):
+        answer, errors = persist(lambda: swarm.forward(part, np.ones((1, swarm.run.expert_width), np.float32)))
+        return {"part": part, "answered": answer and time.time(), "errors": errors[:8]}
+
+    swarm, errors = persist(lambda: hivemesh.connect(invite))
+    connected = time.time()
+    if swarm is None:
+        results = [{"part": None, "answered": None, "errors": errors[:8]}]
+    else:
+        parts = random.sample(swarm.experts(), min(EXPERTS, len(swarm.experts())))
+        results = [{**result, "connected": connected} for result in ThreadPoolExecutor(EXPERTS).map(reach, parts)]
+    print(json.dumps(results), flush=True)
+    os._exit(0)
+
+
+def probe(record, bootstrap, invite):
+    t0, command = time.time(), [sys.executable, __file__, "--once", invite]
+    try:
+        results = json.loads(subprocess.check_output(command, timeout=3 * PATIENCE_S))
+    except subprocess.SubprocessError as error:
+        results = [{"part": None, "answered": None, "errors": [type(error).__name__]}]
+    for result in results:
+        record.write("join", t0=t0, bootstrap=bootstrap, **result)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("doors", nargs="+", metavar="HOST=INVITE", help="invites that each hold only HOST's address")
+    parser.add_argument("--out", required=True, help="the record's folder")
+    parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--every-s", type=float, default=4)
+    options = parser.parse_args()
+    record, end = Record(options.out, "joiner", options.host), time.time() + options.seconds
+    record.note_stalls()
+    while time.time() < end - JOIN_S:
+        threading.Thread(target=probe, args=(record, *random.choice(options.doors).split("=", 1))).start()
+        time.sleep(options.every_s)
+
+
+if __name__ == "__main__":
+    join_once(sys.argv[2]) if sys.argv[1:2] == ["--once"] else main()

@@ -1,0 +1,78 @@
+"""Judges a black-box record. Exits with 0 if every promise held, 1 if one broke, and 3 if the record can't tell."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+
+import promises
+import record
+from timeline import Timeline
+from verdict import show
+
+#: Without each of these, a clean verdict would say nothing about its promise.
+MUST_BE_SEEN = {
+    "saved": [
+        "saves followed by a new owner",
+        "restored weights compared with the saved ones",
+        "copies on disks that came back empty",
+        "copies on disks that came back stale",
+        "exports",
+    ],
+    "versions": [
+        "changes of owner seen by a client",
+        "versions seen again by another client",
+        "downloads compared with an owner's answer",
+    ],
+    "deadline": ["forward calls that ended ok", "forward calls that ended TimedOut", "backward calls that ended ok"],
+    "gradients": [
+        "gradients sent again",
+        "gradients sent again after a change of owner",
+        "gradients first sent over 32 versions stale",
+    ],
+    "join": ["experts reached in time"],
+    "dead_records": ["lookups of a part whose former host was long dead"],
+    "progress": ["parts saved again after the last fault"],
+}
+#: The share of packets that homelinks may deliver late. It is homelinks' own limit.
+LATE_SHARE_MAX = 0.01
+
+
+def judge(events, slack_s=0.05):
+    timeline = Timeline(events, slack_s)
+    return {name: getattr(promises, name)(events, timeline) for name in MUST_BE_SEEN}
+
+
+def doubts(events, verdicts):
+    """Why a record with no violation would still not be a pass."""
+    for name, verdict in verdicts.items():
+        yield from (f"never happened: {what}" for what in MUST_BE_SEEN[name] if not verdict.seen[what])
+        yield from (what for what in verdict.seen if what.startswith("STARVED"))
+    for e in events["lag"]:
+        lag = e.get("lag", e)
+        if lag["late_packets"] + lag["overrun_packets"] > LATE_SHARE_MAX * lag["packets"]:
+            yield f"homelinks fell behind: {lag}"
+
+
+def main(arguments=None):
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folders", nargs="+", type=Path, help="searched for *.jsonl, and for an export made at the end")
+    parser.add_argument("--slack-s", type=float, default=0.05, help="the error in clocks and in the faults' times")
+    parser.add_argument("--examples", type=int, default=3)
+    options = parser.parse_args(arguments)
+    events = record.read(options.folders)
+    exports = (path for folder in options.folders for path in folder.rglob("versions.json"))
+    events["export"] = [{"versions": json.loads(path.read_text())} for path in exports]
+    verdicts = judge(events, options.slack_s)
+    clean = show(verdicts, options.examples)
+    load = max((status["load"] for status in events["status"]), default=0)
+    stall_s = max((stall["t"] - stall["t0"] for stall in events["stall"]), default=0)
+    print(f"machine: load at most {load:.0f}; a recorder stalled for at most {stall_s:.2f} s")
+    unsure = list(doubts(events, verdicts))
+    for doubt in unsure:
+        print("UNSURE:", doubt)
+    return 1 if not clean else 3 if unsure else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

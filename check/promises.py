@@ -1,0 +1,216 @@
+"""The five promises, read from what clients sent and got back."""
+
+from bisect import bisect_right
+from itertools import accumulate, pairwise
+from math import dist, hypot
+
+from timeline import answered, grouped, with_version
+from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, JOIN_S, STALENESS_MAX, Verdict
+
+#: Sums of 32-bit numbers in another order differ by less than this share.
+ROUNDING = 1e-4
+#: Two threads' calls can return in one order and be timed in the other, by up to this much besides stalls.
+THREAD_LAG_S = 0.1
+#: A gradient that was taken is in the weights within this time.
+APPLIED_WITHIN_S = 10
+#: Only these answers say that a gradient was not taken. After any other, it may have been.
+REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
+
+
+def same(a, b):
+    return dist(a["output"], b["output"]) <= ROUNDING * hypot(*a["output"])
+
+
+def epoch(event):
+    return event["version"][:-1]
+
+
+def highest_before(events):
+    """A function from a time to the event with the highest version among those that had ended by then."""
+    events = sorted(events, key=lambda event: event["t"])
+    times = [event["t"] for event in events]
+    highest = [None, *accumulate(events, lambda a, b: b if b["version"] > a["version"] else a)]
+    return lambda t: highest[bisect_right(times, t)]
+
+
+def saved(events, timeline):
+    verdict = Verdict()
+    saves = grouped(with_version(events["saved"] + events["download"]), "part")
+    shown = grouped(with_version(events["forward"] + events["download"]), "part")
+    for e in with_version(events["saved"]):
+        verdict.require(len(set(e["holders"])) >= COPIES, "a save has fewer than 3 holders", e)
+        verdict.require(set(e["holders"]) <= timeline.host_of.keys(), "a holder is no node of this swarm", e)
+    for e in answered(events["saved"] + events["download"]):
+        saves[e["part"]] += [] if e.get("version") else [{**e, "version": []}]
+    for part, reads in saves.items():
+        known = highest_before(reads)
+        for e in reads:
+            if before := known(e["t0"] - timeline.slack_s):
+                verdict.require(e["version"] >= before["version"], "the saved version fell", before, e)
+        outputs = {tuple(e["version"]): e for e in shown[part]}
+        # Step numbers go on from the version that was restored, so a lower one shows a loss.
+        for save in {tuple(epoch(e)): e for e in sorted(reads, key=lambda e: e["version"]) if e["version"]}.values():
+            later = [e for e in reads + shown[part] + timeline.claims[part] if epoch(e) > epoch(save)]
+            if not later:
+                continue
+            first, step = min(later, key=lambda e: e["version"][-1]), save["version"][-1]
+            verdict.seen["saves followed by a new owner"] += 1
+            verdict.require(first["version"][-1] >= step, "an owner started below a saved version", save, first)
+            restored = next((e for e in later if e["version"][-1] == step and "output" in e), None)
+            if restored and (original := outputs.get(tuple(save["version"]))):
+                verdict.seen["restored weights compared with the saved ones"] += 1
+                verdict.require(same(original, restored), "restored weights aren't the saved ones", original, restored)
+    wipes = [f for f in timeline.faults if f.get("disk") in ("empty", "stale")]
+    for wipe in wipes:
+        crash_t = max((a for a, _ in timeline.spells[wipe["host"], "down"] if a < wipe["t"]), default=0)
+        held = {e["part"]: e["holders"] for e in with_version(events["saved"]) if e["t"] < crash_t}
+        count = sum(wipe["host"] in map(timeline.host_of.get, holders) for holders in held.values())
+        verdict.seen[f"copies on disks that came back {wipe['disk']}"] += count
+    for export in events["export"]:
+        for part, reads in saves.items():
+            version, highest = export["versions"].get(part) or [], max(e["version"] for e in reads)
+            verdict.require(version >= highest, "the export lacks a saved version", part, version, highest)
+        verdict.seen["exports"] += 1
+    return verdict
+
+
+def versions(events, timeline):
+    verdict, forwards = Verdict(), with_version(events["forward"])
+    for (client, _), calls in grouped(forwards, "by", "part").items():
+        known = highest_before(calls)
+        verdict.seen["changes of owner seen by a client"] += len({tuple(epoch(e)) for e in calls}) - 1
+        for e in calls:
+            lag_s = THREAD_LAG_S + timeline.stalled_s(client, e["t0"], e["t"])
+            if before := known(max(e["t0"], e["t"] - lag_s)):
+                verdict.require(e["version"] >= before["version"], "a client saw a version fall", before, e)
+    first = {}
+    for e in forwards + with_version(events["download"]):
+        other = first.setdefault((e["part"], *e["version"]), e)
+        if other is not e:
+            verdict.seen["versions seen again by another client"] += other["by"] != e["by"]
+            verdict.seen["downloads compared with an owner's answer"] += other["op"] != e["op"]
+            verdict.require(same(other, e), "one version gave two outputs", other, e)
+    for downloads in grouped(with_version(events["download"]), "part").values():
+        for a, b in pairwise(sorted(downloads, key=lambda e: e["version"])):
+            verdict.require(a["version"] != b["version"] or a["hash"] == b["hash"], "one version has two hashes", a, b)
+    return verdict
+
+
+def deadline(events, timeline):
+    verdict, calls = Verdict(), events["forward"] + events["backward"]
+    for e in calls:
+        verdict.seen[f"{e['op']} calls that ended {e['outcome']}"] += 1
+        verdict.require(not e["outcome"].startswith("untyped"), "a call failed with no error of the client's", e)
+        late_s = e["t"] - e["t0"] - DEADLINE_S
+        if late_s > 0 and timeline.struck(e["host"], e["t0"], e["t"], ("paused",)):
+            verdict.seen["late calls excused: the caller was paused"] += 1
+        elif 0 < late_s <= timeline.stalled_s(e["by"], e["t0"], e["t"]):
+            verdict.seen["STARVED: late calls whose caller wasn't being run"] += 1
+        else:
+            verdict.require(late_s <= 0, "a call took over 3 s", e)
+    returned = {(e["by"], e["id"]) for e in calls}
+    for ask in events["ask"]:
+        if ask["op"] in ("forward", "backward") and (ask["by"], ask["id"]) not in returned:
+            killed = timeline.struck(ask["host"], ask["t"], ask["t"] + DEADLINE_S, ("down",))
+            verdict.require(killed or lost_its_tail(ask, events, timeline), "a call never returned", ask)
+    return verdict
+
+
+def lost_its_tail(ask, events, timeline):
+    """Whether the writer's file stops here because its machine lost power, and its unsynced lines with it."""
+    last_t = max(e["t"] for e in events["ask"] if e["by"] == ask["by"])
+    ended = any(e["by"] == ask["by"] for e in events["end"])
+    return not ended and last_t < ask["t"] + DEADLINE_S and timeline.struck(ask["host"], last_t, last_t + 60, ("down",))
+
+
+def gradients(events, timeline):
+    verdict = Verdict()
+    forwards, tickets = grouped(with_version(events["forward"]), "part"), grouped(events["backward"], "ticket")
+    known = {part: highest_before(calls) for part, calls in forwards.items()}
+    known_in = {}
+    for part, calls in forwards.items():
+        for name in {tuple(epoch(e)) for e in calls}:
+            known_in[part, name] = highest_before(e for e in calls if tuple(epoch(e)) == name)
+    for sends in tickets.values():
+        verdict.require(len(answered(sends)) <= 1, "one ticket's gradient was taken twice", *sends)
+        for index, e in enumerate(sends):
+            sent_t, taken = e["t0"] - timeline.slack_s, e["outcome"] == "ok"
+            verdict.seen["gradients sent again"] += index > 0
+            newest = known[e["part"]](sent_t) or e
+            verdict.seen["gradients sent again after a change of owner"] += index > 0 and epoch(newest) > epoch(e)
+            newest = known_in[e["part"], tuple(epoch(e))](sent_t) or e
+            stale = newest["version"][-1] - e["version"][-1] > STALENESS_MAX
+            verdict.seen["gradients first sent over 32 versions stale"] += stale and index == 0
+            verdict.require(not (stale and taken), "a gradient over 32 versions stale was taken", newest, e)
+    if not timeline.trained:
+        every_change_has_a_gradient(forwards, tickets, timeline.slack_s, verdict)
+    return verdict
+
+
+def every_change_has_a_gradient(forwards, tickets, slack_s, verdict):
+    """With no trainers, the weights show what was applied, whatever the owner answered: a ticket pays for one change."""
+    unspent = {}
+    for sends in tickets.values():
+        # A Duplicate says that the gradient had been taken before, so it can't be why the weights move now.
+        if takers := answered(sends) or [e for e in sends if e["outcome"] not in (*REFUSALS, "Duplicate")]:
+            window = max(e["t"] for e in takers) + APPLIED_WITHIN_S + slack_s, min(e["t0"] for e in sends) - slack_s
+            unspent.setdefault((sends[0]["part"], *epoch(sends[0])), []).append(window)
+    for part, calls in forwards.items():
+        for a, b in pairwise(sorted(calls, key=lambda e: (e["version"], e["t"]))):
+            if epoch(a) == epoch(b) and not same(a, b):
+                windows = unspent.get((part, *epoch(a)), [])
+                fitting = [(until, since) for until, since in windows if since <= b["t"] and a["t0"] <= until]
+                verdict.seen["changes of weights traced to a gradient"] += bool(fitting)
+                if verdict.require(fitting, "the weights moved with no new gradient", a, b):
+                    windows.remove(min(fitting))
+
+
+def join(events, timeline):
+    verdict = Verdict()
+    for e in events["join"]:
+        t0, t1 = e["t0"], e["t0"] + JOIN_S
+        if e["answered"] and e["answered"] <= t1:
+            verdict.checked += 1
+            verdict.seen["experts reached in time"] += 1
+        elif timeline.struck(e["bootstrap"], t0, t1) or timeline.struck(e["host"], t0, t1):
+            verdict.seen["misses excused: a fault on the bootstrap node or the joiner"] += 1
+        elif e["part"] and not timeline.owners_were_healthy(e["part"], t0, t1):
+            verdict.seen["misses excused: no owner, or a fault on it"] += 1
+        elif e["answered"] and e["answered"] - t1 <= timeline.stalled_s(e["by"], t0, t1):
+            verdict.seen["STARVED: late joins on a machine that wasn't running them"] += 1
+        else:
+            verdict.require(False, "a live expert wasn't reached in 10 s", e)
+    return verdict
+
+
+def dead_records(events, timeline):
+    verdict = Verdict()
+    returned = {}
+    for e in answered(events["lookup"]):
+        hosts = {timeline.host_of.get(name) for name in e["hosts"]}
+        returned.setdefault(e["part"], set()).update(hosts)
+        dead = {host for host in returned[e["part"]] if timeline.down_throughout(host, e["t0"] - DEAD_RECORD_S, e["t"])}
+        verdict.seen["lookups of a part whose former host was long dead"] += bool(dead)
+        verdict.require(None not in hosts, "a lookup returned no node of this swarm", e)
+        verdict.require(not dead & hosts, "a lookup returned a host dead for 30 s", e)
+    return verdict
+
+
+def progress(events, timeline):
+    """Refusing everything would keep most promises. Once the faults are over, all must work again."""
+    verdict, calm_t = Verdict(), max((fault["t"] for fault in timeline.faults), default=0)
+    for e in events["exit"]:
+        verdict.require(False, "a node exited by itself", e)
+    finished = {e["by"]: e for e in events["roll_call"]}
+    for e in events["begin"]:
+        verdict.require(e["by"] in finished or timeline.struck(e["host"], e["t"], calm_t, ("down",)), "a client died", e)
+    for e in finished.values():
+        verdict.require(not e["silent"], "experts don't answer at the end", e)
+    last_seen = {host: statuses[-1] for host, statuses in grouped(events["status"], "host").items()}
+    for status in last_seen.values():
+        verdict.require(status["t"] < calm_t or not status["troubles"], "a node is in trouble at the end", status["host"], status["troubles"])
+    for part, reads in grouped(with_version(events["saved"]), "part").items():
+        made = {tuple(claim["version"]) for claim in timeline.claims[part] if claim["t"] > calm_t}
+        before = max((e["version"] for e in reads if e["t"] < calm_t), default=[])
+        verdict.seen["parts saved again after the last fault"] += any(e["version"] > before and tuple(e["version"]) in made for e in reads)
+    return verdict

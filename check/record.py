@@ -1,0 +1,50 @@
+"""The black-box record: a folder of files with one JSON event a line, timed by the Unix clock."""
+
+import json
+import os
+import threading
+import time
+from collections import defaultdict
+from pathlib import Path
+
+#: A sleep that overruns by this much means that the machine, not the swarm, kept us waiting.
+STALL_S = 0.05
+
+
+class Record:
+    """One process's file. `host` names the machine or namespace, as the fault lines do."""
+
+    def __init__(self, folder, role, host):
+        Path(folder).mkdir(parents=True, exist_ok=True)
+        self.host, self.writer = host, f"{role}-{host}-{os.getpid()}-{int(time.time())}"
+        self.file = Path(folder, f"{self.writer}.jsonl").open("a", buffering=1)  # noqa: SIM115
+        self.lock = threading.Lock()
+
+    def write(self, ev, **fields):
+        line = json.dumps({"ev": ev, "by": self.writer, "host": self.host, "t": time.time(), **fields})
+        with self.lock:
+            self.file.write(line + "\n")
+
+    def note_stalls(self):
+        def watch():
+            while True:
+                due = time.time() + 0.02
+                time.sleep(0.02)
+                if time.time() - due > STALL_S:
+                    self.write("stall", t0=due)
+
+        threading.Thread(target=watch, daemon=True).start()
+
+
+def read(folders):
+    """The events of each kind, in time order."""
+    events = defaultdict(list)
+    for path in sorted(path for folder in folders for path in Path(folder).rglob("*.jsonl")):
+        # A power cut can leave half a line, or zeros, at the end of a file. Anywhere else that is an error.
+        for line in path.read_text().split("\n")[:-1]:
+            if line.strip("\0 "):
+                event = json.loads(line)
+                events[event["ev"]].append(event)
+    for kind in events.values():
+        kind.sort(key=lambda event: event["t"])
+    return events

@@ -1,0 +1,144 @@
+"""One client of a swarm, which writes down all that it asks and all that it is told."""
+
+import argparse
+import hashlib
+import itertools
+import os
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import hivemesh
+import numpy as np
+
+from record import Record
+from verdict import STALENESS_MAX
+
+#: Every client favours the first few experts, so that their versions move fast and are seen closely.
+HOT = 3
+HOLD_S = 60
+ROLL_CALL_S = 15
+
+
+def fingerprint(output):
+    """Six sums that change if any of the numbers does, and can be compared within a tolerance."""
+    mixer = np.random.default_rng(1).standard_normal((6, output.size))
+    return (mixer @ output.astype(np.float64).ravel()).tolist()
+
+
+class Recorder:
+    def __init__(self, swarm, record, options):
+        self.swarm, self.record, self.options = swarm, record, options
+        self.experts = swarm.experts()
+        self.rows = np.random.default_rng(0).standard_normal((2, swarm.run.expert_width)).astype(np.float32)
+        self.ids, self.newest, self.ending = itertools.count(), {}, threading.Event()
+
+    def ask(self, op, part, action, describe, **fields):
+        """Makes one call. It is written down before it begins, so that one which never returns is seen."""
+        fields |= {"op": op, "part": part, "id": next(self.ids)}
+        self.record.write("ask", **fields)
+        t0, result = time.time(), None
+        try:
+            result, outcome = action(), "ok"
+        except hivemesh.Error as error:
+            outcome = type(error).__name__
+        except BaseException as error:  # A panic in the client isn't an Exception.
+            outcome = f"untyped: {error!r}"
+        fields |= {"t0": t0, "t": time.time(), "outcome": outcome}
+        self.record.write(op, **fields, **(describe(result) if result is not None else {}))
+        return result, fields["id"]
+
+    def forward(self, part):
+        def describe(answer):
+            self.newest[part] = max(self.newest.get(part, answer.version), answer.version)
+            return {"version": answer.version, "output": fingerprint(answer.output)}
+
+        return self.ask("forward", part, lambda: self.swarm.forward(part, self.rows), describe)
+
+    def visit(self, part):
+        answer, name = self.forward(part)
+        if answer is None or random.random() > (0.7 if part in self.experts[:HOT] else self.options.backward_share):
+            return
+        gradient = np.random.default_rng().standard_normal(self.rows.shape).astype(np.float32) * 1e-4
+
+        def send():
+            fields = {"ticket": f"{self.record.writer}-{name}", "version": answer.version}
+            self.ask("backward", part, lambda: self.swarm.backward(answer.ticket, gradient), lambda _: {}, **fields)
+
+        def hold_until(moved):
+            end = time.time() + HOLD_S
+            while time.time() < end and not moved(self.newest[part]) and not self.ending.wait(0.1):
+                pass
+
+        story = random.choices(("once", "race", "resend", "failover", "late"), (4, 1, 2, 1, 2))[0]
+        if story == "race":
+            threading.Thread(target=send).start()
+        elif story == "late":
+            hold_until(lambda now: now > (*answer.version[:-1], answer.version[-1] + STALENESS_MAX))
+        send()
+        if story == "resend":
+            self.ending.wait(random.uniform(0, 25))
+            send()
+        elif story == "failover":
+            hold_until(lambda now: now[:-1] > answer.version[:-1])
+            send()
+
+    def lookup(self, part):
+        self.ask("lookup", part, lambda: self.swarm.lookup(part), lambda hosts: {"hosts": hosts})
+
+    def saved(self, part):
+        self.ask("saved", part, lambda: self.swarm.saved(part), lambda saved: saved._asdict())
+
+    def download(self, part):
+        def describe(saved):
+            output = np.maximum(self.rows @ saved.input.T, 0) ** 2 @ saved.output.T
+            digest = hashlib.sha256(saved.input.tobytes() + saved.output.tobytes()).hexdigest()[:16]
+            return {"version": saved.version, "output": fingerprint(output), "hash": digest}
+
+        self.ask("download", part, lambda: self.swarm.expert_weights(part), describe)
+
+    def answers_at_last(self, part):
+        end = time.time() + ROLL_CALL_S
+        while self.forward(part)[0] is None:
+            if time.time() > end:
+                return False
+            time.sleep(0.5)
+        return True
+
+    def run(self):
+        self.record.write("experts", names=self.experts)
+        shards = [f"trunk.{index}" for index in range(self.options.shards)]
+        actions = (self.visit, self.lookup, self.saved, self.download)
+        end, rate = time.time() + self.options.seconds, self.options.calls_per_s
+        while time.time() < end:
+            action = random.choices(actions, (12, 3, 3, 1))[0]
+            parts = self.experts + shards if action == self.saved else self.experts
+            part = random.choice(parts[:HOT] if random.random() < 0.25 else parts)
+            # Calls never wait for each other, so a slow swarm gets no less to do.
+            threading.Thread(target=action, args=(part,), daemon=True).start()
+            time.sleep(random.expovariate(rate))
+        self.ending.set()
+        with ThreadPoolExecutor(32) as pool:
+            answered = list(pool.map(self.answers_at_last, self.experts))
+        self.record.write("roll_call", silent=[part for part, ok in zip(self.experts, answered, strict=True) if not ok])
+        time.sleep(4)
+        self.record.write("end")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("invite")
+    parser.add_argument("--out", required=True, help="the record's folder")
+    parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
+    parser.add_argument("--seconds", type=float, default=300)
+    parser.add_argument("--calls-per-s", type=float, default=25)
+    parser.add_argument("--backward-share", type=float, default=0.1, help="for all but the hot experts")
+    parser.add_argument("--shards", type=int, default=4, help="how many trunk shards to ask about")
+    options = parser.parse_args()
+    record = Record(options.out, "client", options.host)
+    record.write("begin")
+    record.note_stalls()
+    Recorder(hivemesh.connect(options.invite, bits=32), record, options).run()
+    # A call that hangs is in the record, and mustn't keep the process alive.
+    os._exit(0)

@@ -1,0 +1,103 @@
+"""Runs the whole black-box check on one Linux machine, as root, and judges it."""
+
+import argparse
+import ipaddress
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+import judge
+import plan
+from record import Record
+from swarm import Links, Node
+
+HERE = Path(__file__).parent
+FORMING_S = 35
+WARM_UP_S = 15
+
+
+def parse():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--hivemesh", required=True, help="the program")
+    parser.add_argument("--homelinks", required=True, help="the program")
+    parser.add_argument("--out", required=True, type=Path, help="a new folder")
+    parser.add_argument("--data", help="text to train on; without it, only the recorders' gradients move the weights")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--nodes", type=int, default=20)
+    parser.add_argument("--trainers", type=int, default=10)
+    parser.add_argument("--clients", type=int, default=4)
+    parser.add_argument("--grid", default="[4,4,3]")
+    parser.add_argument("--nat-pct", default="0")
+    parser.add_argument("--prefix", default="check", help="of the namespaces")
+    parser.add_argument("--subnet", default="10.77.0.0/16")
+    options = parser.parse_args()
+    options.hosts = options.nodes + options.clients + 1
+    options.trainers *= bool(options.data)
+    return options
+
+
+def found(nodes, options):
+    address, run = ipaddress.ip_network(options.subnet)[1], options.out / "run"
+    command = [options.hivemesh, "init", run, "--json", "--address", str(address), "--set", f"grid={options.grid}"]
+    options.invite = json.loads(subprocess.check_output(command + ["--data", options.data] * bool(options.data)))["invite"]
+    nodes[0].start("--key", run)
+    for node in nodes[1:]:
+        time.sleep(0.2)
+        node.start(options.invite)
+    time.sleep(FORMING_S)
+
+
+def check(options, links, nodes, helpers, log):
+    ending = threading.Event()
+    for node in nodes:
+        threading.Thread(target=node.watch, args=(ending,), daemon=True).start()
+    found(nodes, options)
+
+    def start(index, script, *arguments):
+        common = ["--out", options.out / "record", "--host", f"host{index}", "--seconds", str(plan.LENGTH_S)]
+        environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        command = [*links.inside(index), sys.executable, HERE / script, *arguments, *common]
+        helpers.append(subprocess.Popen(command, env=environment))
+
+    clients = list(range(options.nodes, options.hosts - 1))
+    for index in clients:
+        start(index, "recorder.py", options.invite)
+    start(options.hosts - 1, "joiner.py", f"host0={options.invite}")
+    time.sleep(WARM_UP_S)
+    plan.Plan(nodes, clients, links, log, options).run()
+    for helper in helpers:
+        helper.wait()
+    export = [options.hivemesh, "export", options.out / "record" / "model", "--invite", nodes[0].invite()]
+    subprocess.run([*links.inside(options.hosts - 1), *export], check=False)
+    log.write("lag", **links.control("lag"))
+    ending.set()
+
+
+def main():
+    options = parse()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    (options.out / "logs").mkdir(parents=True)
+    shape = ["-n", options.hosts, "--seed", options.seed, "--subnet", options.subnet, "--nat-pct", options.nat_pct]
+    links = Links(options.homelinks, options.prefix, [*map(str, shape), "--threads", "2", "--realtime"])
+    log, helpers = Record(options.out / "record", "faults", "outside"), []
+    nodes = [Node(index, links, log, options) for index in range(options.nodes)]
+    try:
+        check(options, links, nodes, helpers, log)
+    finally:
+        for node in nodes:
+            process, node.process = node.process, None
+            helpers += [process] if process else []
+        for process in helpers:
+            process.kill()
+        links.process.terminate()
+        links.process.wait()
+    return judge.main([str(options.out / "record")])
+
+
+if __name__ == "__main__":
+    sys.exit(main())

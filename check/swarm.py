@@ -1,0 +1,119 @@
+"""Nodes in homelinks' namespaces, started by `init` and `join` alone, and what can be done to them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from contextlib import suppress
+
+import watch
+
+PORT = 7423
+SNAPSHOT_EVERY_S = 30
+
+
+class Links:
+    def __init__(self, program, prefix, arguments):
+        self.program, self.prefix = program, prefix
+        self.process = subprocess.Popen([program, "up", "--prefix", prefix, *arguments], stdout=subprocess.PIPE)
+        if not self.process.stdout.readline():
+            raise SystemExit("homelinks did not start")
+
+    def control(self, *words):
+        return json.loads(subprocess.check_output([self.program, "ctl", "--prefix", self.prefix, *map(str, words)]))
+
+    def inside(self, index):
+        return ["ip", "netns", "exec", f"{self.prefix}{index}"]
+
+
+class Node:
+    def __init__(self, index, links, record, options):
+        self.index, self.host, self.links, self.record = index, f"host{index}", links, record
+        self.hivemesh = [*links.inside(index), options.hivemesh]
+        self.folder, self.log = options.out / "nodes" / self.host, options.out / "logs" / f"{self.host}.log"
+        self.flags = [] if index < options.trainers else ["--host-only"]
+        self.process, self.status, self.snapshots, self.port = None, None, [], PORT
+        #: Held by whatever is acting on the node, so that two faults don't fight over it.
+        self.busy = threading.Lock()
+
+    def fault(self, kind, **fields):
+        self.record.write("fault", host=self.host, kind=kind, **fields)
+
+    def start(self, *arguments, disk="own"):
+        if disk == "stale":
+            shutil.rmtree(self.folder)
+            shutil.copytree(self.snapshots[-2:][0], self.folder)
+        elif disk == "empty":
+            # It keeps its key, as the others may then take it for the node that they knew.
+            key = (self.folder / "node.key").read_bytes()
+            shutil.rmtree(self.folder)
+            self.folder.mkdir()
+            (self.folder / "node.key").write_bytes(key)
+        self.links.control("restore", self.index)
+        command = [*self.hivemesh, "join", *arguments, "--dir", self.folder, "--port", str(self.port), *self.flags]
+        self.fault("up", disk=disk)
+        with self.log.open("a") as log:
+            print(f"--- {time.time():.1f}: starts with its {disk} disk", file=log, flush=True)
+            environment = {**os.environ, "HIVEMESH_NO_PORT_MAPPING": "1"}
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+
+    def kill(self, warning_s=0):
+        """A silent crash; with a warning, one in the middle of a handover."""
+        process, self.process, self.status = self.process, None, None
+        if warning_s:
+            self.fault("leaving")
+            process.terminate()
+            time.sleep(warning_s)
+        self.links.control("blackhole", self.index)
+        process.kill()
+        self.fault("down")
+        process.wait()
+
+    def pause(self, seconds):
+        self.fault("paused")
+        self.process.send_signal(signal.SIGSTOP)
+        time.sleep(seconds)
+        self.process.send_signal(signal.SIGCONT)
+        self.fault("resumed")
+
+    def blackhole(self, seconds):
+        self.fault("cut")
+        self.links.control("blackhole", self.index)
+        time.sleep(seconds)
+        self.links.control("restore", self.index)
+        self.fault("mended")
+
+    def invite(self, *arguments):
+        command = [*self.hivemesh, "invite", "--json", "--dir", self.folder, *arguments]
+        return json.loads(subprocess.check_output(command, timeout=10))["invite"]
+
+    def snapshot(self):
+        """A copy of the folder as it was at one instant, to come back with later."""
+        copy = self.folder.with_name(f"{self.host}.{time.time():.0f}")
+        self.process.send_signal(signal.SIGSTOP)
+        subprocess.run(["cp", "-a", self.folder, copy], check=True)
+        self.process.send_signal(signal.SIGCONT)
+        self.snapshots.append(copy)
+        if len(self.snapshots) > 2:
+            shutil.rmtree(self.snapshots.pop(0))
+
+    def watch(self, ending):
+        due = time.time() + 10 + self.index % SNAPSHOT_EVERY_S
+        while not ending.wait(watch.EVERY_S):
+            process = self.process
+            if process is None:
+                continue
+            if process.poll() is not None and process is self.process:
+                self.record.write("exit", host=self.host, code=process.returncode)
+                return
+            if status := watch.status(self.hivemesh, self.folder):
+                self.status = status
+                self.record.write("status", host=self.host, **status)
+            if time.time() > due and self.busy.acquire(blocking=False):
+                with suppress(subprocess.CalledProcessError):
+                    self.snapshot()
+                self.busy.release()
+                due = time.time() + SNAPSHOT_EVERY_S

@@ -1,0 +1,80 @@
+"""What was being done to each machine, and when, and what its node said of itself."""
+
+from collections import defaultdict
+from math import inf
+
+SPELLS = {
+    "down": ("up",),
+    "leaving": ("down",),
+    "paused": ("resumed", "down"),
+    "cut": ("mended",),
+}
+#: A status this long before or after a moment still speaks for it.
+STATUS_GAP_S = 5
+
+
+def grouped(events, *keys):
+    groups = defaultdict(list)
+    for event in events:
+        groups[event[keys[0]] if len(keys) == 1 else tuple(event[key] for key in keys)].append(event)
+    return groups
+
+
+def answered(events):
+    return [event for event in events if event["outcome"] == "ok"]
+
+
+def with_version(events):
+    return [event for event in answered(events) if event.get("version")]
+
+
+class Timeline:
+    """`slack_s` is how far apart two machines' clocks may be, plus how late a fault may have been written down."""
+
+    def __init__(self, events, slack_s):
+        self.slack_s, self.faults, self.stalls = slack_s, events["fault"], grouped(events["stall"], "by")
+        self.spells = defaultdict(list)
+        for host, faults in grouped(self.faults, "host").items():
+            for index, fault in enumerate(faults):
+                if ends := SPELLS.get(fault["kind"]):
+                    end = next((later["t"] for later in faults[index:] if later["kind"] in ends), inf)
+                    self.spells[host, fault["kind"]].append((fault["t"], end))
+        self.host_of = {status["id"]: status["host"] for status in events["status"]}
+        self.trained = any(status["trains"] for status in events["status"])
+        names = events["experts"][0]["names"] if events["experts"] else []
+        #: What owners said of each expert. `status` numbers the experts in grid order, and the shards after them.
+        self.claims = defaultdict(list)
+        for status in events["status"]:
+            for index, version, _ in status["parts"]:
+                part = names[index] if index < len(names) else f"trunk.{index - len(names)}"
+                self.claims[part].append({"part": part, "host": status["host"], "t": status["t"], "version": version})
+
+    def struck(self, host, t0, t1, kinds=tuple(SPELLS)):
+        spells = (spell for kind in kinds for spell in self.spells[host, kind])
+        return any(a - self.slack_s <= t1 and t0 <= b + self.slack_s for a, b in spells)
+
+    def down_throughout(self, host, t0, t1):
+        return any(a + self.slack_s <= t0 and t1 <= b - self.slack_s for a, b in self.spells[host, "down"])
+
+    def stalled_s(self, writer, t0, t1):
+        return sum(max(0, min(t1, stall["t"]) - max(t0, stall["t0"])) for stall in self.stalls[writer])
+
+    def steady_owner(self, part, t0, t1):
+        """The machine that owned the part from `t0` to `t1` with no fault on it, if there was one."""
+        claims = [claim for claim in self.claims[part] if claim["t"] <= t1 + STATUS_GAP_S]
+        epoch = max((claim["version"][:-1] for claim in claims), default=None)
+        claims = [claim for claim in claims if claim["version"][:-1] == epoch]
+        if claims and claims[0]["t"] <= t0 and t1 <= claims[-1]["t"] and not self.struck(claims[0]["host"], t0, t1):
+            return claims[0]["host"]
+        return None
+
+    def owners_were_healthy(self, part, t0, t1):
+        """Whether the part was owned throughout, handovers included, by machines with no fault on them."""
+        if self.steady_owner(part, t0, t1):
+            return True
+        near = [claim for claim in self.claims[part] if t0 - STATUS_GAP_S <= claim["t"] <= t1 + STATUS_GAP_S]
+        times = [claim["t"] for claim in near]
+        covered = bool(near) and times[0] <= t0 and t1 <= times[-1]
+        unbroken = all(b - a <= STATUS_GAP_S for a, b in zip(times, times[1:], strict=False))
+        # A new owner of a crashed node's part has its first claim after t0, and isn't covered.
+        return covered and unbroken and not any(self.struck(claim["host"], t0, t1) for claim in near)

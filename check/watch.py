@@ -1,0 +1,49 @@
+"""Writes down what `hivemesh status` says of a local node: its id, its parts and its councils.
+
+The judge needs this to tell which machine an id belongs to, and whether an expert had an owner.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import time
+
+from record import Record
+
+EVERY_S = 2
+
+
+def status(hivemesh, folder):
+    """A summary, or None if the node doesn't answer. `hivemesh` is the command, as a list."""
+    t0 = time.time()
+    try:
+        command = [*hivemesh, "status", "--json", "--dir", str(folder)]
+        told = json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL, timeout=EVERY_S))
+    except subprocess.SubprocessError:
+        return None
+    summary = {"t0": t0, "id": told["id"], "troubles": told["troubles"], "memory_bytes": told["memory_bytes"]}
+    node = told["node"] or {"host": {"parts": []}, "custody": {"seats": []}, "train": None}
+    seats = node["custody"]["seats"]
+    return summary | {
+        "parts": [[p["part"], [p["version"][key] for key in ("generation", "epoch", "step")], p["serving"]] for p in node["host"]["parts"]],
+        "leads": [seat["council"] for seat in seats if seat["leads"]],
+        "votes": [seat["council"] for seat in seats if seat["votes"]],
+        "trains": node["train"] is not None,
+        "load": os.getloadavg()[0],
+    }
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("dir", help="the node's folder")
+    parser.add_argument("--hivemesh", default="hivemesh", help="the program")
+    parser.add_argument("--out", required=True, help="the record's folder")
+    parser.add_argument("--host", required=True, help="this node's name in the fault lines")
+    parser.add_argument("--seconds", type=float, default=300)
+    options = parser.parse_args()
+    record, end = Record(options.out, "watch", options.host), time.time() + options.seconds
+    while time.time() < end:
+        if summary := status([options.hivemesh], options.dir):
+            record.write("status", **summary)
+        time.sleep(EVERY_S)
