@@ -1,6 +1,5 @@
 """The five promises, read from a lab history."""
 
-from bisect import bisect_right
 from collections import Counter, defaultdict
 from math import inf
 
@@ -8,6 +7,8 @@ from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, GIVE_UP_S, JOIN_S, STALEN
 
 #: A process dies a moment before the lab writes that down.
 KILL_LAG_S = 0.1
+#: Faults that last but keep nobody from answering, and so excuse no missed join.
+HARMLESS = ("clock", "bad_gradients")
 
 
 def grouped(events, key):
@@ -58,8 +59,14 @@ class Faults:
     def stopped(self, node, t0, t1):
         return any(a - KILL_LAG_S <= t1 and t0 <= b for a, b in self.down[node] + self.paused[node])
 
+    def crashed(self, node, t0, t1):
+        return any(t0 <= down_t <= t1 for down_t, _ in self.down[node])
+
+    def hindered(self, node, t0, t1):
+        return any(f["t"] <= t1 and t0 <= f["until"] for f in self.of[node] if "until" in f and f["kind"] not in HARMLESS)
+
     def lost_copy(self, node, stored_t, t):
-        wiped = any(f["kind"].startswith("disk_") and stored_t <= f["t"] <= t for f in self.of[node])
+        wiped = any(f["kind"] in ("disk_lost", "disk_stale", "disk_corrupt") and stored_t <= f["t"] <= t for f in self.of[node])
         return wiped or any(a + GIVE_UP_S <= t <= b for a, b in self.down[node])
 
 
@@ -158,43 +165,33 @@ def gradients(events, lineage):
 
 
 def join(events, faults):
-    verdict = Verdict()
-    owners = grouped(in_time_order(events["own"]), "part")
-    # The lab rewrites a miss as excused; the excuse is checked against the fault lines.
-    excused = {(e["part"], e["t0"]) for e in events["join"] if e["outcome"] == "excused"}
+    verdict, owners = Verdict(), grouped(in_time_order(events["own"]), "part")
     for e in events["join"]:
+        t0, t1, owns = e["t0"], e["t0"] + JOIN_S, owners.get(e["part"])
         verdict.seen[f"joins that ended {e['outcome']}"] += 1
         if e["outcome"] == "ok":
-            verdict.require(e["t1"] - e["t0"] <= JOIN_S, "a join took over 10 s", e)
-        elif e["outcome"] == "excused" or (e["part"], e["t0"]) not in excused:
-            t0, t1 = e["t0"], e["t0"] + JOIN_S
-            owns = owners.get(e["part"])
-            if not owns:
-                verdict.seen["misses of experts with no history, which can't be judged"] += 1
-                continue
-            times = [own["t"] for own in owns]
-            first = bisect_right(times, t0) - 1
-            nodes = {own["node"] for own in owns[max(first, 0) : bisect_right(times, t1)]}
-            struck = first < 0 or any(
-                faults.stopped(node, t0, t1) or acted_on(faults.of[node], t0, t1)
-                for node in nodes | {e["bootstrap"], e.get("node")} - {None}
-                if node != e.get("node") or acted_on(faults.of[node], t0, t1)
-            )
-            # An owner that came back but hasn't taken the part up again is not a running owner.
-            ownerless = first >= 0 and faults.stopped(owns[first]["node"], times[first], t0)
-            verdict.require(struck or ownerless, "a join failed with no excuse", e)
+            verdict.require(e["t1"] <= t1, "a join took over 10 s", e)
+        elif owns is None:
+            verdict.seen["misses of experts with no history"] += 1
+            verdict.require(e["outcome"] == "excused", "a join failed with no excuse", e)
+        else:
+            # The lab's own excuse is not taken on trust.
+            before = [own for own in owns if own["t"] <= t0]
+            # An owner that crashed and came back is no owner until it has taken the part up again.
+            ownerless = not before or faults.crashed(before[-1]["node"], before[-1]["t"], t0)
+            nodes = {own["node"] for own in before[-1:] + [own for own in owns if t0 < own["t"] <= t1]}
+            struck = any(faults.stopped(node, t0, t1) for node in nodes | {e["bootstrap"]})
+            hindered = any(faults.hindered(node, t0, t1) for node in nodes | {e["bootstrap"], e.get("node")})
+            verdict.require(ownerless or struck or hindered, "a join failed with no excuse", e)
     return verdict
 
 
-def acted_on(faults, t0, t1):
-    return any(f["t"] <= t1 and t0 <= f["t"] + (f["for_s"] or inf) for f in faults if "for_s" in f and f["kind"] != "clock")
-
-
 def dead_records(events, faults):
-    verdict = Verdict()
+    verdict, hosts = Verdict(), {e["node"] for e in events["own"]}
+    crashes = [(node, *spell) for node, spells in faults.down.items() for spell in spells]
     for e in events["lookup"]:
-        dead = {n for n, spells in faults.down.items() for a, b in spells if a + DEAD_RECORD_S <= e["t0"] and e["t1"] < b}
-        verdict.seen["lookups while some node was long dead"] += bool(dead)
+        dead = {node for node, down_t, up_t in crashes if down_t + DEAD_RECORD_S <= e["t0"] and e["t1"] < up_t}
+        verdict.seen["lookups while a former owner was long dead"] += bool(dead & hosts)
         verdict.require(not dead & set(e["hosts"]), "a lookup returned a host dead for 30 s", e)
     return verdict
 

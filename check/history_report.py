@@ -12,7 +12,9 @@ from history_promises import Faults, grouped, in_time_order
 from verdict import Verdict
 
 SAMPLE_GAP_S = 20
-#: Histograms round to a bucket, and counters are read a few seconds before the last line is written.
+#: A killed process loses this much of its counters.
+COUNTER_LAG_S = 5
+#: Histograms round to a bucket.
 ROUNDING = 0.05
 
 
@@ -61,15 +63,19 @@ def judge(report, events, verdicts):
     agrees = isclose(mean, report["useful_tokens_per_s"], rel_tol=ROUNDING)
     verdict.require(agrees, "useful_tokens_per_s isn't the mean of useful_tokens", mean)
 
-    end_t = samples[-1][0]
-    calls = [e for e in events["call"] if 0 <= e["t0"] and e["t1"] <= end_t]
+    faults, end_t = Faults(events), samples[-1][0]
+
+    def counted(node, t):
+        return 0 <= t <= end_t - 1 and not faults.crashed(node, t, t + COUNTER_LAG_S)
+
+    calls = [e for e in events["call"] if 0 <= e["t0"] and counted(e["node"], e["t1"])]
+    steps = [e for e in events["step"] if counted(e["node"], e["t"])]
     for outcome, count in Counter(e["outcome"] for e in calls).items():
         at_least(f"calls.{outcome}", report["calls"].get(outcome), count)
-    faults = Faults(events)
     spans = {
         "call_s": [e["t1"] - e["t0"] for e in calls if not faults.stopped(e["node"], e["t0"], e["t1"])],
         "join_s": [e["t1"] - e["t0"] for e in events["join"] if e["outcome"] == "ok"],
-        "staleness": [s["parent"][-1] - version[-1] for s in events["step"] for _, version in s["gradients"]],
+        "staleness": [s["parent"][-1] - version[-1] for s in steps for _, version in s["gradients"]],
         "failover_s": failovers_s(events),
         "unsaved_age_s": unsaved_ages_s(events),
     }

@@ -49,9 +49,8 @@ def doubts(events, verdicts):
         yield from (f"never happened: {what}" for what in MUST_BE_SEEN[name] if not verdict.seen[what])
         yield from (what for what in verdict.seen if what.startswith("STARVED"))
     for e in events["lag"]:
-        lag = e.get("lag", e)
-        if lag["late_packets"] + lag["overrun_packets"] > LATE_SHARE_MAX * lag["packets"]:
-            yield f"homelinks fell behind: {lag}"
+        if e["late_packets"] + e["overrun_packets"] > LATE_SHARE_MAX * e["delivered_packets"]:
+            yield f"homelinks fell behind: {e}"
 
 
 def main(arguments=None):

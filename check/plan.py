@@ -4,10 +4,11 @@ At most two nodes have stale or empty disks at a time, which is the bound that t
 """
 
 import random
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import record
 
@@ -53,12 +54,16 @@ class Plan:
         leader = self.those(lambda status: 0 in status["leads"])[0]
         return [leader] + [node for node in self.those(lambda status: 0 in status["votes"]) if node is not leader]
 
+    def fresh_invite(self):
+        for node in self.those(lambda status: status["parts"]):
+            with suppress(subprocess.SubprocessError):
+                return node.invite()
+        raise RuntimeError("no node gives an invite")
+
     def crash(self, nodes, away_s, disks=()):
         """The first nodes come back with `disks`, the rest with their own. Only an empty one is given an invite."""
         with claimed(nodes):
-            invite = self.options.invite
-            if "empty" in disks:
-                invite = next(node for node in self.voters()[::-1] if node not in nodes and not node.busy.locked()).invite()
+            invite = self.fresh_invite()
             together(lambda node: node.kill(), nodes)
 
             def come_back(node):

@@ -33,13 +33,27 @@ def highest_before(events):
     return lambda t: highest[bisect_right(times, t)]
 
 
+def three_holders(events, timeline, verdict):
+    """The list names those that have a copy now, so it may be short only by as many as were struck since the save."""
+    for (part, _), reads in grouped([{**e, "key": tuple(e["version"])} for e in with_version(events["saved"])], "part", "key").items():
+        older = [e["t0"] for e in timeline.saves[part] if e["version"] < reads[0]["version"]]
+        since_t, named = max(older, default=0), set()
+        for e in reads:
+            hosts = {timeline.host_of.get(name) for name in e["holders"]}
+            verdict.require(None not in hosts, "a holder is no node of this swarm", e)
+            named |= hosts
+            # If we never saw the full list, we can't tell which of those that were struck were on it.
+            suspects = named if len(named) >= COPIES else timeline.host_of.values()
+            gone = {host for host in suspects if len(hosts) < COPIES and timeline.struck(host, since_t, e["t"])}
+            verdict.seen["saves with under 3 holders left"] += len(hosts) < COPIES
+            verdict.require(len(hosts | gone) >= COPIES, "a save has fewer than 3 holders", e)
+
+
 def saved(events, timeline):
     verdict = Verdict()
     saves = grouped(with_version(events["saved"] + events["download"]), "part")
     shown = grouped(with_version(events["forward"] + events["download"]), "part")
-    for e in with_version(events["saved"]):
-        verdict.require(len(set(e["holders"])) >= COPIES, "a save has fewer than 3 holders", e)
-        verdict.require(set(e["holders"]) <= timeline.host_of.keys(), "a holder is no node of this swarm", e)
+    three_holders(events, timeline, verdict)
     for e in answered(events["saved"] + events["download"]):
         saves[e["part"]] += [] if e.get("version") else [{**e, "version": []}]
     for part, reads in saves.items():
@@ -100,7 +114,6 @@ def deadline(events, timeline):
     verdict, calls = Verdict(), events["forward"] + events["backward"]
     for e in calls:
         verdict.seen[f"{e['op']} calls that ended {e['outcome']}"] += 1
-        verdict.require(not e["outcome"].startswith("untyped"), "a call failed with no error of the client's", e)
         late_s = e["t"] - e["t0"] - DEADLINE_S
         if late_s > 0 and timeline.struck(e["host"], e["t0"], e["t"], ("paused",)):
             verdict.seen["late calls excused: the caller was paused"] += 1
@@ -108,6 +121,8 @@ def deadline(events, timeline):
             verdict.seen["STARVED: late calls whose caller wasn't being run"] += 1
         else:
             verdict.require(late_s <= 0, "a call took over 3 s", e)
+    for e in calls + events["lookup"] + events["saved"] + events["download"]:
+        verdict.require(not e["outcome"].startswith("untyped"), "a call failed with no error of the client's", e)
     returned = {(e["by"], e["id"]) for e in calls}
     for ask in events["ask"]:
         if ask["op"] in ("forward", "backward") and (ask["by"], ask["id"]) not in returned:

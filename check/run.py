@@ -69,10 +69,11 @@ def check(options, links, nodes, helpers, log):
         start(index, "recorder.py", options.invite)
     start(options.hosts - 1, "joiner.py", f"host0={options.invite}")
     time.sleep(WARM_UP_S)
-    plan.Plan(nodes, clients, links, log, options).run()
+    faults = plan.Plan(nodes, clients, links, log, options)
+    faults.run()
     for helper in helpers:
         helper.wait()
-    export = [options.hivemesh, "export", options.out / "record" / "model", "--invite", nodes[0].invite()]
+    export = [options.hivemesh, "export", options.out / "record" / "model", "--invite", faults.fresh_invite()]
     subprocess.run([*links.inside(options.hosts - 1), *export], check=False)
     log.write("lag", **links.control("lag"))
     ending.set()

@@ -88,7 +88,7 @@ class Node:
 
     def invite(self, *arguments):
         command = [*self.hivemesh, "invite", "--json", "--dir", self.folder, *arguments]
-        return json.loads(subprocess.check_output(command, timeout=10))["invite"]
+        return json.loads(subprocess.check_output(command, timeout=3))["invite"]
 
     def snapshot(self):
         """A copy of the folder as it was at one instant, to come back with later."""

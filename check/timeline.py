@@ -40,6 +40,7 @@ class Timeline:
                     end = next((later["t"] for later in faults[index:] if later["kind"] in ends), inf)
                     self.spells[host, fault["kind"]].append((fault["t"], end))
         self.host_of = {status["id"]: status["host"] for status in events["status"]}
+        self.saves = grouped(with_version(events["saved"]), "part")
         self.trained = any(status["trains"] for status in events["status"])
         names = events["experts"][0]["names"] if events["experts"] else []
         #: What owners said of each expert. `status` numbers the experts in grid order, and the shards after them.

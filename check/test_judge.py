@@ -1,0 +1,167 @@
+"""Plants each kind of violation in a clean black-box record, and sees the judge name it."""
+
+import unittest
+from collections import defaultdict
+
+import judge
+
+PART, OUTPUT, OTHER = "0.0", [1.0, 2.0], [1.0, 2.1]
+
+
+class Planted(unittest.TestCase):
+    def add(self, ev, t, host="client", **fields):
+        event = {"ev": ev, "t": t, "host": host, "by": host, **fields}
+        self.events[ev].append(event)
+        return event
+
+    def call(self, op, t, outcome="ok", took_s=0.5, **fields):
+        fields |= {"op": op, "part": PART, "id": len(self.events["ask"])}
+        self.add("ask", t, **fields)
+        return self.add(op, t + took_s, t0=t, outcome=outcome, **fields)
+
+    def forward(self, t, version, output=OUTPUT, **fields):
+        return self.call("forward", t, version=version, output=output, **fields)
+
+    def backward(self, t, ticket, version, outcome="ok"):
+        return self.call("backward", t, outcome, ticket=ticket, version=version)
+
+    def join(self, t0, answered, bootstrap="c"):
+        self.add("join", t0 + 20, t0=t0, part=PART, bootstrap=bootstrap, answered=answered)
+
+    def setUp(self):
+        """Owner `a` saves step 5 and dies at 20 s. From 30 s on, `b` owns the expert."""
+        self.events = defaultdict(list)
+        self.add("experts", 0, names=[PART])
+        for t in range(0, 120, 2):
+            owned = {"a": [[0, [0, 1, 5], True]] * (t < 20), "b": [[0, [0, 2, 5], True]] * (t >= 30)}
+            for host in "abcd"[t >= 20 :]:
+                self.add("status", t, host, id=host.upper(), parts=owned.get(host, []), trains=False, troubles=[])
+        self.add("fault", 20, "a", kind="down")
+        self.add("begin", 0)
+        self.roll_call = self.add("roll_call", 120, silent=[])
+        self.forward(1, [0, 1, 4], OTHER)
+        self.backward(2, "first", [0, 1, 4])
+        self.forward(5, [0, 1, 5])
+        self.call("lookup", 6, hosts=["A"])
+        self.save = self.call("saved", 10, version=[0, 1, 5], holders=["A", "B", "C"])
+        self.call("download", 11, version=[0, 1, 5], output=OUTPUT, hash="five")
+        self.restored = self.forward(35, [0, 2, 5])
+        self.backward(36, "first", [0, 1, 4], "Moved")
+        self.join(50, 53)
+
+    def finds(self, *expected):
+        for kind in self.events.values():
+            kind.sort(key=lambda event: event["t"])
+        self.verdicts = judge.judge(self.events)
+        found = {f"{name}: {complaint}" for name, v in self.verdicts.items() for complaint in v.complaints()}
+        self.assertEqual(found, set(expected))
+
+    def doubts(self):
+        return "\n".join(judge.doubts(self.events, self.verdicts))
+
+    def test_a_clean_but_thin_record_is_no_pass(self):
+        self.finds()
+        self.assertIn("never happened: gradients first sent over 32 versions stale", self.doubts())
+
+    def test_two_holders(self):
+        self.save["holders"] = ["A", "B", "B"]
+        self.finds("saved: a save has fewer than 3 holders")
+
+    def test_only_a_holder_that_was_struck_may_be_missing(self):
+        self.call("saved", 25, version=[0, 1, 5], holders=["B", "C"])
+        self.finds()
+        self.call("saved", 26, version=[0, 1, 5], holders=["A", "B"])
+        self.finds("saved: a save has fewer than 3 holders")
+
+    def test_a_save_is_forgotten(self):
+        self.call("saved", 40, version=[0, 1, 3], holders=["B", "C", "D"])
+        self.finds("saved: the saved version fell")
+
+    def test_every_save_is_forgotten(self):
+        self.call("saved", 40)
+        self.finds("saved: the saved version fell")
+
+    def test_an_owner_starts_from_an_older_save(self):
+        self.restored["version"] = [0, 2, 4]
+        self.finds("saved: an owner started below a saved version")
+
+    def test_an_owner_starts_from_other_weights(self):
+        self.restored["output"] = OTHER
+        self.finds("saved: restored weights aren't the saved ones")
+
+    def test_the_export_is_behind(self):
+        self.add("export", 130, versions={PART: [0, 1, 4]})
+        self.finds("saved: the export lacks a saved version")
+
+    def test_a_version_falls(self):
+        self.forward(40, [0, 1, 5])
+        self.finds("versions: a client saw a version fall")
+
+    def test_a_slow_call_returns_an_older_version(self):
+        self.forward(34, [0, 1, 5], took_s=2.5)
+        self.finds("versions: a client saw a version fall")
+
+    def test_one_version_gives_two_outputs(self):
+        self.call("download", 7, version=[0, 1, 4], output=OUTPUT, hash="four")
+        self.finds("versions: one version gave two outputs")
+
+    def test_one_version_has_two_hashes(self):
+        self.call("download", 12, version=[0, 1, 5], output=OUTPUT, hash="other")
+        self.finds("versions: one version has two hashes")
+
+    def test_a_slow_call(self):
+        self.call("forward", 40, "TimedOut", took_s=3.01)
+        self.finds("deadline: a call took over 3 s")
+
+    def test_a_slow_call_on_a_starved_machine_is_no_pass(self):
+        self.call("forward", 40, "TimedOut", took_s=3.5)
+        self.add("stall", 43.5, t0=42.5)
+        self.finds()
+        self.assertIn("STARVED", self.doubts())
+
+    def test_a_call_hangs(self):
+        self.add("ask", 40, op="forward", id=-1)
+        self.finds("deadline: a call never returned")
+
+    def test_a_panic(self):
+        self.call("forward", 40, "untyped: PanicException()")
+        self.finds("deadline: a call failed with no error of the client's")
+
+    def test_a_gradient_is_taken_twice(self):
+        self.backward(3, "first", [0, 1, 4])
+        self.finds("gradients: one ticket's gradient was taken twice")
+
+    def test_a_duplicate_is_refused_but_applied(self):
+        self.backward(6, "first", [0, 1, 4], "Duplicate")
+        self.forward(8, [0, 1, 6], [7.0, 7.0])
+        self.finds("gradients: the weights moved with no new gradient")
+
+    def test_32_versions_stale_is_allowed_and_33_is_not(self):
+        self.forward(40, [0, 2, 38])
+        self.backward(41, "second", [0, 2, 6])
+        self.finds()
+        self.backward(41, "third", [0, 2, 5])
+        self.finds("gradients: a gradient over 32 versions stale was taken")
+
+    def test_a_slow_join(self):
+        self.join(60, 70.1)
+        self.finds("join: a live expert wasn't reached in 10 s")
+
+    def test_a_join_is_excused_only_by_a_fault_on_its_way(self):
+        self.join(22, None)
+        self.join(60, None, bootstrap="a")
+        self.finds()
+        self.add("fault", 80, "d", kind="cut")
+        self.join(80, None)
+        self.finds("join: a live expert wasn't reached in 10 s")
+
+    def test_a_dead_host_is_returned(self):
+        self.call("lookup", 49.9, hosts=["B", "A"])
+        self.finds()
+        self.call("lookup", 50.1, hosts=["B", "A"])
+        self.finds("dead_records: a lookup returned a host dead for 30 s")
+
+    def test_a_swarm_that_stays_silent(self):
+        self.roll_call["silent"] = [PART]
+        self.add("exit", 60, "c", code=101)
+        self.finds("progress: experts don't answer at the end", "progress: a node exited by itself")
