@@ -24,7 +24,11 @@ MUST_BE_SEEN = {
         "versions seen again by another client",
         "downloads compared with an owner's answer",
     ],
-    "deadline": ["forward calls that ended ok", "forward calls that ended TimedOut", "backward calls that ended ok"],
+    "deadline": [
+        "forward calls that ended ok",
+        "forward calls that ended TimedOut",
+        "backward calls that ended ok",
+    ],
     "gradients": [
         "gradients sent again",
         "gradients sent again after a change of owner",
@@ -55,8 +59,12 @@ def doubts(events, verdicts):
 
 def main(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folders", nargs="+", type=Path, help="searched for *.jsonl, and for an export made at the end")
-    parser.add_argument("--slack-s", type=float, default=0.05, help="the error in clocks and in the faults' times")
+    parser.add_argument(
+        "folders", nargs="+", type=Path, help="searched for *.jsonl, and for an export made at the end"
+    )
+    parser.add_argument(
+        "--slack-s", type=float, default=0.05, help="the error in clocks and in the faults' times"
+    )
     parser.add_argument("--examples", type=int, default=3)
     options = parser.parse_args(arguments)
     events = record.read(options.folders)

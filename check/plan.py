@@ -42,7 +42,9 @@ class Plan:
 
     def owner(self):
         """Of the first expert, which the clients call most."""
-        return self.those(lambda status: any(part == 0 and serving for part, _, serving in status["parts"]))[0]
+        return self.those(lambda status: any(part == 0 and serving for part, _, serving in status["parts"]))[
+            0
+        ]
 
     def holders(self):
         events = record.read([self.options.out / "record"])
@@ -52,7 +54,9 @@ class Plan:
 
     def voters(self):
         leader = self.those(lambda status: 0 in status["leads"])[0]
-        return [leader] + [node for node in self.those(lambda status: 0 in status["votes"]) if node is not leader]
+        return [leader] + [
+            node for node in self.those(lambda status: 0 in status["votes"]) if node is not leader
+        ]
 
     def fresh_invite(self):
         for node in self.those(lambda status: status["parts"]):
@@ -75,7 +79,9 @@ class Plan:
 
     def owner_and_holder_lose_their_disks(self):
         owner = self.owner()
-        self.crash([owner, next(node for node in self.holders() if node is not owner)], (40, 42), ("empty", "empty"))
+        self.crash(
+            [owner, next(node for node in self.holders() if node is not owner)], (40, 42), ("empty", "empty")
+        )
 
     def owner_sleeps_and_leader_is_cut_off(self):
         owner = self.owner()
@@ -109,14 +115,14 @@ class Plan:
         """Short troubles for one node at a time, on top of the acts."""
         chance = random.Random(self.options.seed + 1)
         while not self.calm.wait(chance.uniform(4, 12)):
-            node, kind = chance.choice(self.nodes[1:]), chance.choice(("pause", "blackhole", "restart", "leave"))
+            node, kind = chance.choice(self.nodes), chance.choice(("pause", "blackhole", "restart", "leave"))
             if not node.busy.acquire(blocking=False):
                 continue
             if kind in ("pause", "blackhole"):
                 getattr(node, kind)(chance.uniform(1, 7))
             else:
                 node.kill(warning_s=chance.uniform(0.3, 3) if kind == "leave" else 0)
-                node.port += chance.random() < 0.5
+                node.port += node.roams
                 time.sleep(chance.uniform(0, 3))
                 node.start()
             node.busy.release()

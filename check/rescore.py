@@ -20,7 +20,9 @@ def tensors(path):
     raw = path.read_bytes()
     start = 8 + int.from_bytes(raw[:8], "little")
     return {
-        name: np.frombuffer(raw, "<f4", int(np.prod(entry["shape"])), start + entry["data_offsets"][0]).reshape(entry["shape"])
+        name: np.frombuffer(
+            raw, "<f4", int(np.prod(entry["shape"])), start + entry["data_offsets"][0]
+        ).reshape(entry["shape"])
         for name, entry in json.loads(raw[8:start]).items()
         if name != "__metadata__"
     }
@@ -37,10 +39,16 @@ def softmax(v):
 
 class Model:
     def __init__(self, folder):
-        self.config, self.w = json.loads((folder / "config.json").read_text()), tensors(folder / "model.safetensors")
+        self.config, self.w = (
+            json.loads((folder / "config.json").read_text()),
+            tensors(folder / "model.safetensors"),
+        )
 
     def embed(self, tokens):
-        cuts, whole = [self.config["width"] * k // 16 for k in (0, 6, 11, 14, 16)], self.w["embedding"][tokens]
+        cuts, whole = (
+            [self.config["width"] * k // 16 for k in (0, 6, 11, 14, 16)],
+            self.w["embedding"][tokens],
+        )
         h = np.zeros_like(whole)
         for back in range(min(4, tokens.shape[1])):
             channels = slice(cuts[back], cuts[back + 1])
@@ -117,7 +125,11 @@ if __name__ == "__main__":
     model, text = Model(options.run / "model"), read_text(options.data)
     size = int(len(text) * HELD_OUT_SHARE)
     # A model that had trained on the held-out text would find it easier than the text beside it.
-    stretches = {"held out": text[-size:], "trained on, just before it": text[-2 * size : -size], "trained on, all": text[:-size]}
+    stretches = {
+        "held out": text[-size:],
+        "trained on, just before it": text[-2 * size : -size],
+        "trained on, all": text[:-size],
+    }
     scores = {name: model.score(stretch, options.bytes) for name, stretch in stretches.items()}
     for name, (bits, error) in scores.items():
         print(f"{name}: {bits:.3f} ± {error:.3f} bits per byte")

@@ -26,7 +26,9 @@ def parse():
     parser.add_argument("--hivemesh", required=True, help="the program")
     parser.add_argument("--homelinks", required=True, help="the program")
     parser.add_argument("--out", required=True, type=Path, help="a new folder")
-    parser.add_argument("--data", help="text to train on; without it, only the recorders' gradients move the weights")
+    parser.add_argument(
+        "--data", help="text to train on; without it, only the recorders' gradients move the weights"
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--trainers", type=int, default=10)
@@ -41,11 +43,28 @@ def parse():
     return options
 
 
+def address(options, node):
+    return str(ipaddress.ip_network(options.subnet)[node.index + 1])
+
+
 def found(nodes, options):
-    address, run = ipaddress.ip_network(options.subnet)[1], options.out / "run"
-    command = [options.hivemesh, "init", run, "--json", "--address", str(address), "--set", f"grid={options.grid}"]
-    options.invite = json.loads(subprocess.check_output(command + ["--data", options.data] * bool(options.data)))["invite"]
-    nodes[0].start("--key", run)
+    run = options.out / "run"
+    command = [
+        options.hivemesh,
+        "init",
+        run,
+        "--json",
+        "--address",
+        address(options, nodes[0]),
+        "--set",
+        f"grid={options.grid}",
+    ]
+    options.invite = json.loads(
+        subprocess.check_output(command + ["--data", options.data] * bool(options.data))
+    )["invite"]
+    # The founder keeps its command line whatever becomes of its disk, and must never found the run again.
+    nodes[0].flags += ["--key", run]
+    nodes[0].start()
     for node in nodes[1:]:
         time.sleep(0.2)
         node.start(options.invite)
@@ -67,7 +86,13 @@ def check(options, links, nodes, helpers, log):
     clients = list(range(options.nodes, options.hosts - 1))
     for index in clients:
         start(index, "recorder.py", options.invite)
-    start(options.hosts - 1, "joiner.py", f"host0={options.invite}")
+    # A node with a router in front of it is no way in, and one that moves leaves its old address dead.
+    table = links.control("links")["hosts"]
+    doors = [node for node in nodes if not node.roams and not table[node.index]["nat"]]
+    invites = [
+        f"{node.host}={node.invite('--address', f'{address(options, node)}:{node.port}')}" for node in doors
+    ]
+    start(options.hosts - 1, "joiner.py", *invites)
     time.sleep(WARM_UP_S)
     faults = plan.Plan(nodes, clients, links, log, options)
     faults.run()
@@ -83,7 +108,16 @@ def main():
     options = parse()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     (options.out / "logs").mkdir(parents=True)
-    shape = ["-n", options.hosts, "--seed", options.seed, "--subnet", options.subnet, "--nat-pct", options.nat_pct]
+    shape = [
+        "-n",
+        options.hosts,
+        "--seed",
+        options.seed,
+        "--subnet",
+        options.subnet,
+        "--nat-pct",
+        options.nat_pct,
+    ]
     links = Links(options.homelinks, options.prefix, [*map(str, shape), "--threads", "2", "--realtime"])
     log, helpers = Record(options.out / "record", "faults", "outside"), []
     nodes = [Node(index, links, log, options) for index in range(options.nodes)]

@@ -18,12 +18,16 @@ SNAPSHOT_EVERY_S = 30
 class Links:
     def __init__(self, program, prefix, arguments):
         self.program, self.prefix = program, prefix
-        self.process = subprocess.Popen([program, "up", "--prefix", prefix, *arguments], stdout=subprocess.PIPE)
+        self.process = subprocess.Popen(
+            [program, "up", "--prefix", prefix, *arguments], stdout=subprocess.PIPE
+        )
         if not self.process.stdout.readline():
             raise SystemExit("homelinks did not start")
 
     def control(self, *words):
-        return json.loads(subprocess.check_output([self.program, "ctl", "--prefix", self.prefix, *map(str, words)]))
+        return json.loads(
+            subprocess.check_output([self.program, "ctl", "--prefix", self.prefix, *map(str, words)])
+        )
 
     def inside(self, index):
         return ["ip", "netns", "exec", f"{self.prefix}{index}"]
@@ -36,6 +40,8 @@ class Node:
         self.folder, self.log = options.out / "nodes" / self.host, options.out / "logs" / f"{self.host}.log"
         self.flags = [] if index < options.trainers else ["--host-only"]
         self.process, self.status, self.snapshots, self.port = None, None, [], PORT
+        #: Whether it may come back at another port.
+        self.roams = index % 2 == 1
         #: Held by whatever is acting on the node, so that two faults don't fight over it.
         self.busy = threading.Lock()
 
@@ -53,7 +59,16 @@ class Node:
             self.folder.mkdir()
             (self.folder / "node.key").write_bytes(key)
         self.links.control("restore", self.index)
-        command = [*self.hivemesh, "join", *arguments, "--dir", self.folder, "--port", str(self.port), *self.flags]
+        command = [
+            *self.hivemesh,
+            "join",
+            *arguments,
+            "--dir",
+            self.folder,
+            "--port",
+            str(self.port),
+            *self.flags,
+        ]
         self.fault("up", disk=disk)
         with self.log.open("a") as log:
             print(f"--- {time.time():.1f}: starts with its {disk} disk", file=log, flush=True)

@@ -26,7 +26,10 @@ def status(hivemesh, folder):
     node = told["node"] or {"host": {"parts": []}, "custody": {"seats": []}, "train": None}
     seats = node["custody"]["seats"]
     return summary | {
-        "parts": [[p["part"], [p["version"][key] for key in ("generation", "epoch", "step")], p["serving"]] for p in node["host"]["parts"]],
+        "parts": [
+            [p["part"], [p["version"][key] for key in ("generation", "epoch", "step")], p["serving"]]
+            for p in node["host"]["parts"]
+        ],
         "leads": [seat["council"] for seat in seats if seat["leads"]],
         "votes": [seat["council"] for seat in seats if seat["votes"]],
         "trains": node["train"] is not None,
