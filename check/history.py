@@ -43,7 +43,5 @@ def judge(folders):
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "folders", nargs="+", type=Path, help="a run, or its slices; the first has the report"
-    )
+    parser.add_argument("folders", nargs="+", type=Path, help="a run, or its slices; the first has the report")
     sys.exit(0 if show(judge(parser.parse_args().folders)) else 1)

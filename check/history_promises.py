@@ -64,15 +64,12 @@ class Faults:
 
     def hindered(self, node, t0, t1):
         return any(
-            f["t"] <= t1 and t0 <= f["until"]
-            for f in self.of[node]
-            if "until" in f and f["kind"] not in HARMLESS
+            f["t"] <= t1 and t0 <= f["until"] for f in self.of[node] if "until" in f and f["kind"] not in HARMLESS
         )
 
     def lost_copy(self, node, stored_t, t):
         wiped = any(
-            f["kind"] in ("disk_lost", "disk_stale", "disk_corrupt") and stored_t <= f["t"] <= t
-            for f in self.of[node]
+            f["kind"] in ("disk_lost", "disk_stale", "disk_corrupt") and stored_t <= f["t"] <= t for f in self.of[node]
         )
         return wiped or any(a + GIVE_UP_S <= t <= b for a, b in self.down[node])
 
@@ -104,9 +101,7 @@ def saved(events, lineage, faults):
             continue
         kept = lineage.distance(part, last["version"], start) is not None
         times = synced[state(last), last["weights"]]
-        if not kept and all(
-            faults.lost_copy(node, times.get(node, -inf), e["t"]) for node in last["holders"]
-        ):
+        if not kept and all(faults.lost_copy(node, times.get(node, -inf), e["t"]) for node in last["holders"]):
             verdict.seen["excused losses"] += 1
         else:
             verdict.require(kept, "a saved version was lost", last, e)
@@ -169,9 +164,7 @@ def gradients(events, lineage):
                 told = state(forward[name]) == (step["part"], tuple(version))
                 verdict.require(told, "owner and caller disagree on a forward version", forward[name], where)
             refusals = sum(e["outcome"] in ("stale", "busy") for e in replies.get(name, ()))
-            verdict.require(
-                refusals < sent[name], "a gradient that was refused or never sent was applied", name
-            )
+            verdict.require(refusals < sent[name], "a gradient that was refused or never sent was applied", name)
     return verdict
 
 
@@ -201,9 +194,7 @@ def dead_records(events, faults):
     verdict, hosts = Verdict(), {e["node"] for e in events["own"]}
     crashes = [(node, *spell) for node, spells in faults.down.items() for spell in spells]
     for e in events["lookup"]:
-        dead = {
-            node for node, down_t, up_t in crashes if down_t + DEAD_RECORD_S <= e["t0"] and e["t1"] < up_t
-        }
+        dead = {node for node, down_t, up_t in crashes if down_t + DEAD_RECORD_S <= e["t0"] and e["t1"] < up_t}
         verdict.seen["lookups while a former owner was long dead"] += bool(dead & hosts)
         verdict.require(not dead & set(e["hosts"]), "a lookup returned a host dead for 30 s", e)
     return verdict

@@ -37,9 +37,7 @@ def unsaved_ages_s(events):
     for part, saves in grouped(in_time_order(events["saved"]), "part").items():
         made = sorted((e["version"], e["t"]) for e in steps[part] if e["gradients"])
         for old, new in pairwise(saves):
-            index = bisect_right(
-                made, max(old["version"], new["version"][:-1] + [0]), key=lambda step: step[0]
-            )
+            index = bisect_right(made, max(old["version"], new["version"][:-1] + [0]), key=lambda step: step[0])
             if index < len(made) and made[index][0] <= new["version"]:
                 ages.append(new["t"] - made[index][1])
     return ages
@@ -49,9 +47,7 @@ def judge(report, events, verdicts):
     verdict, samples = Verdict(), report["saved_bpb"]
 
     def at_least(key, reported, found):
-        verdict.require(
-            (reported or 0) >= found * (1 - ROUNDING), f"{key} is below the history's", reported, found
-        )
+        verdict.require((reported or 0) >= found * (1 - ROUNDING), f"{key} is below the history's", reported, found)
 
     if "target_bpb" in report:
         reached = next((a[0] for a, b in pairwise(samples) if max(a[1], b[1]) <= report["target_bpb"]), None)
@@ -62,9 +58,7 @@ def judge(report, events, verdicts):
         verdict.require(0 < b[0] - a[0] < 1.5 * SAMPLE_GAP_S, "saved_bpb misses a sample", a, b)
     first_save_t = min(e["t"] for e in events["saved"] if e["version"][-1] > 0)
     for t, bpb in samples:
-        verdict.require(
-            t >= first_save_t or bpb == samples[0][1], "the loss moved before anything was saved", t
-        )
+        verdict.require(t >= first_save_t or bpb == samples[0][1], "the loss moved before anything was saved", t)
 
     rates = [[0, 0], *report["useful_tokens"]]
     mean = sum((b[0] - a[0]) * b[1] for a, b in pairwise(rates)) / (rates[-1][0] or 1)
@@ -93,9 +87,7 @@ def judge(report, events, verdicts):
 
     for name, theirs in report["promises"].items():
         ours = len(verdicts[name].violations)
-        verdict.require(
-            bool(ours) == bool(theirs["violations"]), f"the lab's verdict on {name} differs", theirs, ours
-        )
+        verdict.require(bool(ours) == bool(theirs["violations"]), f"the lab's verdict on {name} differs", theirs, ours)
     excused = verdicts["saved"].seen["excused losses"]
     verdict.require(not excused or report.get("losses"), "a loss is not reported")
     return verdict

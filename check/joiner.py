@@ -36,9 +36,7 @@ def join_once(invite):
         return None, errors
 
     def reach(part):
-        answer, errors = persist(
-            lambda: swarm.forward(part, np.ones((1, swarm.run.expert_width), np.float32))
-        )
+        answer, errors = persist(lambda: swarm.forward(part, np.ones((1, swarm.run.expert_width), np.float32)))
         return {"part": part, "answered": answer and time.time(), "errors": errors[:8]}
 
     swarm, errors = persist(lambda: hivemesh.connect(invite))
@@ -47,9 +45,7 @@ def join_once(invite):
         results = [{"part": None, "answered": None, "errors": errors[:8]}]
     else:
         parts = random.sample(swarm.experts(), min(EXPERTS, len(swarm.experts())))
-        results = [
-            {**result, "connected": connected} for result in ThreadPoolExecutor(EXPERTS).map(reach, parts)
-        ]
+        results = [{**result, "connected": connected} for result in ThreadPoolExecutor(EXPERTS).map(reach, parts)]
     print(json.dumps(results), flush=True)
     os._exit(0)
 
@@ -66,9 +62,7 @@ def probe(record, bootstrap, invite):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "doors", nargs="+", metavar="HOST=INVITE", help="invites that each hold only HOST's address"
-    )
+    parser.add_argument("doors", nargs="+", metavar="HOST=INVITE", help="invites that each hold only HOST's address")
     parser.add_argument("--out", required=True, help="the record's folder")
     parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
     parser.add_argument("--seconds", type=float, default=300)

@@ -59,12 +59,8 @@ def doubts(events, verdicts):
 
 def main(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument(
-        "folders", nargs="+", type=Path, help="searched for *.jsonl, and for an export made at the end"
-    )
-    parser.add_argument(
-        "--slack-s", type=float, default=0.05, help="the error in clocks and in the faults' times"
-    )
+    parser.add_argument("folders", nargs="+", type=Path, help="searched for *.jsonl, and for an export made at the end")
+    parser.add_argument("--slack-s", type=float, default=0.05, help="the error in clocks and in the faults' times")
     parser.add_argument("--examples", type=int, default=3)
     options = parser.parse_args(arguments)
     events = record.read(options.folders)

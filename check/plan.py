@@ -42,9 +42,7 @@ class Plan:
 
     def owner(self):
         """Of the first expert, which the clients call most."""
-        return self.those(lambda status: any(part == 0 and serving for part, _, serving in status["parts"]))[
-            0
-        ]
+        return self.those(lambda status: any(part == 0 and serving for part, _, serving in status["parts"]))[0]
 
     def holders(self):
         events = record.read([self.options.out / "record"])
@@ -54,9 +52,7 @@ class Plan:
 
     def voters(self):
         leader = self.those(lambda status: 0 in status["leads"])[0]
-        return [leader] + [
-            node for node in self.those(lambda status: 0 in status["votes"]) if node is not leader
-        ]
+        return [leader] + [node for node in self.those(lambda status: 0 in status["votes"]) if node is not leader]
 
     def fresh_invite(self):
         for node in self.those(lambda status: status["parts"]):
@@ -79,9 +75,7 @@ class Plan:
 
     def owner_and_holder_lose_their_disks(self):
         owner = self.owner()
-        self.crash(
-            [owner, next(node for node in self.holders() if node is not owner)], (40, 42), ("empty", "empty")
-        )
+        self.crash([owner, next(node for node in self.holders() if node is not owner)], (40, 42), ("empty", "empty"))
 
     def owner_sleeps_and_leader_is_cut_off(self):
         owner = self.owner()

@@ -46,9 +46,7 @@ def three_holders(events, timeline, verdict):
             named |= hosts
             # If we never saw the full list, we can't tell which of those that were struck were on it.
             suspects = named if len(named) >= COPIES else timeline.host_of.values()
-            gone = {
-                host for host in suspects if len(hosts) < COPIES and timeline.struck(host, since_t, e["t"])
-            }
+            gone = {host for host in suspects if len(hosts) < COPIES and timeline.struck(host, since_t, e["t"])}
             verdict.seen["saves with under 3 holders left"] += len(hosts) < COPIES
             verdict.require(len(hosts | gone) >= COPIES, "a save has fewer than 3 holders", e)
 
@@ -67,23 +65,17 @@ def saved(events, timeline):
                 verdict.require(e["version"] >= before["version"], "the saved version fell", before, e)
         outputs = {tuple(e["version"]): e for e in shown[part]}
         # Step numbers go on from the version that was restored, so a lower one shows a loss.
-        for save in {
-            tuple(epoch(e)): e for e in sorted(reads, key=lambda e: e["version"]) if e["version"]
-        }.values():
+        for save in {tuple(epoch(e)): e for e in sorted(reads, key=lambda e: e["version"]) if e["version"]}.values():
             later = [e for e in reads + shown[part] + timeline.claims[part] if epoch(e) > epoch(save)]
             if not later:
                 continue
             first, step = min(later, key=lambda e: e["version"][-1]), save["version"][-1]
             verdict.seen["saves followed by a new owner"] += 1
-            verdict.require(
-                first["version"][-1] >= step, "an owner started below a saved version", save, first
-            )
+            verdict.require(first["version"][-1] >= step, "an owner started below a saved version", save, first)
             restored = next((e for e in later if e["version"][-1] == step and "output" in e), None)
             if restored and (original := outputs.get(tuple(save["version"]))):
                 verdict.seen["restored weights compared with the saved ones"] += 1
-                verdict.require(
-                    same(original, restored), "restored weights aren't the saved ones", original, restored
-                )
+                verdict.require(same(original, restored), "restored weights aren't the saved ones", original, restored)
     wipes = [f for f in timeline.faults if f.get("disk") in ("empty", "stale")]
     for wipe in wipes:
         crash_t = max((a for a, _ in timeline.spells[wipe["host"], "down"] if a < wipe["t"]), default=0)
@@ -116,9 +108,7 @@ def versions(events, timeline):
             verdict.require(same(other, e), "one version gave two outputs", other, e)
     for downloads in grouped(with_version(events["download"]), "part").values():
         for a, b in pairwise(sorted(downloads, key=lambda e: e["version"])):
-            verdict.require(
-                a["version"] != b["version"] or a["hash"] == b["hash"], "one version has two hashes", a, b
-            )
+            verdict.require(a["version"] != b["version"] or a["hash"] == b["hash"], "one version has two hashes", a, b)
     return verdict
 
 
@@ -134,9 +124,7 @@ def deadline(events, timeline):
         else:
             verdict.require(late_s <= 0, "a call took over 3 s", e)
     for e in calls + events["lookup"] + events["saved"] + events["download"]:
-        verdict.require(
-            not e["outcome"].startswith("untyped"), "a call failed with no error of the client's", e
-        )
+        verdict.require(not e["outcome"].startswith("untyped"), "a call failed with no error of the client's", e)
     returned = {(e["by"], e["id"]) for e in calls}
     for ask in events["ask"]:
         if ask["op"] in ("forward", "backward") and (ask["by"], ask["id"]) not in returned:
@@ -149,11 +137,7 @@ def lost_its_tail(ask, events, timeline):
     """Whether the writer's file stops here because its machine lost power, and its unsynced lines with it."""
     last_t = max(e["t"] for e in events["ask"] if e["by"] == ask["by"])
     ended = any(e["by"] == ask["by"] for e in events["end"])
-    return (
-        not ended
-        and last_t < ask["t"] + DEADLINE_S
-        and timeline.struck(ask["host"], last_t, last_t + 60, ("down",))
-    )
+    return not ended and last_t < ask["t"] + DEADLINE_S and timeline.struck(ask["host"], last_t, last_t + 60, ("down",))
 
 
 def gradients(events, timeline):
@@ -173,9 +157,7 @@ def gradients(events, timeline):
             sent_t, taken = e["t0"] - timeline.slack_s, e["outcome"] == "ok"
             verdict.seen["gradients sent again"] += index > 0
             newest = known[e["part"]](sent_t) or e
-            verdict.seen["gradients sent again after a change of owner"] += index > 0 and epoch(
-                newest
-            ) > epoch(e)
+            verdict.seen["gradients sent again after a change of owner"] += index > 0 and epoch(newest) > epoch(e)
             newest = known_in[e["part"], tuple(epoch(e))](sent_t) or e
             stale = newest["version"][-1] - e["version"][-1] > STALENESS_MAX
             verdict.seen["gradients first sent over 32 versions stale"] += stale and index == 0
@@ -186,7 +168,7 @@ def gradients(events, timeline):
 
 
 def every_change_has_a_gradient(forwards, tickets, slack_s, verdict):
-    """With no trainers, the weights show what was applied, whatever the owner answered: a ticket pays for one change."""
+    """With no trainers, the weights show what was applied, whatever the owner said: a ticket pays for one change."""
     unspent = {}
     for sends in tickets.values():
         # A Duplicate says that the gradient had been taken before, so it can't be why the weights move now.
@@ -230,11 +212,7 @@ def dead_records(events, timeline):
     for e in answered(events["lookup"]):
         hosts = {timeline.host_of.get(name) for name in e["hosts"]}
         returned.setdefault(e["part"], set()).update(hosts)
-        dead = {
-            host
-            for host in returned[e["part"]]
-            if timeline.down_throughout(host, e["t0"] - DEAD_RECORD_S, e["t"])
-        }
+        dead = {host for host in returned[e["part"]] if timeline.down_throughout(host, e["t0"] - DEAD_RECORD_S, e["t"])}
         verdict.seen["lookups of a part whose former host was long dead"] += bool(dead)
         verdict.require(None not in hosts, "a lookup returned no node of this swarm", e)
         verdict.require(not dead & hosts, "a lookup returned a host dead for 30 s", e)

@@ -17,7 +17,7 @@ class Record:
     def __init__(self, folder, role, host):
         Path(folder).mkdir(parents=True, exist_ok=True)
         self.host, self.writer = host, f"{role}-{host}-{os.getpid()}-{int(time.time())}"
-        self.file = Path(folder, f"{self.writer}.jsonl").open("a", buffering=1)  # noqa: SIM115
+        self.file = Path(folder, f"{self.writer}.jsonl").open("a", buffering=1)
         self.lock = threading.Lock()
 
     def write(self, ev, **fields):

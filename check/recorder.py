@@ -58,17 +58,13 @@ class Recorder:
 
     def visit(self, part):
         answer, name = self.forward(part)
-        if answer is None or random.random() > (
-            0.7 if part in self.experts[:HOT] else self.options.backward_share
-        ):
+        if answer is None or random.random() > (0.7 if part in self.experts[:HOT] else self.options.backward_share):
             return
         gradient = np.random.default_rng().standard_normal(self.rows.shape).astype(np.float32) * 1e-4
 
         def send():
             fields = {"ticket": f"{self.record.writer}-{name}", "version": answer.version}
-            self.ask(
-                "backward", part, lambda: self.swarm.backward(answer.ticket, gradient), lambda _: {}, **fields
-            )
+            self.ask("backward", part, lambda: self.swarm.backward(answer.ticket, gradient), lambda _: {}, **fields)
 
         def hold_until(moved):
             end = time.time() + HOLD_S
@@ -125,9 +121,7 @@ class Recorder:
         self.ending.set()
         with ThreadPoolExecutor(32) as pool:
             answered = list(pool.map(self.answers_at_last, self.experts))
-        self.record.write(
-            "roll_call", silent=[part for part, ok in zip(self.experts, answered, strict=True) if not ok]
-        )
+        self.record.write("roll_call", silent=[part for part, ok in zip(self.experts, answered, strict=True) if not ok])
         time.sleep(4)
         self.record.write("end")
 

@@ -20,9 +20,9 @@ def tensors(path):
     raw = path.read_bytes()
     start = 8 + int.from_bytes(raw[:8], "little")
     return {
-        name: np.frombuffer(
-            raw, "<f4", int(np.prod(entry["shape"])), start + entry["data_offsets"][0]
-        ).reshape(entry["shape"])
+        name: np.frombuffer(raw, "<f4", int(np.prod(entry["shape"])), start + entry["data_offsets"][0]).reshape(
+            entry["shape"]
+        )
         for name, entry in json.loads(raw[8:start]).items()
         if name != "__metadata__"
     }

@@ -26,9 +26,7 @@ def parse():
     parser.add_argument("--hivemesh", required=True, help="the program")
     parser.add_argument("--homelinks", required=True, help="the program")
     parser.add_argument("--out", required=True, type=Path, help="a new folder")
-    parser.add_argument(
-        "--data", help="text to train on; without it, only the recorders' gradients move the weights"
-    )
+    parser.add_argument("--data", help="text to train on; without it, only the recorders' gradients move the weights")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--trainers", type=int, default=10)
@@ -59,9 +57,9 @@ def found(nodes, options):
         "--set",
         f"grid={options.grid}",
     ]
-    options.invite = json.loads(
-        subprocess.check_output(command + ["--data", options.data] * bool(options.data))
-    )["invite"]
+    options.invite = json.loads(subprocess.check_output(command + ["--data", options.data] * bool(options.data)))[
+        "invite"
+    ]
     # The founder keeps its command line whatever becomes of its disk, and must never found the run again.
     nodes[0].flags += ["--key", run]
     nodes[0].start()
@@ -89,9 +87,7 @@ def check(options, links, nodes, helpers, log):
     # A node with a router in front of it is no way in, and one that moves leaves its old address dead.
     table = links.control("links")["hosts"]
     doors = [node for node in nodes if not node.roams and not table[node.index]["nat"]]
-    invites = [
-        f"{node.host}={node.invite('--address', f'{address(options, node)}:{node.port}')}" for node in doors
-    ]
+    invites = [f"{node.host}={node.invite('--address', f'{address(options, node)}:{node.port}')}" for node in doors]
     start(options.hosts - 1, "joiner.py", *invites)
     time.sleep(WARM_UP_S)
     faults = plan.Plan(nodes, clients, links, log, options)

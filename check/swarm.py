@@ -18,16 +18,12 @@ SNAPSHOT_EVERY_S = 30
 class Links:
     def __init__(self, program, prefix, arguments):
         self.program, self.prefix = program, prefix
-        self.process = subprocess.Popen(
-            [program, "up", "--prefix", prefix, *arguments], stdout=subprocess.PIPE
-        )
+        self.process = subprocess.Popen([program, "up", "--prefix", prefix, *arguments], stdout=subprocess.PIPE)
         if not self.process.stdout.readline():
             raise SystemExit("homelinks did not start")
 
     def control(self, *words):
-        return json.loads(
-            subprocess.check_output([self.program, "ctl", "--prefix", self.prefix, *map(str, words)])
-        )
+        return json.loads(subprocess.check_output([self.program, "ctl", "--prefix", self.prefix, *map(str, words)]))
 
     def inside(self, index):
         return ["ip", "netns", "exec", f"{self.prefix}{index}"]

@@ -25,17 +25,13 @@ class Planted(unittest.TestCase):
         self.events = defaultdict(list)
         self.add("own", node="A", t=0, parent=None, version=[0, 1, 0], weights="w0")
         self.steps = [
-            self.add(
-                "step", node="A", t=n, parent=[0, 1, n - 1], version=[0, 1, n], weights=f"w{n}", gradients=[]
-            )
+            self.add("step", node="A", t=n, parent=[0, 1, n - 1], version=[0, 1, n], weights=f"w{n}", gradients=[])
             for n in range(1, 41)
         ]
         self.call("forward", "g", 1, version=[0, 1, 1], weights="w1")
         self.call("backward", "g", 2)
         self.steps[33]["gradients"] = [["g", [0, 1, 1]]]
-        self.stored = [
-            self.add("stored", node=node, t=41, version=[0, 1, 40], weights="w40") for node in "ABC"
-        ]
+        self.stored = [self.add("stored", node=node, t=41, version=[0, 1, 40], weights="w40") for node in "ABC"]
         self.add("saved", t=42, version=[0, 1, 40], weights="w40", holders=list("ABC"))
         self.add("fault", node="A", t=50, kind="down")
         self.heir = self.add("own", node="B", t=60, parent=[0, 1, 40], version=[0, 2, 40], weights="w40")
@@ -43,9 +39,7 @@ class Planted(unittest.TestCase):
 
     def finds(self, *expected):
         verdicts = history_promises.judge(self.events)
-        self.assertEqual(
-            {complaint for v in verdicts.values() for complaint in v.complaints()}, set(expected)
-        )
+        self.assertEqual({complaint for v in verdicts.values() for complaint in v.complaints()}, set(expected))
         return verdicts
 
     def test_clean(self):
@@ -53,9 +47,7 @@ class Planted(unittest.TestCase):
 
     def test_format(self):
         verdict = Verdict()
-        self.assertTrue(
-            all(history_format.check_event(e, verdict) for kind in self.events.values() for e in kind)
-        )
+        self.assertTrue(all(history_format.check_event(e, verdict) for kind in self.events.values() for e in kind))
         del self.last["weights"]
         self.assertFalse(history_format.check_event(self.last, verdict))
         self.assertFalse(history_format.check_report({"saved_bpb": []}, verdict))

@@ -35,9 +35,7 @@ class Planted(unittest.TestCase):
         for t in range(0, 120, 2):
             owned = {"a": [[0, [0, 1, 5], True]] * (t < 20), "b": [[0, [0, 2, 5], True]] * (t >= 30)}
             for host in "abcd"[t >= 20 :]:
-                self.add(
-                    "status", t, host, id=host.upper(), parts=owned.get(host, []), trains=False, troubles=[]
-                )
+                self.add("status", t, host, id=host.upper(), parts=owned.get(host, []), trains=False, troubles=[])
         self.add("fault", 20, "a", kind="down")
         self.add("begin", 0)
         self.roll_call = self.add("roll_call", 120, silent=[])

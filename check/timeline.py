@@ -48,9 +48,7 @@ class Timeline:
         for status in events["status"]:
             for index, version, _ in status["parts"]:
                 part = names[index] if index < len(names) else f"trunk.{index - len(names)}"
-                self.claims[part].append(
-                    {"part": part, "host": status["host"], "t": status["t"], "version": version}
-                )
+                self.claims[part].append({"part": part, "host": status["host"], "t": status["t"], "version": version})
 
     def struck(self, host, t0, t1, kinds=tuple(SPELLS)):
         spells = (spell for kind in kinds for spell in self.spells[host, kind])
@@ -67,12 +65,7 @@ class Timeline:
         claims = [claim for claim in self.claims[part] if claim["t"] <= t1 + STATUS_GAP_S]
         epoch = max((claim["version"][:-1] for claim in claims), default=None)
         claims = [claim for claim in claims if claim["version"][:-1] == epoch]
-        if (
-            claims
-            and claims[0]["t"] <= t0
-            and t1 <= claims[-1]["t"]
-            and not self.struck(claims[0]["host"], t0, t1)
-        ):
+        if claims and claims[0]["t"] <= t0 and t1 <= claims[-1]["t"] and not self.struck(claims[0]["host"], t0, t1):
             return claims[0]["host"]
         return None
 
