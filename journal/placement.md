@@ -1,0 +1,38 @@
+# Placement
+
+**The problem.** Parts must end up evenly spread, quickly, from a start where one node is alone; must follow newcomers; and must otherwise
+stay still, since a trained part takes no gradients for the few seconds that it moves.
+
+## Options
+
+- **Hash each part to a node** (a ring, or rendezvous hashing). It needs no decisions, but with as many experts as nodes it leaves 37% of nodes
+  with none and some with four, and `full-size` needs exactly one each. It also can't respect a volunteer's limit. Only reasoned about.
+- **The leader counts.** It gives each part to the host that would be least burdened, and moves one only when that strictly lowers the greater burden. Built.
+
+Experts and shards are counted separately, since a shard is called by every trainer: shards go to distinct, reachable hosts with fast links, and not to the leader.
+A host that stays over 85% busy for 20 s, while most have room, is asked to bear less.
+
+## Not giving the founder everything
+
+Placing parts as soon as there is a host would install all 4,096 on the founder and then move nearly all of them. So new parts wait until no member has arrived for 2 s (or 12 s
+while they keep coming), and go out 32 a node at a time.
+
+| nodes, parts, started over | formed after | installs | parts a node |
+| --- | --- | --- | --- |
+| 64, 520, 2 s | 10.8 s | 520 | 8 to 9 |
+| 50, 4,104, 2 s | 31.7 s | 6,018 | 78 to 84 |
+| 1,000, 4,104, 34 s | 48.4 s | 6,280 | |
+
+The second row is slow because each node first serves one council of eight, and learns only after 10 s that the swarm is small enough for it to serve them all.
+In a minute of training afterwards, neither of the first two moved a part.
+
+## Where copies go
+
+To the owner's successors on a ring of its council's members, skipping those at an IP address already used. Everybody then holds about as much, an owner's parts share their
+holders (one bundle each), and a death changes only its neighbours' partners. The price is that four neighbours dying together take all of one node's parts rather than one part; the expected loss is the same.
+Choosing holders afresh for each part was only reasoned about: it multiplies connections and syncs by the number of parts a node.
+
+## After a crash
+
+A failover goes to the least burdened host, and to a holder only on a tie. Always choosing a holder saves one fetch, but piles a dead node's parts on three neighbours, from which they
+would all move again. A node that has merely restarted gets its own parts back.

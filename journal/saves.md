@@ -1,0 +1,43 @@
+# Saves
+
+**The problem.** The main number is measured on the *saved* model, so every second between a step and its save is added to it. But 1,000 nodes
+share one disk in the lab, and a full-size node's checkpoints share a 10 Mbps uplink with its training.
+
+## How often
+
+We began with 10 s for everything, expecting runs of minutes. A study of the model then showed `tiny` passing its target after about 30 s, with
+saves every 12 s instead of 6 costing 3 s of that. A part learns fastest when it is young, so the interval now follows its age: back to back at
+first (a save takes 2 to 3 s), a tenth of its age after that, and 10 s at most. Two limits sit on top: 3% of the uplink (8% while young), and 85 s of unsaved work.
+
+| case (virtual time, home links) | unsaved age | saves, KB/s a node |
+| --- | --- | --- |
+| 64 nodes, 8 parts of 8 KB each | p50 8.2 s, max 12.3 s | 21 |
+| 50 nodes, 82 such parts each | p50 16.4 s, max 21.8 s | 140 |
+
+One part of 3 MB on 10 Mbps stays under 100 s unsaved with under 15% of the uplink; a story in `copies.rs` holds it to that.
+
+## Few syncs
+
+A file for each copy is the simplest store, and at 4,096 parts, 4 copies and 10 s it is 1,600 files synced a second. An embedded database would
+batch them, but wants a real file where we have a simulated disk. We only reasoned about both. What we built is a file for each *bundle*: all that one owner
+sends one holder in a round. That is 400 a second. Its parts are in its name, so a reader opens two files and not all. A file goes when its last copy does.
+
+The leader likewise puts half a second of commits in one entry, so a voter syncs twice a second however many members save.
+
+## Who may drop a copy
+
+Letting the owner say "version 40 is saved, drop the rest" is quick, and lets any member destroy any part. Letting only the council say so
+is safe, and leaves three or four dead checkpoints a part between audits. We use both, narrowly: a sender may withdraw only what it sent itself, and the council's
+word goes through its log, so a deposed leader can't give it.
+
+Two things that we got wrong:
+
+- We named copies by version. But a checkpoint holds more than weights (the gate's bias moves without a step), so one version can have two sets of bytes.
+  Copies are named by digest, and an owner numbers its saves.
+- A story in which all four holders lose their disks, one of them only a minute's worth, resumed from the *initial* weights. The stale holder had been told that a newer version was safely on three
+  others, who had not yet owned up, and dropped the last copy there was. A node now drops nothing in its first 30 s, and only live holders count.
+
+## Repair is just another save
+
+Copying from holder to holder would send one checkpoint where saving again sends three. But a part that steps is about to be saved anyway, and a second path
+would be one that seldom runs. So a part that is short of copies is simply saved again. The cost falls on parts that have stopped stepping, and a part with no owner is not repaired.
