@@ -155,8 +155,11 @@ impl Learner {
         scale(&mut self.gradient, rows.recip());
         let share = self.optimizer.step(&mut self.master, &self.gradient, pace, &mut self.saved.age, rows);
         self.gradient.fill(0.0);
-        let memory =
-            if self.spec.is_expert(self.saved.part) { knob("ex_ta", 0.01) } else { knob("tr_ta", 1.0) };
+        let memory = if self.spec.is_expert(self.saved.part) {
+            knob("ex_ta", 0.01)
+        } else {
+            knob("tr_ta", (self.saved.age.turnarounds / 8.0).clamp(1.0, 3.0))
+        };
         let memory = memory.min(self.saved.age.turnarounds * knob("ta_young", 1e3));
         blend(&mut self.average, -(-share / memory).exp_m1(), &self.master);
         self.saved.weights = Packed::pack(&self.average, self.average.len(), Bits::Eight);

@@ -100,8 +100,8 @@ impl Optimizer {
         let left = pace
             .planned
             .map_or(1.0, |planned| (1.0 - age.seconds / planned.as_secs_f32()).max(k("end", 0.05)));
-        let settle = (1.0 + age.turnarounds / k("settle", 1e6)).powf(-0.5);
-        let sparse = (1.0 + k("rows", 0.0) * share / rows).powf(-0.5);
+        let settle = (1.0 + age.turnarounds / k("settle", 200.0)).powf(-0.5);
+        let sparse = (1.0 + k("rows", if expert { 30.0 } else { 4000.0 }) * share / rows).powf(-0.5);
         let warm = (self.seen / k("warm", 1.0)).min(1.0);
         let scale =
             share * tamed(pace.rate_scale, RATE_SCALE_MAX) * left * settle * sparse * warm * k("lr", 1.0);
