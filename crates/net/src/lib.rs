@@ -14,7 +14,6 @@ mod limits;
 mod net;
 mod pace;
 mod quic;
-mod rivals;
 mod rpc;
 mod touch;
 mod wire;

@@ -59,8 +59,7 @@ impl Outgoing {
 
     /// Whether what is left has to keep to the receiver's pace.
     pub fn is_scheduled(&self) -> bool {
-        !crate::rivals::on("no-grants")
-            && self.body_bytes - self.body.len() >= limits::UNSCHEDULED_BYTES[self.class as usize]
+        self.body_bytes - self.body.len() >= limits::UNSCHEDULED_BYTES[self.class as usize]
     }
 }
 

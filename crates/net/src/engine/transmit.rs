@@ -57,10 +57,7 @@ impl Engine {
                 burst.bytes.extend_from_slice(&burst.scratch);
                 burst.ends.push(burst.bytes.len());
             }
-            let twice = has_data
-                && !crate::rivals::on("handshake-once")
-                && connection.hurried
-                && is_handshake(&burst.scratch);
+            let twice = has_data && connection.hurried && is_handshake(&burst.scratch);
             (0..=u8::from(twice)).for_each(|_| self.send_quic(number, &burst.scratch));
         }
         if !burst.ends.is_empty() {
@@ -78,11 +75,7 @@ impl Engine {
     /// Guards packets that were just sent against loss.
     fn protect(&mut self, number: ConnectionNumber, packets: &[&[u8]], scratch: &mut Vec<u8>) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
-        let guarded = std::mem::take(&mut connection.guarded);
-        if guarded && crate::rivals::on("last-twice") {
-            let last = packets[packets.len() - 1];
-            self.link.send(self.now, connection.route, Packet::Quic(last), connection.purpose);
-        } else if guarded && !crate::rivals::on("no-parity") {
+        if std::mem::take(&mut connection.guarded) {
             let bare = &packets[packets.iter().take_while(|packet| is_handshake(packet)).count()..];
             for group in bare.chunks(limits::PARITY_GROUP) {
                 scratch.clear();
@@ -161,7 +154,7 @@ impl Engine {
         connection.quic.handle_timeout(now);
         self.take_feedback(number);
         self.handle_events(number);
-        if !tails.is_empty() && !crate::rivals::on("no-repeat") {
+        if !tails.is_empty() {
             tails.iter().for_each(|packet| self.send_quic(number, packet));
             // If it was the acknowledgement that was lost, only a new packet brings another.
             self.ping_over(number, &[route]);

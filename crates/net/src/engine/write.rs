@@ -64,8 +64,7 @@ impl Engine {
             if earliest > self.now {
                 return Some(earliest);
             }
-            let wait =
-                if crate::rivals::on("no-pacer") { Duration::ZERO } else { self.link.up.wait(self.now) };
+            let wait = self.link.up.wait(self.now);
             // Control traffic need not sit out the pause that follows a probe.
             let next = match wait.is_zero() {
                 true => self.queue.next(self.now),
@@ -146,9 +145,7 @@ impl Engine {
             return packets >= limits::PARITY_GROUP / 2;
         }
         // Mending a loss each way takes three round trips in all.
-        crate::rivals::on("always-parity")
-            || packets >= limits::PARITY_PACKETS_MIN
-            || connection.round_trip.usual() * 7 / 2 > time_left
+        packets >= limits::PARITY_PACKETS_MIN || connection.round_trip.usual() * 7 / 2 > time_left
     }
 
     /// Writes one turn's bytes. Returns how many, and whether they were the last.

@@ -17,9 +17,6 @@ pub enum Place {
 impl Place {
     /// A round of calls ends with its slowest, so those with farthest to go get a head start.
     pub fn new(now: Instant, round_trip: Duration) -> Self {
-        if crate::rivals::on("in-order") {
-            return Self::InLine(now);
-        }
         Self::InLine(now.checked_sub(round_trip.min(HEAD_START_MAX)).unwrap_or(now))
     }
 }
