@@ -84,6 +84,8 @@ pub const WIDENED_BYTES: usize = 256 << 20;
 /// Requests being read or served, and replies waiting to leave. A full expert with Adam is 35 MB.
 pub const HELD_BYTES_PER_PEER: usize = 48 << 20;
 pub const HELD_BYTES: usize = 192 << 20;
+/// What each peer may hold even when others have taken all of that: a few small requests.
+pub const HELD_BYTES_ASSURED: usize = 64 << 10;
 /// Added to each request's size, so that the limits on bytes also bound the number of handlers.
 pub const HANDLER_BYTES: usize = 16 << 10;
 /// This node's own calls: eight rounds to 4,000 hosts.

@@ -112,6 +112,9 @@ impl Step<'_> {
         let rows: Vec<usize> = tickets.iter().map(|ticket| ticket.len / width).collect();
         on_send(self.trainer.pace.lock().round().unwrap_or_default());
         let receipts = self.gather(client.backward_packed(calls), &rows).await;
+        let applied =
+            rows.iter().zip(&receipts).filter_map(|(rows, receipt)| receipt.as_ref().and(Some(rows)));
+        client.world().meter().count("visits", "applied", applied.sum::<usize>() as u64);
 
         self.compute(move || {
             let mut gradients = vec![None; visits];

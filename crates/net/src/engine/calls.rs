@@ -127,7 +127,6 @@ impl Engine {
         let delay = match std::mem::take(&mut call.unbooked_bytes) {
             _ if spare.is_none() && self.now - since > limits::DEADLINE_MARGIN => None,
             0 => Some(Duration::ZERO),
-
             bytes => self.link.down.book_reply(self.now, trip, with_parity(bytes), spare.unwrap_or_default()),
         };
         match delay {

@@ -65,8 +65,12 @@ impl Engine {
     /// Whether there is room for one more connection, after closing the longest idle if need be.
     pub(super) fn make_room(&mut self) -> bool {
         if self.connections.len() >= self.config.connections_max {
-            let idle = self.connections.iter().filter(|(_, other)| other.is_idle() && other.peer.is_some());
-            let Some((&oldest, _)) = idle.min_by_key(|(_, other)| other.used) else { return false };
+            // A busy one if there is no other, or calls that are never finished could lock everyone out.
+            let established = self.connections.iter().filter(|(_, other)| other.peer.is_some());
+            let Some((&oldest, _)) = established.min_by_key(|(_, other)| (!other.is_idle(), other.used))
+            else {
+                return false;
+            };
             self.hang_up(oldest, Farewell::Idle);
         }
         true
@@ -111,7 +115,7 @@ impl Engine {
     }
 
     /// The newer connection wins, unless two dials crossed; then both sides keep that of the lower
-    /// id. The loser finishes its calls and is closed by a tick.
+    /// id. The loser finishes its calls and is closed by a tick, or by the coming of a third.
     fn choose_connection(&mut self, id: PeerId, number: ConnectionNumber, from_lower_id: bool) {
         let side = self.connections.get(&number).map(|connection| connection.quic.side());
         let crossed = self.connection_to(id).is_some_and(|other| {
@@ -119,12 +123,11 @@ impl Engine {
         });
         let peer = self.peer_entry(id);
         peer.gave_up = None;
-        if from_lower_id || !crossed {
-            peer.connection = Some(number);
-        }
-        for call in std::mem::take(&mut peer.waiting) {
-            self.place_call(call);
-        }
+        let loser = if from_lower_id || !crossed { peer.connection.replace(number) } else { Some(number) };
+        let (third, waiting) =
+            (loser.and_then(|loser| peer.superseded.replace(loser)), std::mem::take(&mut peer.waiting));
+        third.into_iter().for_each(|third| self.hang_up(third, Farewell::Idle));
+        waiting.into_iter().for_each(|call| self.place_call(call));
     }
 
     pub(super) fn hang_up(&mut self, number: ConnectionNumber, farewell: Farewell) {

@@ -15,6 +15,7 @@ pub struct Peer {
     pub contact: Option<Contact>,
     /// The one that new calls use.
     pub connection: Option<ConnectionNumber>,
+    pub superseded: Option<ConnectionNumber>,
     pub dial: Option<ConnectionNumber>,
     /// Calls that wait for a connection.
     pub waiting: Vec<CallNumber>,

@@ -144,8 +144,9 @@ impl Engine {
         if self.time_through(outgoing.class, 0) > limits::PARITY_BACKLOG_MAX {
             return packets >= limits::PARITY_GROUP / 2;
         }
-        // Mending a loss each way takes three round trips in all.
-        packets >= limits::PARITY_PACKETS_MIN || connection.round_trip.usual() * 7 / 2 > time_left
+        // A shorter one is seldom lost twice, so it needs parity only if there is no time to repeat it.
+        packets >= limits::PARITY_PACKETS_MIN
+            || connection.patience() + connection.round_trip.usual() + limits::DEADLINE_MARGIN > time_left
     }
 
     /// Writes one turn's bytes. Returns how many, and whether they were the last.
