@@ -18,6 +18,9 @@ const SPREAD_MAX_S: u32 = 10;
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
 const NODES_TO_LOSE_ONE: u32 = 9;
 
+/// Enough parts for a second council make a seed several times as dear.
+const TWO_COUNCILS_EVERY: u64 = 50;
+
 pub fn scenario(seed: u64) -> Scenario {
     Scenario::parse(&text(seed), &Overrides::default()).expect("every drawn scenario is valid")
 }
@@ -59,6 +62,7 @@ impl Dice {
         let train_s = LAST_FAULT_S + SPREAD_MAX_S + FAULT_LENGTH_MAX_S + 2;
         let train_share = f64::from(self.number(2..=3)) / f64::from(nodes);
         let grid = self.pick(&["[2, 3]", "[2, 2, 2]", "[3, 4]"]);
+        let grid = if (seed + 1).is_multiple_of(TWO_COUNCILS_EVERY) { "[2, 16, 32]" } else { grid };
         let rtt_ms = self.pick(&["[100, 1000]", "[100, 1000]", "[20, 200]"]);
         let (loss, disorder) = (self.pick(&[0.0, 0.005, 0.01]), self.pick(&[0.0, 0.02]));
         let behind_nat = "{ open = 0.6, port_restricted = 0.3, symmetric = 0.1 }";
@@ -67,6 +71,7 @@ impl Dice {
             r#"name = "drawn"
 seed = {seed}
 train_s = {train_s}
+target_bpb = 2.0
 
 [swarm]
 nodes = {nodes}
