@@ -1,5 +1,5 @@
 //! Measures a swarm on home links and virtual time: `cargo run --release -p hivemesh-dht --example scale
-//! -- NODES WATCHERS SEED`. The figures in `journal/finding-experts.md` come from here.
+//! -- NODES WATCHERS SEED [RTT_MS]`. The figures in `journal/finding-experts.md` come from here.
 
 #[expect(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/swarm/harness.rs"]
@@ -9,14 +9,18 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use harness::{Node, Swarm, knows_all, prefixes, seconds, writers};
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Links, run};
 use rand::seq::IndexedRandom;
 
 fn main() {
     let argument =
         |index, default| std::env::args().nth(index).and_then(|text| text.parse().ok()).unwrap_or(default);
-    let (nodes, watchers, seed) = (argument(1, 1000), argument(2, 100), argument(3, 1));
+    let (nodes, watchers, seed, rtt_ms) =
+        (argument(1, 1000), argument(2, 100), argument(3, 1), argument(4, 0));
     run(seed as u64, |bed| async move {
+        if rtt_ms > 0 {
+            bed.set_links(Links { rtt_ms: rtt_ms as f64..=rtt_ms as f64, ..Links::HOME });
+        }
         let mut swarm = Swarm::found(&bed, nodes, seconds(30)).await;
         let watchers = swarm.nodes[nodes - watchers..].to_vec();
         let sample = &watchers[..watchers.len().min(10)];

@@ -264,3 +264,6 @@ pub(crate) fn nearest(key: Key, count: usize, peers: impl Iterator<Item = PeerId
     }
     best
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use hivemesh_dht::{JoinError, Key, LookupError};
 use hivemesh_net::{DialError, Identity, Net, NetConfig};
-use hivemesh_testbed::{Links, run};
+use hivemesh_testbed::{Links, Nat, run};
 use rand::seq::IndexedRandom;
 
 use crate::harness::{Node, Swarm, knows_all, prefixes, seconds, writers};
@@ -178,5 +178,27 @@ fn an_idle_swarm_is_quiet() {
         bed.sleep(seconds(30)).await;
         let bytes_per_s = (sent_bytes() - before) / 30 / 100;
         assert!(bytes_per_s < 3000, "a node sends {bytes_per_s} bytes a second");
+    });
+}
+
+#[test]
+fn nodes_behind_routers_write_and_read_but_keep_nothing_for_others() {
+    run(10, |bed| async move {
+        let mut swarm = Swarm::found(&bed, 10, seconds(2)).await;
+        for index in 0..30 {
+            let machine = bed.machine();
+            let mut access = machine.access();
+            access.nat = if index % 3 == 0 { Nat::Symmetric } else { Nat::PortRestricted };
+            machine.set_access(access);
+            let mut node = Node::boot(machine, Identity::generate(&mut bed.rng()), true);
+            node.join(&[swarm.nodes[0].machine.address()]).await;
+            node.announce(prefixes([[index % 3, index / 10, 9]]));
+            swarm.nodes.push(node);
+        }
+        let (watchers, others) = swarm.nodes[10..].split_at(5);
+        swarm.watch_all(watchers);
+        bed.sleep(seconds(40)).await;
+        assert_eq!(swarm.flickers(seconds(40), watchers, &swarm.nodes).await, 0);
+        assert!(others.iter().all(|node| node.cached_of(&swarm.nodes).0 == node.records.len()));
     });
 }

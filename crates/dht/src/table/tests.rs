@@ -1,0 +1,54 @@
+use super::*;
+use crate::key::peer_at;
+
+const FAR: u64 = 1 << 63;
+
+/// Prints differ only if the points' leading bytes do.
+fn far(index: u64) -> PeerId {
+    peer_at(FAR | index << 40)
+}
+
+fn table_of(peers: impl IntoIterator<Item = PeerId>) -> (Table, Instant) {
+    let (mut table, now) = (Table::new(peer_at(0)), tokio::time::Instant::now().into_std());
+    peers.into_iter().for_each(|peer| table.heard(peer, Role::Keeper, now));
+    (table, now)
+}
+
+#[test]
+fn a_full_bucket_keeps_those_heard_last_and_the_keepers_of_keys_in_use() {
+    let (mut table, start) = table_of((0..100).map(far));
+    let later = start + Duration::from_secs(1);
+    (80..100).for_each(|index| table.heard(far(index), Role::Keeper, later));
+    table.prune([Key(FAR)].into_iter(), later);
+    assert!(table.all_keepers().eq((0..8).chain(80..100).map(far)));
+}
+
+#[test]
+fn referrals_name_only_what_is_news_and_known_at_first_hand() {
+    let (asker, now) = table_of((1..=8).map(far));
+    let (mut keeper, _) = table_of((1..=20).map(far));
+    let horizon = asker.horizon(Key(FAR | 1));
+    assert_eq!(keeper.referrals(&horizon, peer_at(5), now), []);
+
+    keeper.referred(far(0), now);
+    assert_eq!(keeper.referrals(&horizon, peer_at(5), now), []);
+    keeper.heard(far(0), Role::Member, now);
+    assert_eq!(keeper.referrals(&horizon, peer_at(5), now), []);
+    keeper.heard(far(0), Role::Keeper, now);
+    assert_eq!(keeper.referrals(&horizon, peer_at(5), now), [far(0)]);
+}
+
+#[test]
+fn a_silent_peer_keeps_nothing_until_it_is_heard_and_hearsay_only_earns_it_a_greeting() {
+    let (mut table, now) = table_of((1..=4).map(far));
+    (1..=4).for_each(|index| table.greeting(far(index), now));
+    let later = now + VOUCHED_RETRY_EVERY;
+    table.unanswered(far(1), now);
+    assert_eq!(table.due_greetings(later), []);
+
+    table.referred(far(1), later);
+    assert_eq!(table.due_greetings(later), [far(1)]);
+    assert_eq!(table.keepers(Key(FAR), KEEPERS), [2, 3, 4].map(far));
+    table.heard(far(1), Role::Keeper, later);
+    assert_eq!(table.keepers(Key(FAR), KEEPERS), [1, 2, 3].map(far));
+}
