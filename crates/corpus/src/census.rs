@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use hivemesh_ids::PeerId;
+use hivemesh_world::Rng;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{CENSUS_LIFE, CENSUS_PEERS_MAX};
@@ -13,6 +15,10 @@ use crate::limits::{CENSUS_LIFE, CENSUS_PEERS_MAX};
 pub(crate) struct Inventory(Vec<u8>);
 
 impl Inventory {
+    fn len(&self) -> u32 {
+        self.0.iter().map(|byte| byte.count_ones()).sum()
+    }
+
     pub fn holds(&self, piece: usize) -> bool {
         self.0.get(piece / 8).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
     }
@@ -53,8 +59,14 @@ impl Census {
         self.0.get(&peer).map(|&(asked, _)| asked)
     }
 
-    pub fn holders(&self, piece: usize) -> impl Iterator<Item = PeerId> {
+    fn holders(&self, piece: usize) -> impl Iterator<Item = PeerId> {
         self.0.iter().filter(move |(_, (_, inventory))| inventory.holds(piece)).map(|(&peer, _)| peer)
+    }
+
+    /// Any holder but the one who holds most, if there is another: that is the organiser, whom all would ask.
+    pub fn source(&self, piece: usize, rng: &mut Rng) -> Option<PeerId> {
+        let richest = self.holders(piece).max_by_key(|holder| self.0[holder].1.len());
+        self.holders(piece).filter(|&holder| Some(holder) != richest).choose(rng).or(richest)
     }
 
     pub fn copies(&self, piece: usize) -> u16 {

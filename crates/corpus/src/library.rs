@@ -210,7 +210,7 @@ impl Shelves {
         if let Some(bytes) = transfer::from_mirror(self.mirror.as_deref(), digest).await {
             return Some(bytes);
         }
-        let holder = self.census.lock().holders(piece).choose(&mut self.net.world().rng())?;
+        let holder = self.census.lock().source(piece, &mut self.net.world().rng())?;
         let bytes = transfer::from_peer(&self.net, holder, digest).await;
         if bytes.is_none() {
             self.census.lock().forget(holder);
