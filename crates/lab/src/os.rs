@@ -49,6 +49,12 @@ mod system {
         let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
     }
 
+    /// Or `top` would call it "exe", after [`super::own_program`].
+    pub fn take_own_name() {
+        #[cfg(target_os = "linux")]
+        let _ = rustix::thread::set_name(c"hivemesh");
+    }
+
     /// Each child costs three descriptors, and the usual soft limit is 1,024.
     pub fn allow_many_files() {
         let Rlimit { maximum, .. } = process::getrlimit(Resource::Nofile);
@@ -73,6 +79,8 @@ mod system {
     pub fn detach(_: &mut tokio::process::Command) {}
 
     pub fn die_with_parent() {}
+
+    pub fn take_own_name() {}
 
     pub fn allow_many_files() {}
 }

@@ -54,7 +54,7 @@ impl Swarm {
             name: scenario.name.clone(),
             seed: scenario.seed,
             train_s: scenario.train_s,
-            target_bpb: scenario.target_bpb.unwrap_or_default(),
+            target_bpb: scenario.target_bpb,
             spec: scenario.model_spec(),
             expert_share: scenario.record.expert_share,
             trainers: plan.members.iter().filter(|member| member.role == Role::Node { trains: true }).count(),

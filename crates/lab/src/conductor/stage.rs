@@ -108,7 +108,7 @@ pub fn setup(scenario: &Scenario, trainers: usize) -> Setup {
         name: scenario.name.clone(),
         seed: scenario.seed,
         train_s: scenario.train_s,
-        target_bpb: scenario.target_bpb.unwrap_or_default(),
+        target_bpb: scenario.target_bpb,
         spec: scenario.model_spec(),
         expert_share: scenario.record.expert_share,
         trainers,

@@ -12,10 +12,13 @@ use super::chart::Chart;
 use crate::conductor::{Audience, Scene};
 
 const CHART_COLUMNS: usize = 44;
-const CHART_ROWS: usize = 7;
-/// Bits per byte at the chart's edges, so that each row is one bit. Knowing nothing costs 8.
-const CHART_TOP: f64 = 8.5;
-const CHART_BOTTOM: f64 = 1.5;
+const CHART_ROWS: usize = 8;
+/// Bits per byte at the chart's edges. Knowing nothing costs 8.
+const CHART_TOP: f64 = 9.0;
+const CHART_BOTTOM: f64 = 1.8;
+/// The chart shows the logarithm of what is left above this, or all but the first seconds would look flat.
+const CHART_FLOOR: f64 = 1.5;
+const CHART_SPAN: f64 = (CHART_TOP - CHART_FLOOR) / (CHART_BOTTOM - CHART_FLOOR);
 const COLOURS: [u8; 8] = [39, 214, 78, 177, 220, 44, 211, 147];
 
 pub struct Show {
@@ -25,20 +28,22 @@ pub struct Show {
     /// The experts of the host that was killed, until each is back.
     orphans: BTreeMap<PartId, Host>,
     killed_s: f64,
+    tokens_by_then: f64,
 }
 
 impl Show {
     pub fn new(scenario: &Scenario, text_bytes: usize) -> Self {
         let (nodes, experts) = (scenario.swarm.nodes, scenario.model_spec().experts());
         println!(
-            "{} {nodes} processes, joined by emulated home links, train one language model of\n{experts} experts \
-             on {} KB of this project's own prose. It takes about two minutes.\n",
-            style("Hivemesh demo.").bold(),
+            "{}  (about two minutes)\n\
+             {nodes} processes, joined by emulated home links, train one language model with\n\
+             {experts} experts on {} KB of this project's own prose.\n",
+            style("Hivemesh demo").bold(),
             text_bytes / 1000
         );
         let panel = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout());
         panel.set_style(ProgressStyle::with_template("{msg}").expect("the template is valid"));
-        Self { panel, began: false, scores_told: 0, orphans: BTreeMap::new(), killed_s: 0.0 }
+        Self { panel, began: false, scores_told: 0, orphans: BTreeMap::new(), killed_s: 0.0, tokens_by_then: 0.0 }
     }
 
     fn tell(&self, now_s: f64, text: impl std::fmt::Display) {
@@ -61,8 +66,7 @@ impl Show {
             self.orphans.remove(&part);
             if self.orphans.is_empty() {
                 let news = format!(
-                    "All are back, {:.0} s after the crash. Training never stopped.",
-                    now_s - self.killed_s
+                    "All are back after {:.0} s. Meanwhile {:.0} more tokens were learned.", now_s - self.killed_s, scene.view.useful_tokens() - self.tokens_by_then
                 );
                 self.tell(now_s, style(news).green());
             }
@@ -73,7 +77,7 @@ impl Show {
         let (setup, census) = (scene.stage.witness.setup(), scene.stage.census.lock());
         let mut chart = Chart::new(CHART_COLUMNS, CHART_ROWS);
         let place =
-            |&(t, loss): &(f64, f64)| (t / setup.train_s, (loss - CHART_BOTTOM) / (CHART_TOP - CHART_BOTTOM));
+            |&(t, loss): &(f64, f64)| (t / setup.train_s, height_of(loss));
         chart.draw(&census.scores.iter().map(place).collect::<Vec<_>>());
 
         let cell = |expert| match scene.owner(PartId(expert)) {
@@ -85,28 +89,28 @@ impl Show {
             let cells: Vec<_> = setup.spec.experts_in(layer).map(cell).collect();
             format!("{} {}", style(format!("layer {layer} ")).dim(), cells.join(" "))
         });
-        let tokens = format!("{:.2} million tokens learned", scene.view.useful_tokens() / 1e6);
+        let tokens = format!("{:.2} million tokens so far", scene.view.useful_tokens() / 1e6);
         let beside = layers.chain([String::new(), tokens]).chain(std::iter::repeat(String::new()));
 
         let loss = census.scores.last().map_or("    ".into(), |(_, loss)| format!("{loss:.2}"));
         let mut lines = vec![String::new()];
         let title = format!("saved model's loss: {} bits per byte", style(loss).bold());
         lines.push(format!(
-            "    {}  which node runs each expert",
+            "     {}  which node runs each expert",
             console::pad_str(&title, CHART_COLUMNS, console::Alignment::Left, None)
         ));
         for (row, (line, beside)) in chart.lines().zip(beside).enumerate() {
-            let axis = style(format!("{:2.0} ┤", CHART_TOP - 0.5 - row as f64)).dim();
+            let axis = style(format!("{:3.1} ┤", loss_at(1.0 - (row as f64 + 0.5) / CHART_ROWS as f64))).dim();
             lines.push(format!("{axis}{}  {beside}", style(line).cyan()));
         }
         let now_s = scene.now_s().map(|now_s| now_s.min(setup.train_s));
         let done = (now_s.unwrap_or_default() / setup.train_s * CHART_COLUMNS as f64) as usize;
-        let time = now_s.map_or("the nodes are finding each other".into(), |now_s| {
+        let time = now_s.map_or("the swarm is forming".into(), |now_s| {
             format!("{now_s:.0} of {} s", setup.train_s)
         });
         let axis = format!(
             "{}{}{}",
-            style("   └").dim(),
+            style("    └").dim(),
             "━".repeat(done),
             style("─".repeat(CHART_COLUMNS - done)).dim()
         );
@@ -120,7 +124,7 @@ impl Audience for Show {
         self.panel.set_message(self.draw(scene));
         let Some(now_s) = scene.now_s() else { return };
         if !std::mem::replace(&mut self.began, true) {
-            self.tell(0.0, "The nodes have shared out the experts. Training starts, from random weights.");
+            self.tell(0.0, "The experts are shared out. Training starts, from random weights.");
         }
         let score = scene.stage.census.lock().scores.get(self.scores_told).copied();
         if let Some((t, loss)) = score.filter(|_| self.panel.is_hidden()) {
@@ -136,6 +140,7 @@ impl Audience for Show {
             let experts = (0..scene.stage.witness.setup().spec.experts()).map(PartId);
             self.orphans
                 .extend(experts.filter(|&part| scene.owner(part) == Some(host)).map(|part| (part, host)));
+            self.tokens_by_then = scene.view.useful_tokens();
             self.killed_s = scene.now_s().unwrap_or_default();
             let news = format!(
                 "Killing node {}, the busiest, and wiping its disk. It ran {} experts.",
@@ -166,4 +171,13 @@ fn node(host: Host) -> StyledObject<String> {
 
 fn coloured<T>(text: T, host: Host) -> StyledObject<T> {
     style(text).fg(Color::Color256(COLOURS[host.index() % COLOURS.len()]))
+}
+
+/// From 0 at the chart's bottom to 1 at its top.
+fn height_of(loss: f64) -> f64 {
+    ((loss.max(CHART_BOTTOM) - CHART_FLOOR) / (CHART_BOTTOM - CHART_FLOOR)).log(CHART_SPAN)
+}
+
+fn loss_at(height: f64) -> f64 {
+    CHART_FLOOR + (CHART_BOTTOM - CHART_FLOOR) * CHART_SPAN.powf(height)
 }

@@ -50,6 +50,7 @@ struct Machine {
 
 pub fn main() -> ExitCode {
     os::die_with_parent();
+    os::take_own_name();
     let Err(error) = live() else { return ExitCode::SUCCESS };
     eprintln!("{error}");
     ExitCode::FAILURE

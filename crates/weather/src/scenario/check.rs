@@ -53,7 +53,7 @@ impl Scenario {
     fn check_swarm(&self) -> Checked {
         within("seed", self.seed as f64, [0.0, 1e18])?;
         within("train_s", self.train_s, [1.0, SECONDS[1]])?;
-        if_given("target_bpb", self.target_bpb, [0.0, 64.0])?;
+        within("target_bpb", self.target_bpb, [0.0, 64.0])?;
         require(self.swarm.nodes >= 3, || "swarm.nodes must be at least 3, as a save needs 3 peers".into())?;
         within("swarm.train_share", self.swarm.train_share, SHARE)?;
         if_given("swarm.cores_per_node", self.swarm.cores_per_node, [0.001, 1024.0])?;

@@ -22,7 +22,8 @@ pub struct Scenario {
     #[serde(default)]
     pub seed: u64,
     pub train_s: f64,
-    pub target_bpb: Option<f64>,
+    #[serde(default = "usual_target")]
+    pub target_bpb: f64,
     pub swarm: Swarm,
     /// `preset`, `expert_params`, and any field of the model's specification.
     #[serde(default)]
@@ -185,6 +186,11 @@ impl Default for Record {
     fn default() -> Self {
         Self { expert_share: 1.0 }
     }
+}
+
+/// What counting bytes with two bytes of context scores on the benchmark corpus.
+fn usual_target() -> f64 {
+    2.75
 }
 
 fn one() -> f64 {
