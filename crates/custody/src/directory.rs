@@ -10,10 +10,10 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{CallError, Contact, Net, Rpc};
 use hivemesh_world::{Rng, World};
 use parking_lot::Mutex;
-use rand::seq::IndexedRandom;
+use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::codec::{decode, encode};
-use crate::limits::{CALL_TIME, LOOKUP_EVERY, RECORDS_CHECKED_MAX, SEARCH_TIME};
+use crate::limits::{CALL_TIME, LOOKUP_EVERY, LOOKUPS_MAX, RECORDS_CHECKED_MAX, SEARCH_TIME};
 use crate::warrant::Mandate;
 use crate::wire::Inquire;
 
@@ -30,12 +30,18 @@ struct Known {
     /// The latest for each council. Only signed ones get in, so there are no more than councils.
     mandates: BTreeMap<u16, Mandate>,
     looked_up: BTreeMap<PeerId, Instant>,
+    answered: Option<Instant>,
     rng: Rng,
 }
 
 impl Directory {
     pub fn new(net: Net, dht: Dht, organiser: PeerId) -> Self {
-        let known = Known { mandates: BTreeMap::new(), looked_up: BTreeMap::new(), rng: net.world().rng() };
+        let known = Known {
+            mandates: BTreeMap::new(),
+            looked_up: BTreeMap::new(),
+            answered: None,
+            rng: net.world().rng(),
+        };
         Self { net, dht, organiser, known: Arc::new(Mutex::new(known)) }
     }
 
@@ -53,6 +59,11 @@ impl Directory {
 
     pub fn generation(&self, council: u16) -> u32 {
         self.known.lock().mandates.get(&council).map_or(0, Mandate::generation)
+    }
+
+    /// When another node last answered a call.
+    pub fn answered(&self) -> Option<Instant> {
+        self.known.lock().answered
     }
 
     /// Returns whether the mandate was news.
@@ -78,7 +89,7 @@ impl Directory {
         };
         let mut mandates: Vec<Mandate> = records.iter().filter_map(|record| decode(&record.value)).collect();
         // Shuffled, so that forged records can't hide the real one for long.
-        rand::seq::SliceRandom::shuffle(&mut mandates[..], &mut self.known.lock().rng);
+        mandates.shuffle(&mut self.known.lock().rng);
         for mandate in mandates.into_iter().take(RECORDS_CHECKED_MAX) {
             self.learn(mandate);
         }
@@ -96,11 +107,11 @@ impl Directory {
     /// Asks the DHT, one of the `likely` and one other peer who leads. Returns as soon as there is news.
     pub async fn search(&self, council: u16, likely: &[PeerId], in_dht: bool) {
         let before = self.mandate(council);
-        let asked: Vec<PeerId> = {
-            let rng = &mut self.known.lock().rng;
-            likely.choose(rng).into_iter().chain(self.net.peers().choose(rng)).copied().collect()
-        };
-        let ask = join_all(asked.into_iter().map(|peer| self.inquire(peer, council, false)));
+        let may_answer = |&peer: &PeerId| peer != self.net.id() && !self.net.is_silent(peer);
+        let pick =
+            |peers: Vec<PeerId>| peers.into_iter().filter(may_answer).choose(&mut self.known.lock().rng);
+        let asked = [pick(likely.to_vec()), pick(self.net.peers())].into_iter().flatten();
+        let ask = join_all(asked.map(|peer| self.inquire(peer, council, false)));
         let look_up = async {
             if in_dht {
                 self.look_up(council).await;
@@ -142,8 +153,10 @@ impl Directory {
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
         let reply = self.net.call_expecting(peer, request, reply_bytes, self.world().now() + limit).await;
-        if matches!(reply, Err(CallError::Unreachable | CallError::Timeout)) {
-            self.find(peer);
+        match reply {
+            Ok(_) if peer != self.net.id() => self.known.lock().answered = Some(self.world().now()),
+            Err(CallError::Unreachable | CallError::Timeout) => self.find(peer),
+            _ => {}
         }
         reply
     }
@@ -152,7 +165,7 @@ impl Directory {
         let now = self.world().now();
         let looked_up = &mut self.known.lock().looked_up;
         looked_up.retain(|_, until| now < *until);
-        if looked_up.len() < crate::limits::LOOKUPS_MAX && !looked_up.contains_key(&peer) {
+        if looked_up.len() < LOOKUPS_MAX && !looked_up.contains_key(&peer) {
             // A peer that has a contact is more likely dead than moved, and one that moved calls us.
             let pause = if self.net.contact_of(peer).is_some() { LOOKUP_EVERY * 4 } else { LOOKUP_EVERY };
             looked_up.insert(peer, now + pause);

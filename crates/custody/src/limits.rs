@@ -102,6 +102,8 @@ pub const LEADER_MISSED: Duration = seconds(5);
 pub const LEASE: Duration = seconds(30);
 /// An owner that hears its peers but no leader serves on for this long, which is how long a holder is waited for.
 pub const CARETAKING_MAX: Duration = seconds(600);
+/// A caretaker must itself be heard. It asks a peer who leads at least three times in this long.
+pub const CARETAKER_HEARD_WITHIN: Duration = seconds(20);
 /// What a caretaker grants itself at a time: enough for a new leader to poll it twice.
 pub const CARETAKER_LEASE: Duration = seconds(10);
 /// A small call, with time to connect and to lose a packet.

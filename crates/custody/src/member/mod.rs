@@ -1,6 +1,7 @@
 //! This node as a member of councils: it does what their briefs say.
 
 mod audit;
+mod lease;
 mod parts;
 mod polls;
 mod post;

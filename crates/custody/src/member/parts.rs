@@ -2,15 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use hivemesh_ids::{PartId, Version};
 
+use super::lease::Circumstances;
 use super::{Member, Post};
 use crate::Deed;
 use crate::chair::{Duty, Task};
 use crate::checkpoint::Label;
-use crate::limits::{CARETAKER_LEASE, CARETAKING_MAX, LEADER_MISSED, LEASE, RESTORE_RETRY};
+use crate::limits::RESTORE_RETRY;
 use crate::retrieve::retrieve;
 
 /// One epoch of one part. Briefs only move forward, so an epoch that has gone never comes back.
@@ -142,24 +143,11 @@ impl Member {
             return;
         }
         let (now, generation) = (self.world().now(), self.directory.generation(post.council));
-        // A node that may have slept can't tell how old its lease is. One that is alone has nobody to fear.
-        let in_touch_since = self.directory.net.in_touch_since();
+        let (in_touch_since, answered) = (self.directory.net.in_touch_since(), self.directory.answered());
         let state = &mut *post.state.lock();
         let alone = state.brief.voters == [self.id()];
-        let slack = Duration::from_millis(1);
-        let trusted = state
-            .leased_from
-            .filter(|&from| alone || in_touch_since.is_some_and(|since| since <= from + slack));
-        // With no leader to be heard of, there is most likely no successor either. Stopping would only
-        // take a live part away from its callers, so its owner serves on as a caretaker.
-        let unled_since = in_touch_since.map(|since| state.polled.map_or(since, |polled| since.max(polled)));
-        let may_take_care = state.leased_from.is_some_and(|from| now < from + CARETAKING_MAX);
-        if may_take_care && unled_since.is_some_and(|since| now >= since + LEADER_MISSED) {
-            state.caretaker_from = Some(now);
-        }
-        let caretaking =
-            state.caretaker_from.filter(|&from| in_touch_since.is_some_and(|since| since <= from));
-        let lease = trusted.map(|from| from + LEASE).max(caretaking.map(|from| from + CARETAKER_LEASE));
+        let lease =
+            state.lease.until(&Circumstances { now, in_touch_since, polled: state.polled, answered, alone });
         for (&part, owned) in state.parts.iter_mut().filter(|(_, owned)| owned.is_running()) {
             let until = lease.filter(|_| owned.generation == generation);
             if until != std::mem::replace(&mut owned.leased_until, until) {

@@ -40,7 +40,7 @@ impl Member {
                 self.started + Duration::from_millis(clock_ms).min(self.world().since(self.started));
             let state = &mut *post.state.lock();
             if state.briefed.0 == rank {
-                state.leased_from = state.leased_from.max(Some(reported));
+                state.lease.grant(reported);
             }
         }
         self.tend_parts(post);

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::Member;
 use super::audit::Auditing;
+use super::lease::Lease;
 use super::parts::Owned;
 use super::saver::Saving;
 use super::seats::Sitting;
@@ -29,10 +30,7 @@ pub(super) struct State {
     pub brief: Brief,
     pub briefed: ((u32, u64), u64),
     pub polled: Option<Instant>,
-    /// When this node made the last report that a leader has answered.
-    pub leased_from: Option<Instant>,
-    /// When this node last found itself among its peers and without a leader.
-    pub caretaker_from: Option<Instant>,
+    pub lease: Lease,
     pub parts: BTreeMap<PartId, Owned>,
     pub seeking: bool,
     pub saving: Saving,

@@ -9,6 +9,7 @@ use crate::swarm::Swarm;
 
 /// Disks fail on two nodes only, which keeps within the bound on stale disks and leaves every save a copy.
 const UNLUCKY: [usize; 2] = [0, 1];
+const TWO_COUNCILS: u32 = 1024;
 
 async fn strike(swarm: &mut Swarm, rng: &mut Rng) {
     let all: Vec<usize> = (0..swarm.nodes.len()).collect();
@@ -17,7 +18,7 @@ async fn strike(swarm: &mut Swarm, rng: &mut Rng) {
         let count = rng.random_range(1..all.len());
         all.choose_multiple(rng, count).copied().collect::<Vec<_>>()
     };
-    match rng.random_range(0..12) {
+    match rng.random_range(0..13) {
         0 => swarm.kill(&[node]),
         1 => swarm.kill(&swarm.leaders().into_iter().map(|(leader, _)| leader).collect::<Vec<_>>()),
         2 => swarm.kill(&some(rng)),
@@ -27,6 +28,10 @@ async fn strike(swarm: &mut Swarm, rng: &mut Rng) {
         6 => swarm.machine(node).disk().set_fsync(crate::swarm::seconds(2)),
         7 => swarm.machine(*UNLUCKY.choose(rng).unwrap()).disk().corrupt(),
         8 if all.len() < 16 => swarm.grow(1).await,
+        9 if swarm.up().contains(&node) && swarm.up().len() > 6 => {
+            swarm.machine(node).run(swarm.life(node).custody.leave()).await;
+            swarm.kill(&[node]);
+        }
         _ => mend(swarm).await,
     }
 }
@@ -47,7 +52,10 @@ async fn mend(swarm: &mut Swarm) {
 
 async fn story(bed: Testbed) -> usize {
     let mut rng = bed.rng();
-    let mut swarm = Swarm::training(bed, rng.random_range(4..=13), 16).await;
+    let parts = if rng.random_ratio(1, 10) { TWO_COUNCILS } else { 16 };
+    let mut swarm = Swarm::new(bed, parts);
+    swarm.config.checkpoint_bytes = (64, 64);
+    let mut swarm = swarm.trained_by(rng.random_range(4..=13)).await;
     let mut old_disks = UNLUCKY.map(|node| swarm.machine(node).disk().snapshot());
     for _ in 0..30 {
         strike(&mut swarm, &mut rng).await;

@@ -39,15 +39,26 @@ fn a_partition_splits_a_council_and_only_the_majority_saves() {
         let swarm = Swarm::training(bed, 14, 28).await;
         let minority = swarm.voters()[..4].to_vec();
         swarm.isolate(&minority);
+        let strays: Vec<_> =
+            swarm.served().into_iter().filter(|(_, (_, owner))| minority.contains(owner)).collect();
         swarm.wait(45).await;
-        for &node in &minority {
-            assert!(swarm.life(node).learner.served().is_empty());
-            assert!(swarm.has_trouble(node, "does not answer"));
+        for (part, (then, _)) in strays {
+            let saved = swarm.saved(part).unwrap();
+            assert!(!saved.same_epoch(then) || saved <= then, "the minority saved");
         }
-        let reachable =
-            |swarm: &Swarm, part| swarm.holders(part).iter().any(|holder| !minority.contains(holder));
-        let served = swarm.served();
-        assert!(swarm.parts().all(|part| served.contains_key(&part) == reachable(&swarm, part)));
+        assert!(minority.iter().all(|&node| swarm.has_trouble(node, "does not answer")));
+        for part in
+            swarm.parts().filter(|&part| swarm.holders(part).iter().any(|holder| !minority.contains(holder)))
+        {
+            assert!(!minority.contains(&swarm.owner(part)));
+        }
+
+        // The minority's owners serve whoever is on their side, but not for ever.
+        let serves = |swarm: &Swarm, node| !swarm.life(node).learner.served().is_empty();
+        assert!(minority.iter().all(|&node| serves(&swarm, node)));
+        swarm
+            .until("the caretakers stop", 570, |swarm| !minority.iter().any(|&node| serves(swarm, node)))
+            .await;
 
         swarm.bed.heal();
         swarm.settle(90).await;

@@ -95,11 +95,10 @@ fn the_organiser_refounds_a_council_whose_majority_is_gone() {
         let mut swarm = Swarm::training(bed, 20, 40).await;
         let dead = swarm.voters()[..5].to_vec();
         swarm.kill(&dead);
-        swarm.wait(60).await;
-        assert!(
-            swarm.served().is_empty() && swarm.has_trouble(swarm.up()[0], "the organiser must recover it")
-        );
         let saved: Vec<_> = swarm.parts().map(|part| swarm.saved(part)).collect();
+        swarm.wait(60).await;
+        assert!(swarm.parts().zip(&saved).all(|(part, &saved)| swarm.saved(part) == saved));
+        assert!(swarm.up().into_iter().all(|node| swarm.has_trouble(node, "the organiser must recover it")));
 
         swarm.grow(1).await;
         assert_eq!(

@@ -1,0 +1,48 @@
+//! Until when this node may serve a council's parts. No promise rests on it: it only keeps a deposed
+//! owner from wasting its callers' work for long.
+
+use std::time::{Duration, Instant};
+
+use crate::limits::{CARETAKER_HEARD_WITHIN, CARETAKER_LEASE, CARETAKING_MAX, LEADER_MISSED, LEASE};
+
+#[derive(Default)]
+pub(super) struct Lease {
+    /// When this node made the last report that a leader has answered.
+    granted: Option<Instant>,
+    /// When it last found itself among its peers and without a leader.
+    caretaking: Option<Instant>,
+}
+
+pub(super) struct Circumstances {
+    pub now: Instant,
+    /// Before this, the node may have slept, so it can't tell how old anything earlier is.
+    pub in_touch_since: Option<Instant>,
+    pub polled: Option<Instant>,
+    /// When another node last answered a call of this one's.
+    pub answered: Option<Instant>,
+    /// It is the council's only voter, and has nobody to fear.
+    pub alone: bool,
+}
+
+impl Lease {
+    pub fn grant(&mut self, reported: Instant) {
+        self.granted = self.granted.max(Some(reported));
+    }
+
+    pub fn until(&mut self, circumstances: &Circumstances) -> Option<Instant> {
+        let &Circumstances { now, in_touch_since, polled, answered, alone } = circumstances;
+        let is_within = |then: Option<Instant>, limit| then.is_some_and(|then| now < then + limit);
+        // With no leader to be heard of, there is most likely no successor either. Stopping would only
+        // take a live part away from its callers, so its owner serves on as a caretaker.
+        let unled = in_touch_since.is_some() && !is_within(in_touch_since.max(polled), LEADER_MISSED);
+        if unled && is_within(answered, CARETAKER_HEARD_WITHIN) && is_within(self.granted, CARETAKING_MAX) {
+            self.caretaking = Some(now);
+        }
+        // A report's clock is rounded down to the millisecond.
+        let is_fresh = |&then: &Instant| {
+            alone || in_touch_since.is_some_and(|since| since <= then + Duration::from_millis(1))
+        };
+        let granted = self.granted.filter(is_fresh).map(|from| from + LEASE);
+        granted.max(self.caretaking.filter(is_fresh).map(|from| from + CARETAKER_LEASE))
+    }
+}
