@@ -1,0 +1,48 @@
+# Sharing the corpus
+
+## The problem
+
+Volunteers bring no data, the founder may die at any time, and nobody need have room for the whole corpus.
+
+## What a shard holds
+
+A trainer starts on one shard of 256 KB. The benchmark corpus is a dictionary, so a contiguous shard is
+a few pages of one letter. We fitted a smoothed count model with three bytes of context to one shard,
+and scored it on the held-out text (8 shards of each kind, bits per byte):
+
+| shard | best | mean | worst |
+| --- | --- | --- | --- |
+| contiguous | 2.761 | 2.855 | 3.108 |
+| **passages of 8,192 tokens, dealt round the shards** | 2.675 | 2.737 | 2.787 |
+
+Shards hold tokens, not text, so only `init`, `eval` and `generate` need a tokenizer. The price of
+dealing is that `init` holds the corpus in memory.
+
+## Who keeps which
+
+A DHT record for each shard would add thousands of keys that are renewed every few seconds. Placing
+shards by hash needs a list of all members, which no node has. (Both only reasoned about.) So we do as
+BitTorrent does: each node asks a sample of peers for a bitmap of what they hold.
+
+20 nodes on home links, virtual time, 150 shards (39 MB), each volunteer drawing 260 tokens/s, three
+seeds. Times run from the last join; the last two columns are after 180 s.
+
+| what a node copies | every shard is off the founder after | copies of a shard | the founder sent, MB |
+| --- | --- | --- | --- |
+| only what it trains on | not in 180 s (60 to 63 shards at 60 s) | 0.5 | 21, 21, 20 |
+| also any shard with under 4 copies | 78, 25, 70 s | 9.0 | 179, 193, 173 |
+| the rarest of those first | 54, 14, 52 s | 8.9 | 198, 217, 201 |
+| the same, asking for 4 bitmaps with every copy | 54, 14, 54 s | 8.2 | 189, 190, 186 |
+| **rarest first, from the richest holder only if there is no other** | 54, 19, 52 s | 8.8 | 121, 147, 125 |
+
+**A wrong guess.** Shards end with about 9 copies where 4 were wanted, and we blamed old bitmaps. Asking
+more often (the fourth row) hardly helped, so it was dropped. The surplus is paid once for each shard,
+and we left it. The founder's uplink was the real cost, and sparing it took a third off.
+
+Each variant was a change of a line or two in `library.rs`, so the losers were not committed.
+
+## Not done
+
+A node judges rarity from 24 peers. In a swarm of thousands with a corpus far larger than any cache,
+everything looks rare, and nodes fill their caches at random. That covers the corpus well if the caches
+together hold it many times over, but nothing guarantees it. Such a run should list a URL.
