@@ -1,21 +1,10 @@
-//! An exported model: a folder that other tools can read.
+//! An exported model: a folder that other tools can read. `docs/model.md` lists its tensors.
 //!
 //! | file | holds |
 //! | --- | --- |
-//! | `config.json` | the [`ModelSpec`] |
-//! | `versions.json` | each part's name and `[generation, epoch, step]`; a part that is missing was never saved, and has its initial weights |
-//! | `model.safetensors` | the tensors below, as 32-bit floats |
-//!
-//! | tensor | shape |
-//! | --- | --- |
-//! | `embedding`, `head` | `[vocab, width]` |
-//! | `head_bias` | `[vocab, 1]` |
-//! | `layers.L.query`, `.key`, `.value` | `[heads · head_width, width]` |
-//! | `layers.L.output` | `[width, heads · head_width]` |
-//! | `layers.L.gate` | [`[gate width, width]`](ModelSpec::gate_width) |
-//! | `layers.L.down`, `.up` | `[expert_width, width]` and its transpose, if the two widths differ |
-//! | `experts.3.0.15.input`, `.output` | `[expert_hidden, expert_width]` and its transpose |
-//! | `routing.bias`, `routing.skew` | `[experts, 1]`, in grid order; both add to an expert's score when the gate chooses |
+//! | `config.json` | the [`ModelSpec`], and the [`FORMAT`] |
+//! | `versions.json` | each saved part's name and `[generation, epoch, step]` |
+//! | `model.safetensors` | every matrix, as 32-bit floats |
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -28,7 +17,7 @@ use safetensors::{Dtype, SafeTensors, View};
 use crate::layout::Block;
 use crate::limits::BIAS_MAX;
 use crate::processor::download;
-use crate::{Bits, Model, ModelSpec, Packed};
+use crate::{Bits, FORMAT, Model, ModelSpec, Packed};
 
 const CONFIG: &str = "config.json";
 const VERSIONS: &str = "versions.json";
@@ -43,7 +32,7 @@ pub enum FileError {
     Write { path: PathBuf, why: String },
     #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]
     Read { path: PathBuf, source: io::Error },
-    #[error("{} is damaged ({why}); export the model again", path.display())]
+    #[error("{} can't be used ({why}); export the model again", path.display())]
     Damaged { path: PathBuf, why: String },
 }
 
@@ -58,12 +47,20 @@ pub fn save(dir: &Path, model: &Model, versions: &Versions) -> Result<(), FileEr
         .collect();
     write(dir, WEIGHTS, |path| Ok(safetensors::serialize_to_file(tensors(model), None, path)?))?;
     write(dir, VERSIONS, |path| Ok(fs::write(path, serde_json::to_vec(&versions)?)?))?;
-    write(dir, CONFIG, |path| Ok(fs::write(path, serde_json::to_vec_pretty(spec)?)?))
+    write(dir, CONFIG, |path| {
+        let mut config = serde_json::to_value(spec)?;
+        config["format"] = FORMAT.into();
+        Ok(fs::write(path, serde_json::to_vec_pretty(&config)?)?)
+    })
 }
 
 pub fn load(dir: &Path) -> Result<(Model, Versions), FileError> {
     let spec = read(dir, CONFIG, |bytes| {
-        let spec: ModelSpec = serde_json::from_slice(bytes)?;
+        let mut config: serde_json::Map<_, _> = serde_json::from_slice(bytes)?;
+        if config.remove("format") != Some(FORMAT.into()) {
+            return Err(format!("its format is not {FORMAT}, so another version of hivemesh wrote it").into());
+        }
+        let spec: ModelSpec = serde_json::from_value(config.into())?;
         spec.validate()?;
         Ok(spec)
     })?;

@@ -8,7 +8,6 @@ use std::ops::Range;
 use hivemesh_ids::PartId;
 use rand::Rng;
 
-use crate::experiment::knob;
 use crate::limits::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
 use crate::{Bits, ModelSpec, Packed};
 
@@ -72,13 +71,13 @@ impl Weight {
         let unit = (self.shape(spec)[1] as f32).sqrt().recip();
         match self {
             Self::Embedding => 1.0,
-            Self::Query(_) | Self::Key(_) => knob("init_qk", 0.5) * unit,
-            Self::Value(_) | Self::Down(_) | Self::Up(_) => unit,
-            Self::ExpertInput => knob("init_e1", 1.0) * unit,
+            Self::Value(_) | Self::Down(_) | Self::Up(_) | Self::ExpertInput => unit,
+            Self::Query(_) | Self::Key(_) | Self::Head => 0.5 * unit,
+            // An expert's score has a variance of 1, which the skew and the biases count on.
             Self::Gate(_) => unit / (spec.grid.len() as f32).sqrt(),
-            Self::Output(_) => knob("init_o", 0.1) * unit,
-            Self::ExpertOutput => knob("init_e2", 0.05) * unit,
-            Self::Head => knob("init_head", 0.5) * unit,
+            // What adds to the residual stream starts small, so that it doesn't drown the embedding.
+            Self::Output(_) => 0.1 * unit,
+            Self::ExpertOutput => 0.05 * unit,
             Self::HeadBias | Self::Dense => 0.0,
         }
     }
@@ -152,9 +151,7 @@ impl ModelSpec {
     }
 
     pub(crate) fn initial_weights(&self, part: PartId) -> Packed {
-        let twin = self.is_expert(part) && knob("twins", 0.0) > 0.0;
-        let stream = if twin { self.experts_in(self.layer_of(part)).start } else { part.0 };
-        let mut rng = self.rng("weights", stream.into());
+        let mut rng = self.rng("weights", part.0.into());
         let mut weights = Vec::new();
         for block in self.blocks(part) {
             let reach = block.weight.initial_spread(self) * 12f32.sqrt();

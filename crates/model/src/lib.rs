@@ -12,7 +12,7 @@
 
 mod balance;
 mod batch;
-mod experiment;
+mod checkpoint;
 mod expert;
 mod feedback;
 pub mod files;
@@ -27,6 +27,7 @@ mod outliers;
 mod packed;
 mod pass;
 mod processor;
+mod recipe;
 mod routes;
 mod skew;
 pub mod solo;
@@ -37,8 +38,9 @@ mod whitener;
 mod whole;
 
 pub use batch::Batch;
+pub use checkpoint::CheckpointError;
 pub use feedback::Feedback;
-pub use learner::{CheckpointError, Learner};
+pub use learner::Learner;
 pub use mixture::Visit;
 pub use optimizer::Pace;
 pub use packed::{Bits, Packed, UnpackError};
@@ -49,3 +51,6 @@ pub use skew::{Skew, SkewLayout};
 pub use spec::{ModelSpec, SpecError};
 pub use trunk::Trunk;
 pub use whole::Model;
+
+/// Written into checkpoints and exported folders. Raise it whenever the same weights come to mean another model.
+pub const FORMAT: u8 = 1;

@@ -1,5 +1,7 @@
 //! The bounds on a model, and on what a stranger's numbers may do to it.
 
+use std::time::Duration;
+
 /// Anything larger is refused as it is unpacked. Activations and a token's gradients are near 1,
 /// and a shard's gradient sums at most a few hundred thousand tokens.
 pub const MAGNITUDE_MAX: f32 = 1e6;
@@ -8,8 +10,14 @@ pub const MAGNITUDE_MAX: f32 = 1e6;
 /// token that surprises the model.
 pub const OUTLIER_RATIO_MAX: f32 = 16.0;
 
-/// The organiser's factor on the learning rates is held under this. Four already hurts.
+/// The organiser's factor on the learning rates is held under this. Two already hurts.
 pub const RATE_SCALE_MAX: f32 = 100.0;
+
+/// A longer wait between steps is a pause of the run, and ages a part no more than this.
+pub const STEP_AGE_MAX: Duration = Duration::from_secs(60);
+
+/// A step takes about 20 ns a weight, and the part answers nothing meanwhile. This keeps that to 3% of its time.
+pub const STEP_INTERVAL_PER_WEIGHT: Duration = Duration::from_nanos(700);
 
 /// Sixteen times the largest planned grid.
 pub const EXPERTS_MAX: usize = 1 << 16;

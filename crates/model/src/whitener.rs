@@ -7,13 +7,14 @@
 use faer::linalg::matmul::matmul;
 use faer::{Accum, Mat, MatMut, MatRef, Par, Side};
 
-use crate::experiment::knob;
 use crate::matrix::{add_product, flush, product, root_mean_square, scale, view};
+use crate::recipe::{NEWEST_SHARE, STEPS_PER_BASIS};
 
-/// The basis costs as much as several steps to find, and turns slowly after the first few.
-const STEPS_PER_BASIS: u32 = 4;
-/// The weight of the newest gradient beside the running mean (Nesterov momentum). It offsets some of the delay.
-const NEWEST_SHARE: f32 = 0.3;
+/// Of the mean direction's scale. Without it, one that holds only rounding errors would get a full step.
+const SCALE_FLOOR: f32 = 0.003;
+
+/// Of the mean variance. All directions fainter than this get about the same step.
+const VARIANCE_FLOOR: f32 = 0.1;
 
 /// How far each running mean moves toward the newest gradient, from 0 to 1.
 #[derive(Clone, Copy)]
@@ -48,12 +49,16 @@ impl Whitener {
         }
     }
 
+    pub fn columns(&self) -> usize {
+        self.gains.len()
+    }
+
     /// Moves each of the weights against its gradient, by up to about `rate`.
     pub fn step(&mut self, weights: MatMut<f32>, gradient: MatRef<f32>, forgetting: Forgetting, rate: f32) {
-        let columns = self.gains.len();
+        let columns = self.columns();
         self.covariance.iter_mut().for_each(|entry| *entry = flush(*entry * (1.0 - forgetting.square)));
         add_product(&mut self.covariance, forgetting.square, gradient.transpose(), gradient);
-        if self.steps < STEPS_PER_BASIS || self.steps.is_multiple_of(knob("every", 4.0) as u32) {
+        if self.steps < STEPS_PER_BASIS || self.steps.is_multiple_of(STEPS_PER_BASIS) {
             self.find_basis();
         }
         self.steps = self.steps.wrapping_add(1);
@@ -63,13 +68,10 @@ impl Whitener {
             *mean = flush(*mean + forgetting.mean * (gradient - *mean));
             *square = flush(*square + forgetting.square * (gradient * gradient - *square));
         }
-        // Without a floor, a direction that holds only rounding errors would get a full step.
-        let floor = knob("floor", 0.003)
-            * (self.square.iter().sum::<f32>() / self.square.len() as f32).sqrt()
-            + 1e-15;
-        let newest = knob("nest", NEWEST_SHARE);
+        let floor = SCALE_FLOOR * (self.square.iter().sum::<f32>() / self.square.len() as f32).sqrt() + 1e-15;
         for ((update, mean), square) in update.iter_mut().zip(&self.mean).zip(&self.square) {
-            *update = ((mean + newest * (*update - mean)) / (square.sqrt() + floor)).clamp(-1.0, 1.0);
+            // Clamped, because just after the basis has turned `square` may be far too small.
+            *update = ((mean + NEWEST_SHARE * (*update - mean)) / (square.sqrt() + floor)).clamp(-1.0, 1.0);
         }
         for row in update.chunks_mut(columns) {
             row.iter_mut().zip(&self.gains).for_each(|(update, gain)| *update *= gain);
@@ -79,7 +81,7 @@ impl Whitener {
 
     /// Eigenvectors come sorted, so each of `square`'s columns goes on with a direction like its last.
     fn find_basis(&mut self) {
-        let columns = self.gains.len();
+        let columns = self.columns();
         let mean_variance = self.covariance.iter().step_by(columns + 1).sum::<f32>() / columns as f32;
         if columns == 1 || !mean_variance.is_normal() {
             return;
@@ -92,18 +94,10 @@ impl Whitener {
 
         let turn = product(self.basis.transpose(), eigen.U());
         self.mean = product(view(&self.mean, columns), view(&turn, columns));
-        if knob("turn", 0.0) > 0.0 {
-            let shares: Vec<f32> = turn.iter().map(|cosine| cosine * cosine).collect();
-            self.square = product(view(&self.square, columns), view(&shares, columns));
-        }
         self.basis = eigen.U().to_owned();
-        let (damp, power) = (knob("damp", 0.1), knob("rp", 0.25));
-        self.gains = eigen
-            .S()
-            .column_vector()
-            .iter()
-            .map(|variance| (variance.max(0.0) + damp).powf(-power))
-            .collect();
+        let variances = eigen.S().column_vector();
+        self.gains =
+            variances.iter().map(|variance| (variance.max(0.0) + VARIANCE_FLOOR).powf(-0.25)).collect();
         let size = root_mean_square(&self.gains);
         scale(&mut self.gains, size.recip());
     }

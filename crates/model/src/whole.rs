@@ -6,8 +6,8 @@ use hivemesh_ids::PartId;
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 
+use crate::checkpoint::Checkpoint;
 use crate::expert::Expert;
-use crate::learner::Checkpoint;
 use crate::{Batch, CheckpointError, ModelSpec, Packed, Pass, Processor, Routes, Trunk, UnpackError, Visit};
 
 /// Tokens scored in one pass: enough to give each expert several rows, and few enough to stay in cache.

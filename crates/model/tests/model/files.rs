@@ -41,6 +41,14 @@ fn a_wrong_folder_says_so() {
     assert!(matches!(saved, Err(FileError::Write { .. })));
 }
 
+#[test]
+fn a_folder_of_another_format_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    files::save(folder.path(), &Model::initial(&small()), &Versions::new()).unwrap();
+    fs::write(folder.path().join("config.json"), serde_json::to_vec(&small()).unwrap()).unwrap();
+    assert!(files::load(folder.path()).is_err_and(|error| error.to_string().contains("another version")));
+}
+
 proptest! {
     #[test]
     fn a_damaged_folder(name in select(&["config.json", "versions.json", "model.safetensors"]), damage in Damage::any()) {

@@ -17,8 +17,8 @@ fn teach(expert: &mut Learner, rng: &mut ChaCha8Rng) -> f32 {
     dot(&dy, &dy)
 }
 
-fn push(shard: &mut Learner, gradient: &[f32]) {
-    shard.add_gradient(&Packed::pack(gradient, gradient.len(), Bits::Full), 10).unwrap();
+fn push(shard: &mut Learner, gradient: &[f32], tokens: u32) {
+    shard.add_gradient(&Packed::pack(gradient, gradient.len(), Bits::Full), tokens).unwrap();
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn a_restored_part_has_exactly_the_weights_that_were_named() {
             match spec.is_expert(part) {
                 true => _ = teach(&mut learner, &mut rng),
                 false => {
-                    push(&mut learner, &noise(&mut rng, spec.shard_len(part)));
+                    push(&mut learner, &noise(&mut rng, spec.shard_len(part)), 10_000);
                     learner.step(PACE);
                 }
             }
@@ -109,8 +109,8 @@ fn a_shard_follows_the_many_and_not_the_loudest() {
     let before = distance(&shard);
     for _ in 0..400 {
         let honest = moved(shard.weights(), -1.0, &goal);
-        push(&mut shard, &moved(&honest, 1e6, &noise(&mut rng, goal.len())));
-        (0..16).for_each(|_| push(&mut shard, &honest));
+        push(&mut shard, &moved(&honest, 1e6, &noise(&mut rng, goal.len())), 10);
+        (0..16).for_each(|_| push(&mut shard, &honest, 10));
         shard.step(PACE);
     }
     assert!(distance(&shard) < 0.1 * before, "{before} to {}", distance(&shard));

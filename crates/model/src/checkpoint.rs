@@ -1,0 +1,73 @@
+//! All that survives a part's owner: its weights at 8 bits, its age and its bias.
+
+use hivemesh_ids::{Fingerprint, PartId};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::BIAS_MAX;
+use crate::optimizer::Age;
+use crate::{Bits, FORMAT, ModelSpec, Packed, UnpackError};
+
+/// The most that a checkpoint takes beside its weights.
+const HEADER_BYTES_MAX: usize = 40;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint {
+    format: u8,
+    pub part: PartId,
+    pub age: Age,
+    pub bias: f32,
+    pub weights: Packed,
+}
+
+/// Why bytes are not a checkpoint of the part that was asked for. Fetch another copy.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("the checkpoint is damaged")]
+    Damaged,
+    #[error(
+        "the checkpoint has format {0} and this program reads {FORMAT}; use the version that the run began with"
+    )]
+    OtherFormat(u8),
+    #[error("the checkpoint is of another part")]
+    OtherPart,
+    #[error("the checkpoint's weights don't fit this model: {0}")]
+    Weights(#[from] UnpackError),
+}
+
+impl Checkpoint {
+    pub fn initial(spec: &ModelSpec, part: PartId) -> Self {
+        Self { format: FORMAT, part, age: Age::default(), bias: 0.0, weights: spec.initial_weights(part) }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("plain data always serializes")
+    }
+
+    pub fn decode(spec: &ModelSpec, part: PartId, bytes: &[u8]) -> Result<Self, CheckpointError> {
+        if let Some(&format) = bytes.first().filter(|&&format| format != FORMAT) {
+            return Err(CheckpointError::OtherFormat(format));
+        }
+        let saved: Self = postcard::from_bytes(bytes).map_err(|_| CheckpointError::Damaged)?;
+        if saved.part != part {
+            return Err(CheckpointError::OtherPart);
+        }
+        if !(saved.age.is_sane() && saved.bias.abs() <= BIAS_MAX) {
+            return Err(CheckpointError::Damaged);
+        }
+        saved.weights.unpack_row(spec.shard_len(part))?;
+        Ok(saved)
+    }
+
+    /// Of the weights alone.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let hash = blake3::hash(self.weights.bytes());
+        Fingerprint(std::array::from_fn(|byte| hash.as_bytes()[byte]))
+    }
+}
+
+impl ModelSpec {
+    /// An upper bound on the size of a part's checkpoint.
+    pub fn checkpoint_bytes(&self, part: PartId) -> usize {
+        Packed::bytes_for(1, self.shard_len(part), Bits::Eight) + HEADER_BYTES_MAX
+    }
+}

@@ -1,0 +1,67 @@
+//! The settings of learning. `journal/optimizer.md` has the runs that chose them.
+//!
+//! What limits a step in a swarm is delay: a gradient arrives a whole *turnaround* after the weights
+//! that it was computed from were served. So rates and memories are given per turnaround, and each
+//! step takes its share. The same numbers then suit any links, and a synchronous run.
+
+use crate::layout::{Block, Weight};
+
+/// Adam's two memories, in turnarounds. A mean of 0.25 is clearly worse; otherwise neither is delicate.
+pub const MEAN_MEMORY: f32 = 1.0;
+pub const SQUARE_MEMORY: f32 = 5.0;
+
+/// The weight of the newest gradient beside the running mean (Nesterov momentum).
+pub const NEWEST_SHARE: f32 = 0.3;
+
+/// Inputs are whitened in panels of this many columns, so that a weight costs the same in any size of matrix.
+pub const PANEL_COLUMNS: usize = 64;
+
+/// Finding the basis at every step gained nothing, and cost half as much again.
+pub const STEPS_PER_BASIS: u32 = 4;
+
+/// What differs between an expert and a shard of the trunk.
+#[derive(Clone, Copy)]
+pub struct Recipe {
+    /// Stepping once for experts was slower; twice as often as here was no faster.
+    pub steps_per_turnaround: f32,
+    /// With fewer rows than this in a turnaround, noise and not delay is the limit, and steps shrink.
+    pub plenty_of_rows: f32,
+    /// Whether the saved weights are a running average of those in use. An expert's can't be, since
+    /// a version must name the weights that answer its calls.
+    pub averaged: bool,
+}
+
+pub const EXPERT: Recipe = Recipe { steps_per_turnaround: 2.0, plenty_of_rows: 30.0, averaged: false };
+pub const SHARD: Recipe = Recipe { steps_per_turnaround: 4.0, plenty_of_rows: 4000.0, averaged: true };
+
+/// How far each of a matrix's weights may move in a turnaround.
+pub fn rate(block: &Block) -> f32 {
+    // The first factor makes a step change a matrix's output equally at any width. The second allows
+    // for panels that, being whitened apart, all push the same way.
+    let unit = ((block.columns * block.columns.div_ceil(PANEL_COLUMNS)) as f32).sqrt().recip();
+    match block.weight {
+        Weight::Embedding => 0.05,
+        Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
+        Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
+        Weight::Gate(_) => 0.025 * unit,
+        Weight::Down(_) | Weight::Up(_) | Weight::ExpertInput => 0.1 * unit,
+        Weight::ExpertOutput => 0.14 * unit,
+        Weight::Head => 0.4 * unit,
+        // Fast, so that it and not the residual stream learns which tokens are common.
+        Weight::HeadBias => 0.8,
+        // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
+        Weight::Dense => 0.003,
+    }
+}
+
+/// The factor on all rates, for a part of this age that has done `progress` of its run, from 0 to 1.
+pub fn schedule(turnarounds: f32, progress: f32) -> f32 {
+    // The rates were chosen on runs of 200 turnarounds; longer runs, and endless ones, need smaller.
+    let settled = (1.0 + turnarounds / 200.0).sqrt().recip();
+    settled.max(0.05) * (1.0 - progress).max(0.05)
+}
+
+/// Of a shard's saved average, in turnarounds: short while it learns fast, longer once it mostly jitters.
+pub fn average_memory(turnarounds: f32) -> f32 {
+    (turnarounds / 8.0).clamp(1.0, 3.0)
+}
