@@ -47,7 +47,7 @@ fn over_seeds(name: &str, measure: impl AsyncFn(&mut Swarm) -> f64) {
         bed.sleep(std::time::Duration::from_millis(bed.rng().random_range(10_000..20_000))).await;
         measure(&mut swarm).await
     };
-    summarise(&format!("{name}, s"), (0..SEEDS).map(|seed| run(seed, &trial)).collect());
+    summarise(&format!("{name}, s"), (0..SEEDS).map(|seed| run(seed, trial)).collect());
 }
 
 async fn costs(bed: Testbed, nodes: usize, parts: u32) {

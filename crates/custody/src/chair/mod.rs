@@ -166,6 +166,11 @@ impl Chair {
         copies
     }
 
+    fn on_offer(&self, mut copies: Copies) -> Copies {
+        copies.holders.retain(|&holder| !self.members.is_dead(holder));
+        self.likeliest_first(copies)
+    }
+
     /// Brings each member's brief up to date. One that has changed is sent with the next summons.
     pub fn brief(&mut self, roster: &Roster, ledger: &Ledger) {
         let ring = Ring::of(&self.members);
@@ -183,7 +188,7 @@ impl Chair {
                 && copies < self.layout.copies_wanted(part).min(ring.len());
             let task = match self.owners.heir(part) {
                 _ if !self.owners.is_running(part) => {
-                    Task::Start(line.saved.clone().map(|saved| self.likeliest_first(saved)))
+                    Task::Start(line.saved.clone().map(|saved| self.on_offer(saved)))
                 }
                 Some(heir) => Task::HandTo(heir),
                 None if short => Task::Repair { serial: line.serial, urgent: copies < COPIES_MIN },

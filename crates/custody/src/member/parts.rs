@@ -26,6 +26,8 @@ pub(super) struct Owned {
     pub saved_serial: u32,
     pub serial: u32,
     pub unsaved_since: Option<Instant>,
+    /// Its turn to be saved has come.
+    pub is_due: bool,
     leased_until: Option<Instant>,
 }
 
@@ -52,6 +54,7 @@ impl Owned {
             saved_serial: 0,
             serial: 0,
             unsaved_since: None,
+            is_due: false,
             leased_until: None,
         }
     }

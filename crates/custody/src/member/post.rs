@@ -71,10 +71,7 @@ impl Post {
         } else if state.brief.partners.len() + 1 < COPIES_MIN {
             Some("nothing can be saved until three nodes with room on their disks have joined")
         } else {
-            state
-                .saving
-                .failing_since
-                .map(|_| "the last save did not reach three nodes; it is being tried again")
+            state.saving.failed.map(|_| "the last save did not reach three nodes; it is being tried again")
         }
     }
 }

@@ -25,10 +25,10 @@ struct Draft {
 }
 
 impl Member {
-    /// Returns whether everything that needed saving reached three peers.
-    pub(super) async fn run_round(&self, post: &Post, jobs: Vec<Job>) -> bool {
+    /// Returns the parts that did not reach three peers.
+    pub(super) async fn run_round(&self, post: &Post, jobs: &[Job]) -> Vec<PartId> {
         let mut drafts = Vec::new();
-        for job in &jobs {
+        for job in jobs {
             drafts.extend(self.draft(job).await);
         }
         self.spread_copies(post, &mut drafts).await;
@@ -46,9 +46,9 @@ impl Member {
             jobs.iter().filter(|job| job.handover && (!failed.contains(&job.part) || is_overdue(job)));
         let released: Vec<(PartId, Version)> = released.map(|job| (job.part, job.epoch)).collect();
         if !(drafts.is_empty() && released.is_empty()) {
-            self.commit(post, &jobs, &drafts, &released).await;
+            self.commit(post, jobs, &drafts, &released).await;
         }
-        failed.is_empty()
+        failed
     }
 
     /// `None` if there is nothing new to save.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::parts::{Owned, Phase};
+use super::post::State;
 use super::{Member, Post};
 use crate::chair::Task;
 use crate::limits::*;
@@ -14,14 +15,14 @@ use crate::limits::*;
 /// One round at a time for each council, so that an owner always knows which of its checkpoints is saved.
 #[derive(Default)]
 pub(super) struct Saving {
-    pub under_way: bool,
+    under_way: bool,
     /// When a part first stepped here that had never been saved.
-    pub born: Option<Instant>,
-    /// When the last round that took everything began, and how long the last round took.
-    pub began: Option<Instant>,
-    pub took: Duration,
-    pub ended: Option<Instant>,
-    pub failing_since: Option<Instant>,
+    born: Option<Instant>,
+    /// When parts were last marked as due, and how long they took to save.
+    began: Option<Instant>,
+    took: Duration,
+    /// When the last round ended, if it failed.
+    pub failed: Option<Instant>,
     /// For partners that have failed: how often in a row, and when last.
     pub misses: BTreeMap<PeerId, (u8, Instant)>,
 }
@@ -47,79 +48,104 @@ fn save_interval(upload_s: f64, age: Duration, last_took: Duration) -> Duration 
         .max(SAVE_EVERY_MIN)
 }
 
+impl Saving {
+    /// Parts are marked together so that they share bundles, even if it takes several rounds to save them.
+    fn mark_due(&mut self, parts: &mut BTreeMap<PartId, Owned>, now: Instant, upload_s: f64, leaving: bool) {
+        if parts.values().any(|owned| owned.is_due) || !parts.values().any(Owned::wants_saving) {
+            return;
+        }
+        if parts.values().any(|owned| owned.saved.is_none() && owned.wants_saving()) {
+            self.born.get_or_insert(now);
+        }
+        let interval = save_interval(upload_s, self.born.map_or(Duration::MAX, |born| now - born), self.took);
+        if leaving || self.began.is_none_or(|began| now >= began + interval) {
+            self.began = Some(now);
+            parts.values_mut().for_each(|owned| owned.is_due = owned.wants_saving());
+        }
+    }
+}
+
+impl Owned {
+    /// `Some(true)` if its save has fewer than three live copies.
+    fn repair(&self) -> Option<bool> {
+        match self.task {
+            Task::Repair { serial, urgent } if serial == self.saved_serial => Some(urgent),
+            _ => None,
+        }
+    }
+
+    fn wants_saving(&self) -> bool {
+        self.is_running() && (self.unsaved_since.is_some() || self.repair().is_some())
+    }
+
+    fn job(&self, part: PartId, now: Instant, can_save: bool, may_stop_unsaved: bool) -> Option<Job> {
+        let heir = match self.task {
+            Task::HandTo(heir) if may_stop_unsaved || self.unsaved_since.is_none() => Some(heir),
+            _ => None,
+        };
+        let handover = match self.phase {
+            Phase::Starting { .. } => return None,
+            Phase::Released(when) if now < when + CALL_TIME => return None,
+            Phase::Frozen(_) | Phase::Released(_) => true,
+            Phase::Running => heir.is_some(),
+        };
+        let is_due = handover || (can_save && (self.is_due || self.repair() == Some(true)));
+        let epoch = Version { generation: self.generation, epoch: self.epoch, step: 0 };
+        is_due.then_some(Job { part, epoch, handover, heir, repair: self.repair().is_some() })
+    }
+}
+
 impl Member {
     pub(super) fn tend_saves(self: &Arc<Self>, post: &Post) {
-        let leaving = self.wishes.lock().leaving;
-        let upload_bytes =
-            |part| self.config.checkpoint_bytes_of(part) * (self.layout.copies_wanted(part) - 1);
         if post.state.lock().parts.is_empty() {
             return;
         }
-        let upload_bytes: usize = self.posts.iter().flat_map(Post::running).map(upload_bytes).sum();
-        let state = &mut *post.state.lock();
-        let (saving, world) = (&mut state.saving, self.world());
-        let pause = if saving.failing_since.is_some() { SAVE_RETRY } else { Duration::ZERO };
-        if saving.under_way || saving.ended.is_some_and(|ended| world.since(ended) < pause) {
+        let (now, leaving, upload_s) = (self.world().now(), self.wishes.lock().leaving, self.upload_s());
+        let State { parts, saving, brief, .. } = &mut *post.state.lock();
+        if saving.under_way || saving.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
             return;
         }
-        if state.parts.values().any(|owned| owned.saved.is_none() && owned.unsaved_since.is_some()) {
-            saving.born.get_or_insert(world.now());
-        }
-        let upload_s = upload_bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64;
-        let interval =
-            save_interval(upload_s, saving.born.map_or(Duration::MAX, |born| world.since(born)), saving.took);
-        let is_time = leaving || saving.began.is_none_or(|began| world.since(began) >= interval);
-        let can_save = state.brief.partners.len() + usize::from(self.vault.is_writable()) >= COPIES_MIN;
-        let is_saving = can_save && saving.failing_since.is_none();
+        saving.mark_due(parts, now, upload_s, leaving);
 
-        let job = |(&part, owned): (&PartId, &Owned)| {
-            let unsaved = owned.unsaved_since.is_some();
-            let (heir, repair) = match owned.task {
-                // A part that can't be saved is better left running where it is.
-                Task::HandTo(heir) if is_saving || !unsaved || leaving => (Some(heir), None),
-                Task::Repair { serial, urgent } if serial == owned.saved_serial => (None, Some(urgent)),
-                _ => (None, None),
-            };
-            let handover = match owned.phase {
-                Phase::Starting { .. } => return None,
-                Phase::Released(when) if world.since(when) < CALL_TIME => return None,
-                Phase::Frozen(_) | Phase::Released(_) => true,
-                Phase::Running => heir.is_some(),
-            };
-            let due = handover
-                || (can_save && (repair == Some(true) || (is_time && (unsaved || repair.is_some()))));
-            let epoch = Version { generation: owned.generation, epoch: owned.epoch, step: 0 };
-            due.then_some((
-                !handover,
-                owned.unsaved_since,
-                Job { part, epoch, handover, heir, repair: repair.is_some() },
-            ))
-        };
-        let mut due: Vec<_> = state.parts.iter().filter_map(job).collect();
-        if due.is_empty() {
-            return;
-        }
-        due.sort_by_key(|&(routine, unsaved_since, _)| (routine, unsaved_since));
-        let (wanted, mut bytes) = (due.len(), 0);
-        let fitting = due.into_iter().map(|(.., job)| job).take(ROUND_PARTS_MAX).take_while(|job| {
+        // A part that can't be saved is better left running where it is.
+        let can_save = brief.partners.len() + usize::from(self.vault.is_writable()) >= COPIES_MIN;
+        let may_stop_unsaved = leaving || (can_save && saving.failed.is_none());
+        let mut jobs: Vec<Job> = parts
+            .iter()
+            .filter_map(|(&part, owned)| owned.job(part, now, can_save, may_stop_unsaved))
+            .collect();
+        jobs.sort_by_key(|job| (!job.handover, !self.layout.is_vital(job.part)));
+        jobs.truncate(ROUND_PARTS_MAX);
+        let mut bytes = 0;
+        jobs.retain(|job| {
             let had_room = bytes < ROUND_BYTES_MAX;
             bytes += self.config.checkpoint_bytes_of(job.part);
             had_room
         });
-        let jobs: Vec<Job> = fitting.collect();
-        let whole = is_time && jobs.len() == wanted;
-        saving.under_way = true;
-        world.spawn(self.clone().save(post.council, jobs, whole));
+        if !jobs.is_empty() {
+            saving.under_way = true;
+            self.world().spawn(self.clone().save(post.council, jobs));
+        }
     }
 
-    async fn save(self: Arc<Self>, council: u16, jobs: Vec<Job>, whole: bool) {
-        let (post, began) = (&self.posts[usize::from(council)], self.world().now());
-        let saved = self.run_round(post, jobs).await;
+    /// How long this node's uplink would take to save all of its parts once.
+    fn upload_s(&self) -> f64 {
+        let bytes_of = |part| self.config.checkpoint_bytes_of(part) * (self.layout.copies_wanted(part) - 1);
+        let bytes: usize = self.posts.iter().flat_map(Post::running).map(bytes_of).sum();
+        bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64
+    }
+
+    async fn save(self: Arc<Self>, council: u16, jobs: Vec<Job>) {
+        let post = &self.posts[usize::from(council)];
+        let failed = self.run_round(post, &jobs).await;
+        let mut was_due = false;
+        for job in jobs.iter().filter(|job| !failed.contains(&job.part)) {
+            self.with_owned(job.part, job.epoch, |owned| was_due |= std::mem::take(&mut owned.is_due));
+        }
         let saving = &mut post.state.lock().saving;
-        (saving.under_way, saving.ended) = (false, Some(self.world().now()));
-        saving.failing_since = if saved { None } else { saving.failing_since.or(Some(began)) };
-        if saved && whole {
-            (saving.began, saving.took) = (Some(began), self.world().since(began));
+        (saving.under_way, saving.failed) = (false, (!failed.is_empty()).then(|| self.world().now()));
+        if let Some(began) = saving.began.filter(|_| was_due) {
+            saving.took = self.world().since(began);
         }
     }
 }

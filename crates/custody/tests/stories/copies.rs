@@ -140,3 +140,15 @@ fn full_size_checkpoints_are_saved_in_time_with_a_modest_share_of_a_slow_uplink(
         assert!(swarm.nodes.iter().all(|node| node.machine.sent_bytes() < uplink_bytes * 15 / 100));
     });
 }
+
+#[test]
+fn a_node_with_more_parts_than_fit_in_one_round_still_rests_between_saves() {
+    run(36, async |bed| {
+        let swarm = Swarm::training(bed, 3, 1000).await;
+        swarm.wait(100).await;
+        let (before, saved) = (swarm.machine(1).sent_bytes(), swarm.saved(PartId(0)));
+        swarm.wait(100).await;
+        let uplink_bytes = 100 * swarm.life(1).net.uplink_bytes_per_s();
+        assert!(swarm.saved(PartId(0)) > saved && swarm.machine(1).sent_bytes() - before < uplink_bytes / 10);
+    });
+}
