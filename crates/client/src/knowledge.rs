@@ -107,6 +107,10 @@ impl Knowledge {
         Some((host, self.parts[part.0 as usize].bias - PRESSURE_PENALTY * facts.pressure.powi(2)))
     }
 
+    pub fn hosts_answering(&self) -> usize {
+        self.hosts.values().filter(|facts| facts.answers).count()
+    }
+
     pub fn is_proven(&self, part: PartId, host: PeerId, version: Version) -> bool {
         self.parts.get(part.0 as usize).is_some_and(|facts| facts.proven == Some((host, epoch_of(version))))
     }

@@ -14,14 +14,16 @@ pub const BATCH_BYTES: usize = 512 << 10;
 
 /// How often a watching client reads the DHT's cache again.
 pub const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
+/// Less often in a large grid, since each part takes about a microsecond to read.
+pub const REFRESH_INTERVAL_PER_PART: Duration = Duration::from_micros(300);
 
 /// A host that has had no call for this long is asked for its notice. That keeps the connection
 /// warm, and lets an expert that nobody chooses learn so and raise its bias.
-pub const GREET_INTERVAL: Duration = Duration::from_secs(8);
+pub const GREET_INTERVAL: Duration = Duration::from_secs(20);
 /// Sooner for a host that didn't answer, since its experts are left out until it does.
 pub const GREET_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
 /// For each refresh, so that meeting a thousand hosts doesn't flood the link with handshakes.
-pub const GREETINGS_MAX: usize = 64;
+pub const GREETINGS_MAX: usize = 96;
 
 /// How long a part is left out after its owner has said that it moved.
 pub const SHUN_FOR: Duration = Duration::from_secs(2);

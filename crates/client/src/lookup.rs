@@ -59,10 +59,11 @@ impl Client {
             tree.keys().iter().for_each(|&key| self.0.dht.watch(key));
             let (shared, bits) = (Arc::downgrade(&self.0), self.1);
             let world = self.world().clone();
+            let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
             self.world().spawn_owned(async move {
                 while let Some(shared) = shared.upgrade() {
                     Self(shared, bits).refresh(&tree);
-                    world.sleep(REFRESH_INTERVAL).await;
+                    world.sleep(interval).await;
                 }
             })
         });
@@ -99,6 +100,11 @@ impl Client {
             (!self.net().is_silent(host)).then_some((part, bias))
         };
         (0..self.spec().experts()).map(PartId).filter_map(offer).collect()
+    }
+
+    /// How many hosts are answering. Zero until [`Self::watch_all`].
+    pub fn hosts(&self) -> usize {
+        self.0.knowledge.lock().hosts_answering()
     }
 
     /// The round trip to the part's owner, if it has one that is answering.

@@ -32,7 +32,7 @@ struct Books {
 }
 
 /// Which pull of each shard a step computes with.
-pub struct Bases(Vec<CallId>);
+pub struct Bases(Vec<Option<CallId>>);
 
 impl Exchange {
     pub async fn new(client: Client, sabotage: Sabotage) -> Self {
@@ -68,7 +68,7 @@ impl Exchange {
             let mut books = self.books.lock();
             books.next_step = None;
             let now = self.client.world().now();
-            books.shards.iter_mut().filter_map(|shard| shard.begin_step(now)).unzip()
+            books.shards.iter_mut().map(|shard| shard.begin_step(now)).unzip()
         };
         let parts = self.parts.clone();
         let load = move || {
@@ -87,14 +87,21 @@ impl Exchange {
         let (gradients, tokens) = gradients.unwrap_or_default();
         let mut gradients = gradients.into_iter();
         for (index, basis) in bases.0.into_iter().enumerate() {
-            self.books.lock().shards[index]
-                .end_step(basis, gradients.next().map(|gradient| (gradient, tokens)));
+            let gradient = gradients.next().map(|gradient| (gradient, tokens));
+            if let Some(basis) = basis {
+                self.books.lock().shards[index].end_step(basis, gradient);
+            }
         }
         self.push();
     }
 
     fn push(&self) {
-        let complete = take_complete(&mut self.books.lock().shards);
+        let mut complete = Vec::new();
+        for (index, shard) in self.books.lock().shards.iter_mut().enumerate() {
+            while let Some(gradient) = shard.take_complete(self.period(index) <= EVERY_STEP_PERIOD) {
+                complete.push((index, gradient));
+            }
+        }
         let mut feedback = self.feedback.lock();
         let pack = |(index, complete): (usize, Complete)| complete.pack(&mut feedback[index]);
         let mut gradients: Vec<_> = complete.into_iter().filter_map(pack).collect();
@@ -170,11 +177,4 @@ impl Exchange {
         let link = self.client.net().downlink_bytes_per_s() as f64;
         Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * LINK_SHARE))
     }
-}
-
-fn take_complete(shards: &mut [Shard]) -> Vec<(usize, Complete)> {
-    let drain = |(index, shard): (usize, &mut Shard)| {
-        std::iter::from_fn(|| shard.take_complete()).map(|complete| (index, complete)).collect::<Vec<_>>()
-    };
-    shards.iter_mut().enumerate().flat_map(drain).collect()
 }

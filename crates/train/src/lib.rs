@@ -25,7 +25,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use exchange::Exchange;
 use limits::*;
-use pace::Pace;
+use pace::{Means, Pace, Plan};
 use sabotage::Sabotage;
 
 #[derive(Clone, Debug, Default)]
@@ -123,22 +123,21 @@ impl Trainer {
 
 impl Shared {
     async fn train(self: Arc<Self>) {
-        let (world, net) = (self.client.world(), self.client.net());
+        let world = self.client.world();
         let mut rng = world.rng();
         let exchange = Arc::new(Exchange::new(self.client.clone(), self.sabotage.clone()).await);
         let _pulling = world.spawn_owned(exchange.clone().keep_pulling());
 
         let lanes = Arc::new(Semaphore::new(LANES_MAX));
         loop {
-            let link = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()) as f64;
-            let plan = self.pace.lock().plan(link, *self.cores.lock());
+            let plan = self.plan();
             let Ok(lane) = lanes.clone().acquire_many_owned((LANES_MAX / plan.lanes) as u32).await else {
                 return;
             };
             self.wait_for_parts(&exchange).await;
             if !self.running.load(Ordering::Relaxed) {
                 self.resumed.notified().await;
-                world.sleep(STAGGER.mul_f32(rng.random())).await;
+                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random())).await;
                 continue;
             }
 
@@ -151,11 +150,21 @@ impl Shared {
             let next_start = world.now() + plan.spacing;
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
-                step::run(&trainer, &exchange, Batch::new(tokens, length), next_start).await;
+                step::run(&trainer, &exchange, Batch::new(tokens, length), plan.lanes, next_start).await;
                 drop(lane);
             });
             world.sleep_until(next_start).await;
         }
+    }
+
+    fn plan(&self) -> Plan {
+        let net = self.client.net();
+        let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()) as f64;
+        self.pace.lock().plan(Means {
+            link_bytes_per_s,
+            cores: *self.cores.lock(),
+            hosts: self.client.hosts(),
+        })
     }
 
     async fn wait_for_parts(&self, exchange: &Exchange) {

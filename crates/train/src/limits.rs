@@ -14,9 +14,14 @@ pub const ROUND_OVERRUN: f32 = 1.4;
 /// a small part of the round trip that the step waits for anyway.
 pub const ROUND_SENDING: Duration = Duration::from_millis(120);
 pub const STEP_COMPUTING: Duration = Duration::from_millis(150);
-/// Below this, a message's fixed cost outweighs its rows.
+/// Half of this cost 0.13 bits in the first 20 s of `home` (journal/step-size.md).
 pub const STEP_TOKENS_MIN: usize = 512;
 pub const STEP_TOKENS_MAX: usize = 2048;
+
+/// Among many hosts, what costs is messages and not rows. So a step grows until its messages have this
+/// many rows each, and steps are spaced to keep within this rate: about 5% of a core at each end.
+pub const ROWS_PER_MESSAGE: usize = 12;
+pub const MESSAGES_PER_S: f64 = 200.0;
 
 /// The share of the link that a trainer's own calls may fill. Its hosting takes as much again, on
 /// average, and the trunk, saves and headers take the rest.
@@ -45,8 +50,9 @@ pub const EXPERTS_WANTED_SHARE: f32 = 0.6;
 /// ...but no longer than this, since they may be gone for a while.
 pub const EXPERTS_PATIENCE: Duration = Duration::from_secs(20);
 pub const IDLE_POLL: Duration = Duration::from_millis(200);
-/// Trainers that start together would push together, and owners would see bursts.
-pub const STAGGER: Duration = Duration::from_secs(1);
+/// Trainers spread their starts over one step, so that owners get a steady stream and not bursts.
+pub const STAGGER_MIN: Duration = Duration::from_millis(2200);
+pub const STAGGER_MAX: Duration = Duration::from_secs(10);
 
 /// Rows this wide travel at 4 bits, which cost no loss in our study. Narrower ones were not tried.
 pub const FOUR_BIT_WIDTH_MIN: usize = 64;

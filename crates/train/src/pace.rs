@@ -13,6 +13,15 @@ pub struct Lesson {
     pub failed_share: f32,
 }
 
+/// What a trainer has to work with.
+#[derive(Clone, Copy)]
+pub struct Means {
+    pub link_bytes_per_s: f64,
+    /// How much of a processor training may use.
+    pub cores: f32,
+    pub hosts: usize,
+}
+
 #[derive(Debug, PartialEq)]
 pub struct Plan {
     pub sequences: usize,
@@ -25,6 +34,8 @@ pub struct Plan {
 pub struct Pace {
     context: usize,
     rounds: usize,
+    experts: usize,
+    token_visits: usize,
     /// What one token sends on its way forward; as much goes back.
     token_bytes: f64,
     tokens_max: usize,
@@ -39,6 +50,8 @@ impl Pace {
         Self {
             context: spec.context,
             rounds: spec.rounds,
+            experts: spec.experts() as usize,
+            token_visits: spec.layers * spec.top_k,
             token_bytes: Packed::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             token_computing: Duration::ZERO,
@@ -47,20 +60,23 @@ impl Pace {
         }
     }
 
-    /// `cores` is how much of a processor training may use.
-    pub fn plan(&self, link_bytes_per_s: f64, cores: f32) -> Plan {
+    pub fn plan(&self, Means { link_bytes_per_s, cores, hosts }: Means) -> Plan {
         let link = link_bytes_per_s * self.confidence;
         let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
-        let wanted = (for_link.min(for_processor) as usize).max(STEP_TOKENS_MIN).min(self.tokens_max);
+        let forward_messages = self.experts.min(hosts * self.rounds);
+        let for_messages = forward_messages * ROWS_PER_MESSAGE / self.token_visits;
+        let least = STEP_TOKENS_MIN.max(for_messages);
+        let wanted = (for_link.min(for_processor) as usize).max(least).min(self.tokens_max);
         let sequences = (wanted / self.context).max(1);
 
         let tokens = sequences * self.context;
         let sending = Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link * LINK_SHARE));
         let computing = (self.token_computing * tokens as u32).div_f32(cores.max(0.01));
+        let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / MESSAGES_PER_S);
         // Where a step could be larger, one large step is cheaper than several in flight.
         let lanes = if sequences == 1 && tokens > wanted { LANES_MAX } else { 1 };
-        Plan { sequences, lanes, spacing: sending.max(computing) }
+        Plan { sequences, lanes, spacing: sending.max(computing).max(messaging) }
     }
 
     pub fn learn(&mut self, lesson: &Lesson) {
@@ -95,14 +111,26 @@ mod tests {
 
     const MBPS: f64 = 125_000.0;
 
+    fn means(mbps: f64, cores: f32) -> Means {
+        Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16 }
+    }
+
+    #[test]
+    fn among_many_hosts_steps_are_larger_and_rarer() {
+        let pace = Pace::new(&ModelSpec { grid: vec![16; 3], ..ModelSpec::tiny() }, Bits::Four, None);
+        let (few, many) = (pace.plan(means(10.0, 1.0)), pace.plan(Means { hosts: 1000, ..means(10.0, 1.0) }));
+        assert!(many.sequences >= 2 * few.sequences);
+        assert!(2000.0 / many.spacing.as_secs_f64() <= MESSAGES_PER_S);
+    }
+
     #[test]
     fn a_faster_link_gets_a_larger_step_unless_the_processor_is_slow() {
         let mut pace = Pace::new(&ModelSpec::tiny(), Bits::Eight, None);
-        let (slow, fast) = (pace.plan(10.0 * MBPS, 1.0), pace.plan(50.0 * MBPS, 1.0));
+        let (slow, fast) = (pace.plan(means(10.0, 1.0)), pace.plan(means(50.0, 1.0)));
         assert!(slow.sequences * 2 < fast.sequences);
 
         pace.learn(&Lesson { tokens: 512, computing: Duration::from_secs(1), failed_share: 0.0 });
-        let plan = pace.plan(50.0 * MBPS, 0.5);
+        let plan = pace.plan(means(50.0, 0.5));
         assert_eq!(plan.sequences, slow.sequences);
         assert!(plan.spacing >= Duration::from_millis(1990));
     }
@@ -110,12 +138,12 @@ mod tests {
     #[test]
     fn full_size_steps_overlap_within_the_links_share_and_slow_down_when_refused() {
         let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
-        let plan = pace.plan(20.0 * MBPS, 1.0);
+        let plan = pace.plan(means(20.0, 1.0));
         assert_eq!((plan.sequences, plan.lanes), (1, LANES_MAX));
         let bytes_per_s = (2 * 1024 * 4 * 256) as f64 / plan.spacing.as_secs_f64();
         assert!(bytes_per_s <= LINK_SHARE * 20.0 * MBPS);
 
         pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.5 });
-        assert!(pace.plan(20.0 * MBPS, 1.0).spacing > plan.spacing);
+        assert!(pace.plan(means(20.0, 1.0)).spacing > plan.spacing);
     }
 }

@@ -1,8 +1,8 @@
 //! A trainer's dealings with one shard of the trunk. No clock and no I/O.
 //!
-//! A pull's ticket takes one gradient, so all the steps that used those weights are summed under
-//! it. It is pushed once newer weights have come and the last of those steps has ended. Every
-//! gradient thus names the version that it was really computed from.
+//! A pull's ticket takes one gradient, so all the steps that used those weights are summed under it,
+//! and every gradient names the version that it was really computed from. A shard that is pulled for
+//! every step is pushed as the step ends. A larger one is pushed once newer weights have come.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -25,18 +25,20 @@ pub struct Shard {
     bases: VecDeque<Basis>,
     /// Pulled, and waiting since then for the next step to begin.
     arrived: Option<(Answer<Packed>, Instant)>,
+    /// Whether the trunk has had any pull of it.
+    loaded: bool,
     pub pulling: bool,
     pub pull_due: Option<Instant>,
 }
 
 impl Shard {
     pub fn has_weights(&self) -> bool {
-        self.arrived.is_some() || !self.bases.is_empty()
+        self.arrived.is_some() || self.loaded
     }
 
     /// Whether steps are taking its pulls as they come.
     pub fn is_in_use(&self) -> bool {
-        self.arrived.is_none() && !self.bases.is_empty()
+        self.arrived.is_none() && self.loaded
     }
 
     /// Weights that have lain unused for `unused_max` are fetched again.
@@ -49,16 +51,20 @@ impl Shard {
         self.arrived = Some((answer, now));
     }
 
-    /// Names the weights that a step beginning now uses, and gives them if the trunk lacks them.
-    pub fn begin_step(&mut self, now: Instant) -> Option<(CallId, Option<Packed>)> {
+    /// Names the pull that a step beginning now uses, and gives its weights if the trunk lacks them.
+    /// There is no name if the last ticket is spent and the next is late: that step teaches this shard nothing.
+    pub fn begin_step(&mut self, now: Instant) -> (Option<CallId>, Option<Packed>) {
         let fresh = self.arrived.take().map(|(Answer { output, ticket, .. }, at)| {
             let ticket = Ticket { unused: now.saturating_duration_since(at), ..ticket };
             self.bases.push_back(Basis { ticket, steps_open: 0, sum: Vec::new(), tokens: 0 });
+            self.loaded = true;
             output
         });
-        let basis = self.bases.back_mut()?;
-        basis.steps_open += 1;
-        Some((basis.ticket.id, fresh))
+        let basis = self.bases.back_mut().map(|basis| {
+            basis.steps_open += 1;
+            basis.ticket.id
+        });
+        (basis, fresh)
     }
 
     /// `gradient` is `None` for a step that was abandoned.
@@ -77,8 +83,8 @@ impl Shard {
     }
 
     /// A gradient that nothing more will be added to.
-    pub fn take_complete(&mut self) -> Option<Complete> {
-        let superseded = self.bases.len() > 1 || self.arrived.is_some();
+    pub fn take_complete(&mut self, pulled_every_step: bool) -> Option<Complete> {
+        let superseded = pulled_every_step || self.bases.len() > 1 || self.arrived.is_some();
         let Basis { ticket, sum, tokens, .. } =
             self.bases.pop_front_if(|basis| superseded && basis.steps_open == 0)?;
         Some(Complete { ticket, sum, tokens })
@@ -133,19 +139,30 @@ mod tests {
     fn overlapping_steps_are_pushed_under_the_weights_that_each_used() {
         let (mut shard, now) = (Shard::default(), Instant::now());
         shard.receive(pulled(1), now);
-        let (first, _) = shard.begin_step(now).unwrap();
-        let (second, reloaded) = shard.begin_step(now).unwrap();
+        let (first, _) = shard.begin_step(now);
+        let (second, reloaded) = shard.begin_step(now);
         assert!(first == second && reloaded.is_none());
-        shard.end_step(first, Some((vec![1.0], 10)));
+        shard.end_step(first.unwrap(), Some((vec![1.0], 10)));
 
         shard.receive(pulled(2), now);
-        let (third, _) = shard.begin_step(now).unwrap();
-        shard.end_step(third, Some((vec![100.0], 10)));
-        assert!(shard.take_complete().is_none(), "a step with the old weights is still open");
+        let (third, _) = shard.begin_step(now);
+        shard.end_step(third.unwrap(), Some((vec![100.0], 10)));
+        assert!(shard.take_complete(false).is_none(), "a step with the old weights is still open");
 
-        shard.end_step(second, Some((vec![2.0], 10)));
-        let complete = shard.take_complete().unwrap();
+        shard.end_step(second.unwrap(), Some((vec![2.0], 10)));
+        let complete = shard.take_complete(false).unwrap();
         assert_eq!((complete.ticket.number, complete.sum, complete.tokens), (1, vec![3.0], 20));
-        assert!(shard.take_complete().is_none(), "later steps still need the newest ticket");
+        assert!(shard.take_complete(false).is_none(), "later steps still need the newest ticket");
+    }
+
+    #[test]
+    fn a_small_shard_is_pushed_at_once_and_its_ticket_is_not_used_again() {
+        let (mut shard, now) = (Shard::default(), Instant::now());
+        shard.receive(pulled(1), now);
+        let (basis, _) = shard.begin_step(now);
+        shard.end_step(basis.unwrap(), Some((vec![1.0], 10)));
+        assert_eq!(shard.take_complete(true).unwrap().ticket.number, 1);
+        assert!(shard.has_weights());
+        assert_eq!(shard.begin_step(now), (None, None));
     }
 }

@@ -18,12 +18,23 @@ struct Step<'a> {
     failed_share: f32,
 }
 
-/// Trains on `batch`. The next step may begin no earlier than `next_start`.
-pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<Exchange>, batch: Batch, next_start: Instant) {
+/// Trains on `batch`, as one of `lanes` steps in flight. The next may begin no earlier than `next_start`.
+pub async fn run(
+    trainer: &Arc<Shared>,
+    exchange: &Arc<Exchange>,
+    batch: Batch,
+    lanes: usize,
+    next_start: Instant,
+) {
     let world = trainer.client.world();
     let (began, tokens, rounds) = (world.now(), batch.tokens(), trainer.client.spec().rounds);
     let mut step = Step { trainer, computing: Duration::ZERO, failed_share: 0.0 };
     let (mut pass, bases) = exchange.begin(batch).await;
+    let expect_step_after = |rounds_left: usize| {
+        let usual = trainer.pace.lock().round().unwrap_or_default();
+        exchange.expect_step(next_start.max(world.now() + usual * rounds_left as u32 / lanes as u32));
+    };
+    expect_step_after(2 * rounds);
 
     let mut tickets = Vec::with_capacity(rounds);
     for _ in 0..rounds {
@@ -37,12 +48,8 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<Exchange>, batch: Batch, 
         return exchange.end(bases, None);
     }
     while let Some(round) = tickets.pop() {
-        let on_send = |usual: Duration| {
-            if tickets.is_empty() {
-                exchange.expect_step(next_start.max(world.now() + usual));
-            }
-        };
-        pass = step.backward(pass, round, on_send).await;
+        expect_step_after(tickets.len() + 1);
+        pass = step.backward(pass, round).await;
     }
     let exchange = exchange.clone();
     step.compute(move || exchange.end(bases, Some((pass.finish(), tokens as u32)))).await;
@@ -85,13 +92,7 @@ impl Step<'_> {
         .await
     }
 
-    /// `on_send` is told how long the round will probably take.
-    async fn backward(
-        &mut self,
-        mut pass: Pass,
-        tickets: Vec<Option<Ticket>>,
-        on_send: impl FnOnce(Duration),
-    ) -> Pass {
+    async fn backward(&mut self, mut pass: Pass, tickets: Vec<Option<Ticket>>) -> Pass {
         let (client, bits, sabotage) =
             (self.trainer.client.clone(), self.trainer.bits, self.trainer.sabotage.clone());
         let (width, visits) = (client.spec().expert_width, tickets.len());
@@ -110,7 +111,6 @@ impl Step<'_> {
 
         let tickets: Vec<Ticket> = calls.iter().map(|call| call.ticket.clone()).collect();
         let rows: Vec<usize> = tickets.iter().map(|ticket| ticket.len / width).collect();
-        on_send(self.trainer.pace.lock().round().unwrap_or_default());
         let receipts = self.gather(client.backward_packed(calls), &rows).await;
         let applied =
             rows.iter().zip(&receipts).filter_map(|(rows, receipt)| receipt.as_ref().and(Some(rows)));
