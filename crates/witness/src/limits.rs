@@ -21,7 +21,7 @@ pub const STALE_DISK_AGE_S: f64 = 60.0;
 pub const TRUNK_PAIRS_RECORDED_MAX: usize = 8192;
 
 /// The checker takes the parts in groups whose lines come to about this many bytes, and keeps
-/// about a third of that in memory for each group in hand.
+/// about half of that in memory for each group in hand.
 pub const GROUP_BYTES_MAX: u64 = 512 << 20;
 /// A history smaller than this isn't worth a second thread.
 pub const GROUP_BYTES_MIN: u64 = 32 << 20;

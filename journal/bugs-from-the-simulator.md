@@ -1,0 +1,41 @@
+# Bugs that the simulator found
+
+The first 64 seeds ran minutes after the whole node first worked, and 10 failed. None lost a save, showed a version falling or applied a gradient twice, and no
+later seed has. Every failure was of availability, in a place where each crate was doing just what it was meant to do.
+
+## A running owner stopped answering when its council had no leader
+
+*Seeds 0, 39, 42 and 55.* An owner served only under a 30 s lease from its council's leader. With a majority of the voters down for longer, every lease
+lapsed, and healthy owners refused every call. The fifth promise has no excuse for that: the owner is running, and no fault acts on it. The `split` scenario can do
+the same, whenever the smaller side of its partition happens to hold most of the voters.
+
+The options, of which only the last was built:
+
+1. **Call it excused**, since the owner has stopped "running" the part. Then a node could excuse itself, and the check would be worth little.
+2. **A longer lease.** Any figure would have been fitted to the length of the drawn faults, and an owner that is cut off alone would linger as long.
+3. **A caretaker.** An owner that hears its peers, and hears of no leader, serves on for up to 10 minutes. It can't save, and it stops as soon as a leader
+   tells it to.
+
+**The price:** an owner can't tell a dead majority from one on the far side of a partition. So one that is cut off *together with other nodes* goes on serving that
+side after it has been replaced, for up to 10 minutes and not 30 s, and what it learns there is thrown away. No promise rests on its stopping. Two of custody's stories had
+asserted the 30 s, and now assert that such an owner saves nothing and stops within the 10 minutes.
+
+Our first version was wrong: an owner that could hear but not be heard also made itself caretaker. One of custody's stories caught it, and a caretaker must now be
+answered too.
+
+## A council elected a leader that could never commit
+
+*Seeds 32, 46, 61, 212, 259, 279 and 292: about one in forty.* After a blackout, six voters came back with their logs and two with empty disks. The election counted the
+empty ones' votes. But the new leader trusts restarted voters only once enough of them have its first entry, the empty ones had no seat to put it in, and seats were handed out only by
+a leader that had committed something. The swarm stayed like that for good. It needs a blackout and lost disks within the same minute, which no story had combined.
+A leader now invites empty voters back to their seats before it has committed anything. Seed 12 stalled in a similar state.
+
+## A handover made a part unreachable for longer than a join may take
+
+*Seeds 50, 105, 206 and 239.* Our first guess was a bootstrap node still recovering from a partition, because seed 105 had one. The calls said otherwise: in each, the
+part was moving to a node that had just come back. In seed 239 the old owner had frozen it by 102.2 s, its heir had it at 107.6 s, and the newcomer was answered at 110.5 s, half a second late.
+No fault was involved, so this could have struck any run in which a node joins.
+
+Between the freeze and the heir there is arguably "no running owner", and the checker could have been taught to excuse it. We closed the gap instead. A frozen part's weights are exactly
+those that its heir starts from, so the old owner now goes on answering forward calls, and stays listed until 6 s after it has let go. Only gradients are refused. Trainers also go on pulling
+a trunk shard while it moves.
