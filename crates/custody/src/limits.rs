@@ -157,8 +157,13 @@ pub const SEARCH_EVERY: Duration = seconds(10);
 pub const SAVE_EVERY_MIN: Duration = seconds(2);
 /// For small parts that are no longer young. At 1,000 nodes on one machine, that is 400 syncs a second.
 pub const SAVE_EVERY: Duration = seconds(10);
-/// A young part is saved each time that it has grown older by a tenth.
-pub const SAVES_PER_AGE: u32 = 10;
+/// A young part is saved each time that it has grown older by this share.
+pub const SAVE_AGE_SHARE: f64 = 0.1;
+/// Saves may cost a node this share of what serving does. Without it they were 35% of all bytes at 1,000 nodes.
+pub const SAVE_LOAD_SHARE: f64 = 0.5;
+/// However quiet its parts are, that delays a save no more than this. A third of the 60 s allowed.
+pub const SAVE_EVERY_QUIET: Duration = seconds(20);
+pub const SAVE_AGE_SHARE_QUIET: f64 = 1.0 / 3.0;
 /// The share of its uplink that a node spends on saves, unless that leaves work unsaved too long.
 pub const SAVE_UPLINK_SHARE: f64 = 0.03;
 pub const SAVE_UPLINK_SHARE_YOUNG: f64 = 0.08;

@@ -2,6 +2,7 @@
 
 mod audit;
 mod lease;
+mod pace;
 mod parts;
 mod polls;
 mod post;

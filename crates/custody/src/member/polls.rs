@@ -97,7 +97,7 @@ impl Member {
             councils_served: councils.unwrap_or(1),
             councils_led: count(&|post| post.seat().is_some_and(|seat| seat.leads())),
             seats: count(&Post::is_seated),
-            load: self.posts.iter().flat_map(Post::running).map(|part| self.tenant.load(part)).sum(),
+            load: self.workload().load,
             parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
             uplink_bytes_per_s: net.uplink_bytes_per_s(),
         }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
+use super::pace::Workload;
 use super::parts::{Owned, Phase};
 use super::post::State;
 use super::{Member, Post};
@@ -38,26 +39,22 @@ pub(super) struct Job {
     pub repair: bool,
 }
 
-/// A part learns fastest at first, so saves begin back to back and then slow down. They keep within
-/// their share of the uplink, unless that would leave work unsaved for too long.
-fn save_interval(upload_s: f64, age: Duration, last_took: Duration) -> Duration {
-    let grown_s = (upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
-    let young_s = (upload_s / SAVE_UPLINK_SHARE_YOUNG).max((age / SAVES_PER_AGE).as_secs_f64());
-    Duration::from_secs_f64(grown_s.min(young_s))
-        .min(UNSAVED_AGE_AIM.saturating_sub(last_took))
-        .max(SAVE_EVERY_MIN)
-}
-
 impl Saving {
     /// Parts are marked together so that they share bundles, even if it takes several rounds to save them.
-    fn mark_due(&mut self, parts: &mut BTreeMap<PartId, Owned>, now: Instant, upload_s: f64, leaving: bool) {
+    fn mark_due(
+        &mut self,
+        parts: &mut BTreeMap<PartId, Owned>,
+        now: Instant,
+        workload: &Workload,
+        leaving: bool,
+    ) {
         if parts.values().any(|owned| owned.is_due) || !parts.values().any(Owned::wants_saving) {
             return;
         }
         if parts.values().any(|owned| owned.saved.is_none() && owned.wants_saving()) {
             self.born.get_or_insert(now);
         }
-        let interval = save_interval(upload_s, self.born.map_or(Duration::MAX, |born| now - born), self.took);
+        let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
         if leaving || self.began.is_none_or(|began| now >= began + interval) {
             self.began = Some(now);
             parts.values_mut().for_each(|owned| owned.is_due = owned.wants_saving());
@@ -100,12 +97,12 @@ impl Member {
         if post.state.lock().parts.is_empty() {
             return;
         }
-        let (now, leaving, upload_s) = (self.world().now(), self.wishes.lock().leaving, self.upload_s());
+        let (now, leaving, workload) = (self.world().now(), self.wishes.lock().leaving, self.workload());
         let State { parts, saving, brief, .. } = &mut *post.state.lock();
         if saving.under_way || saving.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
             return;
         }
-        saving.mark_due(parts, now, upload_s, leaving);
+        saving.mark_due(parts, now, &workload, leaving);
 
         // A part that can't be saved is better left running where it is.
         let can_save = brief.partners.len() + usize::from(self.vault.is_writable()) >= COPIES_MIN;
@@ -128,11 +125,14 @@ impl Member {
         }
     }
 
-    /// How long this node's uplink would take to save all of its parts once.
-    fn upload_s(&self) -> f64 {
+    pub(super) fn workload(&self) -> Workload {
         let bytes_of = |part| self.config.checkpoint_bytes_of(part) * (self.layout.copies_wanted(part) - 1);
-        let bytes: usize = self.posts.iter().flat_map(Post::running).map(bytes_of).sum();
-        bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64
+        let parts: Vec<PartId> = self.posts.iter().flat_map(Post::running).collect();
+        let bytes: usize = parts.iter().copied().map(bytes_of).sum();
+        Workload {
+            upload_s: bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64,
+            load: parts.into_iter().map(|part| self.tenant.load(part)).sum(),
+        }
     }
 
     async fn save(self: Arc<Self>, council: u16, jobs: Vec<Job>) {

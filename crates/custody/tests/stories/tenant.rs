@@ -30,7 +30,7 @@ struct Part {
 impl Learner {
     /// Every part that is served steps once a second while `training`.
     pub fn start(world: World, checkpoint_bytes: usize, training: Arc<AtomicBool>) -> Arc<Self> {
-        let (parts, load_per_part) = Default::default();
+        let (parts, load_per_part) = (Mutex::default(), Mutex::new(0.005));
         let learner = Arc::new(Self { world: world.clone(), checkpoint_bytes, parts, load_per_part });
         let (this, mut rng) = (learner.clone(), world.rng());
         world.spawn(async move {

@@ -1,0 +1,53 @@
+//! How often to save.
+
+use std::time::Duration;
+
+use crate::limits::*;
+
+/// Of all the parts that this node runs.
+pub(super) struct Workload {
+    /// How long its uplink would take to save them all once.
+    pub upload_s: f64,
+    /// The share of its capacity that serving them takes.
+    pub load: f32,
+}
+
+impl Workload {
+    /// A part learns fastest at first, so saves begin back to back and slow down with its `age`.
+    pub fn save_interval(&self, age: Duration, last_took: Duration) -> Duration {
+        let age_s = age.as_secs_f64();
+        let grown_s = (self.upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
+        let young_s = (self.upload_s / SAVE_UPLINK_SHARE_YOUNG).max(age_s * SAVE_AGE_SHARE);
+        // Parts that are seldom called learn little, and shouldn't cost more to save than to serve.
+        let worthwhile_s = self.upload_s / (f64::from(self.load) * SAVE_LOAD_SHARE);
+        let quiet_s = worthwhile_s.min(age_s * SAVE_AGE_SHARE_QUIET).min(SAVE_EVERY_QUIET.as_secs_f64());
+        let longest_s = UNSAVED_AGE_AIM.saturating_sub(last_took).as_secs_f64();
+        Duration::from_secs_f64(grown_s.min(young_s).max(quiet_s).min(longest_s)).max(SAVE_EVERY_MIN)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn interval_s(upload_s: f64, load: f32, age_s: u64, took_s: u64) -> u64 {
+        let interval = Workload { upload_s, load }
+            .save_interval(Duration::from_secs(age_s), Duration::from_secs(took_s));
+        interval.as_secs_f64().round() as u64
+    }
+
+    #[test]
+    fn busy_parts_are_saved_back_to_back_at_first_and_quiet_ones_less_often() {
+        let ages_s = [0, 15, 60, 600];
+        assert_eq!(ages_s.map(|age_s| interval_s(0.05, 0.1, age_s, 3)), [2, 2, 6, 10]);
+        for load in [0.001, 0.0, f32::NAN] {
+            assert_eq!(ages_s.map(|age_s| interval_s(0.05, load, age_s, 3)), [2, 5, 20, 20]);
+        }
+    }
+
+    #[test]
+    fn large_parts_keep_to_their_share_of_the_uplink_unless_work_would_go_unsaved_too_long() {
+        assert_eq!(interval_s(1.5, 0.5, 600, 5), 50);
+        assert_eq!(interval_s(8.0, 0.5, 600, 25), 60);
+    }
+}
