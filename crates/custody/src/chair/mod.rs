@@ -32,6 +32,7 @@ use seating::Seating;
 
 pub struct Chair {
     layout: Layout,
+    council: u16,
     members: Members,
     owners: Owners,
     seating: Seating,
@@ -54,6 +55,7 @@ impl Chair {
     pub fn new(layout: Layout, council: u16, me: PeerId) -> Self {
         Self {
             layout,
+            council,
             members: Members::default(),
             owners: Owners::new(layout, me),
             seating: Seating::new(council, layout.voters_wanted(), me),
@@ -245,13 +247,16 @@ impl Chair {
         due.into_iter().filter_map(summon).collect()
     }
 
-    /// Each member stands for as many nodes as there are councils, over the number that it serves.
+    /// Goes by the members whose first council this is, since their number doesn't depend on the answer.
     fn size_up_swarm(&mut self) {
         if self.in_office() < MEMBER_AWAITED {
             return;
         }
-        let homes: f32 =
-            self.members.willing().map(|(_, report)| 1.0 / f32::from(report.councils_served.max(1))).sum();
+        let homes = self
+            .members
+            .willing()
+            .filter(|&(peer, _)| self.layout.preference(peer, self.council) == 0)
+            .count() as f32;
         let each =
             |slack: f32| ((MEMBERS_WANTED * slack / homes).ceil() as u16).clamp(1, self.layout.councils());
         if self.councils_each.is_none_or(|now| !(each(0.6)..=each(1.2)).contains(&now)) {

@@ -122,3 +122,15 @@ fn copies_go_to_other_addresses_first_and_never_to_a_full_disk() {
     meeting.run(A_WHILE);
     assert_eq!(Ring::of(&meeting.chair.members).partners(peer(1), 1), [3, 6, 7, 2, 4].map(peer));
 }
+
+#[test]
+fn nodes_serve_fewer_councils_as_the_swarm_grows_whatever_they_serve_now() {
+    // Of two councils, the first is first for the even ids.
+    for (members, councils_each) in [(40, 2), (200, 1)] {
+        let mut meeting = Meeting::of(members, 1024, 0);
+        meeting.reports.retain(|peer, _| peer.0[0] % 2 == 0);
+        meeting.reports.values_mut().for_each(|report| report.councils_served = 2);
+        meeting.run(A_WHILE);
+        assert_eq!(meeting.chair.councils_each, Some(councils_each));
+    }
+}
