@@ -2,6 +2,10 @@
 
 pub use system::*;
 
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 /// This very program, even if its file has since been replaced by a new build.
 pub fn own_program() -> std::io::Result<std::path::PathBuf> {
     if cfg!(target_os = "linux") { Ok("/proc/self/exe".into()) } else { std::env::current_exe() }
@@ -55,6 +59,13 @@ mod system {
         let _ = rustix::thread::set_name(c"hivemesh");
     }
 
+    /// Lets the calling thread, and those that it starts, give way to others. Only Linux has a priority for
+    /// each thread.
+    pub fn be_nicer(_by: i32) {
+        #[cfg(target_os = "linux")]
+        let _ = process::nice(_by);
+    }
+
     /// Each child costs three descriptors, and the usual soft limit is 1,024.
     pub fn allow_many_files() {
         let Rlimit { maximum, .. } = process::getrlimit(Resource::Nofile);
@@ -81,6 +92,8 @@ mod system {
     pub fn die_with_parent() {}
 
     pub fn take_own_name() {}
+
+    pub fn be_nicer(_: i32) {}
 
     pub fn allow_many_files() {}
 }

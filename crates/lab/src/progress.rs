@@ -55,11 +55,11 @@ impl Progress {
             self.last_line = (0.0, 0.0);
             self.say(0.0, &format!("training starts, {:.0} s after the launch", stage.clock.now_s() - now_s));
         }
-        let census = stage.census.lock();
+        let (tokens, census) = (view.lock().useful_tokens(), stage.census.lock());
         let (then_s, tokens_then) = self.last_line;
         let scored = census.scores.get(self.scores_shown);
-        if now_s > then_s + 2.0 {
-            self.tokens_per_s = (view.useful_tokens() - tokens_then) / (now_s - then_s);
+        if now_s > then_s + 2.0 && tokens > tokens_then {
+            self.tokens_per_s = (tokens - tokens_then) / (now_s - then_s);
         }
         let nodes = census.running().filter(|&(host, _)| stage.plan.member(host).is_node()).count();
         let loss =
@@ -72,10 +72,10 @@ impl Progress {
         );
         if let Some(&(t, bits_per_byte)) = scored {
             self.scores_shown += 1;
-            self.last_line = (now_s, view.useful_tokens());
+            self.last_line = (now_s, tokens);
             self.say(t, &format!("saved {bits_per_byte:.3} bits per byte; {state}"));
         } else if stage.machine != 0 && now_s >= then_s + SCORE_EVERY_S {
-            self.last_line = (now_s, view.useful_tokens());
+            self.last_line = (now_s, tokens);
             self.say(now_s, &state);
         }
         self.set(now_s, state);

@@ -25,6 +25,8 @@ pub struct Brief {
     pub probes: Probes,
     /// Whether the disk must keep track of what isn't synced.
     pub power_may_fail: bool,
+    /// Whether this machine has far more processes than cores.
+    pub crowded: bool,
     pub internet: Internet,
     pub switchboard: Switchboard,
     pub folder: RunFolder,

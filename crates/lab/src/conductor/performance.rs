@@ -121,8 +121,7 @@ impl<'a> Performance<'a> {
         let mut latest = std::time::Duration::ZERO;
         while let Some(due) = self.director.next_due() {
             self.wait_until(zero_s + due.as_secs_f64()).await;
-            let view = self.view.lock();
-            let scene = Scene { stage: &self.stage, view: &view };
+let scene = Scene { stage: &self.stage, view: &self.view };
             let orders = self.director.orders(due, &scene);
             self.audience.hear(&orders, scene);
             latest = latest.max(seconds(self.stage.clock.now_s() - zero_s).saturating_sub(due));
@@ -175,8 +174,8 @@ impl<'a> Performance<'a> {
         let warnings = std::mem::take(&mut self.stage.census.lock().warnings);
         warnings.iter().for_each(|warning| self.audience.warn(warning));
         // The audience can wait for the next tick; the orders can't.
-        if let Some(view) = self.view.try_lock() {
-            self.audience.watch(Scene { stage: &self.stage, view: &view });
+        if !self.view.is_locked() {
+            self.audience.watch(Scene { stage: &self.stage, view: &self.view });
         }
     }
 

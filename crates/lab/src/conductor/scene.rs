@@ -5,13 +5,15 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_links::Host;
 use hivemesh_weather::{Order, Roles};
 use hivemesh_witness::View;
+use parking_lot::Mutex;
 
 use super::stage::Stage;
 
 #[derive(Clone, Copy)]
 pub struct Scene<'a> {
     pub stage: &'a Stage,
-    pub view: &'a View,
+    /// Locked while it catches up with the record, which an order should wait for only if it must.
+    pub view: &'a Mutex<View>,
 }
 
 pub trait Audience {
@@ -29,7 +31,7 @@ impl Scene<'_> {
     }
 
     pub fn owner(&self, part: PartId) -> Option<Host> {
-        self.stage.host(self.view.owner(part)?)
+        self.stage.host(self.view.lock().owner(part)?)
     }
 
     fn hosts(&self, peers: impl IntoIterator<Item = PeerId>) -> Vec<Host> {
@@ -37,23 +39,25 @@ impl Scene<'_> {
     }
 
     fn busiest_expert(&self) -> PartId {
-        self.view.busiest_experts()[0]
+        self.view.lock().busiest_experts()[0]
     }
 }
 
 impl Roles for Scene<'_> {
     fn busiest_hosts(&self) -> Vec<Host> {
-        self.hosts(self.view.busiest_hosts())
+        self.hosts(self.view.lock().busiest_hosts())
     }
 
     fn busiest_experts(&self) -> Vec<(PartId, Host)> {
-        self.view.busiest_experts().into_iter().filter_map(|part| Some((part, self.owner(part)?))).collect()
+        let busiest = self.view.lock().busiest_experts();
+busiest.into_iter().filter_map(|part| Some((part, self.owner(part)?))).collect()
     }
 
     fn holders(&self) -> Vec<Host> {
         let part = self.busiest_expert();
-        let owner = self.view.owner(part);
-        let holders = self.view.saved(part).into_iter().flat_map(|save| save.holders.iter().copied());
+        let view = self.view.lock();
+        let owner = view.owner(part);
+        let holders = view.saved(part).into_iter().flat_map(|save| save.holders.iter().copied());
         self.hosts(owner.into_iter().chain(holders.filter(|&holder| Some(holder) != owner)))
     }
 

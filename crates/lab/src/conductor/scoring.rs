@@ -23,6 +23,9 @@ pub struct Scoring {
     scorer: JoinHandle<Result<(), LabError>>,
 }
 
+/// The record is read this long before each sample, so that little is left to read when it is due.
+const CATCH_UP_LEADS_S: [f64; 2] = [4.0, 1.0];
+
 type Sample = (Gathered, Versions);
 
 impl Scoring {
@@ -54,7 +57,12 @@ fn gather(stage: &Stage, zero_s: f64, every_s: f64, samples: SyncSender<Sample>)
     let mut takes_s = 0.0;
     for due_s in (0..=(end_s / every_s).ceil() as u32).map(|turn| (f64::from(turn) * every_s).min(end_s)) {
         // A sample is dated when its last file was read, so start early enough to be done on time.
-        thread::sleep(stage.clock.until(zero_s + due_s - 1.5 * takes_s - 0.1));
+        let begin_s = zero_s + due_s - 1.5 * takes_s - 0.1;
+        for lead_s in CATCH_UP_LEADS_S {
+            thread::sleep(stage.clock.until(begin_s - lead_s));
+            view.catch_up(&stage.witness)?;
+        }
+        thread::sleep(stage.clock.until(begin_s));
         let (began_s, versions) = (stage.clock.now_s(), Mutex::new(Versions::new()));
         let read = async |holder, part, version| {
             read(stage, holder, part, version).await.inspect(|_| _ = versions.lock().insert(part, version))
@@ -98,6 +106,5 @@ fn score(stage: &Stage, held_out: &[u8], samples: Receiver<Sample>) -> Result<()
 }
 
 pub fn scorer(spec: &hivemesh_model::ModelSpec, held_out: &[u8]) -> Scorer {
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    Scorer::new(spec, held_out, cores.div_ceil(CORES_PER_SCORING_THREAD))
+    Scorer::new(spec, held_out, crate::os::cores().div_ceil(CORES_PER_SCORING_THREAD))
 }

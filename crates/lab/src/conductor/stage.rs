@@ -15,6 +15,8 @@ use super::census::Census;
 use crate::clock::LabClock;
 use crate::error::LabError;
 use crate::folder::RunFolder;
+use crate::limits::PROCESSES_PER_CORE_MAX;
+use crate::os;
 use crate::switchboard::Switchboard;
 use crate::talk::{self, Brief};
 
@@ -31,6 +33,7 @@ pub struct Stage {
     pub internet: Mutex<Internet>,
     /// What `clock` shows at time 0.
     pub zero_s: OnceLock<f64>,
+    crowded: bool,
     peers: Vec<PeerId>,
     hosts: BTreeMap<PeerId, Host>,
 }
@@ -48,7 +51,9 @@ impl Stage {
         setup.write(folder.root())?;
         let witness = Witness::on_disk(folder.root(), &setup, clock.for_witness());
         let peers: Vec<_> = plan.members.iter().map(|member| talk::identity(member).id()).collect();
+        let nodes_here = switchboard.hosts_on(machine).filter(|&host| plan.member(host).is_node()).count();
         Ok(Self {
+            crowded: nodes_here > PROCESSES_PER_CORE_MAX * os::cores(),
             log: witness.log(machine)?,
             census: Mutex::new(Census::new(plan.members.len(), switchboard.machines.len())),
             internet: Mutex::new(plan.internet.clone()),
@@ -93,6 +98,7 @@ impl Stage {
             swarm: scenario.swarm.clone(),
             probes: scenario.traffic.probes,
             power_may_fail: scenario.faults.iter().any(|fault| matches!(fault.kind, Kind::PowerLoss(_))),
+            crowded: self.crowded,
             internet: self.internet.lock().clone(),
             switchboard: self.switchboard.clone(),
             folder: self.folder.clone(),

@@ -74,7 +74,7 @@ fn perform(Args { out: kept }: Args) -> Result<ExitCode, LabError> {
 /// Fits the swarm to this machine: a node on it can't know that it shares the cores with seven others.
 fn scenario() -> Result<Scenario, LabError> {
     let mut scenario = Scenario::parse(SCENARIO, &Overrides::default())?;
-    let cores = std::thread::available_parallelism().map_or(1, usize::from) as f64;
+    let cores = crate::os::cores() as f64;
     let trainers = scenario.swarm.nodes as f64 * scenario.swarm.train_share;
     scenario.swarm.cores_per_node = Some((cores / trainers).min(4.0));
     Ok(scenario)

@@ -55,7 +55,8 @@ impl Show {
         for (part, lost) in self.orphans.clone() {
             let Some(owner) = scene.owner(part).filter(|&owner| owner != lost) else { continue };
             let (name, owner) = (spec.part_name(part), node(owner));
-            match scene.view.owned_from(part).map_or(0, |version| version.step) {
+            let restored_steps = scene.view.lock().owned_from(part).map_or(0, |version| version.step);
+match restored_steps {
                 0 => self
                     .tell(now_s, format!("expert {name} had never been saved, and starts afresh on {owner}")),
                 steps => self.tell(
@@ -66,7 +67,7 @@ impl Show {
             self.orphans.remove(&part);
             if self.orphans.is_empty() {
                 let news = format!(
-                    "All are back after {:.0} s. Meanwhile {:.0} more tokens were learned.", now_s - self.killed_s, scene.view.useful_tokens() - self.tokens_by_then
+                    "All are back after {:.0} s. Meanwhile {:.0} more tokens were learned.", now_s - self.killed_s, scene.view.lock().useful_tokens() - self.tokens_by_then
                 );
                 self.tell(now_s, style(news).green());
             }
@@ -89,7 +90,7 @@ impl Show {
             let cells: Vec<_> = setup.spec.experts_in(layer).map(cell).collect();
             format!("{} {}", style(format!("layer {layer} ")).dim(), cells.join(" "))
         });
-        let tokens = format!("{:.2} million tokens so far", scene.view.useful_tokens() / 1e6);
+        let tokens = format!("{:.2} million tokens so far", scene.view.lock().useful_tokens() / 1e6);
         let beside = layers.chain([String::new(), tokens]).chain(std::iter::repeat(String::new()));
 
         let loss = census.scores.last().map_or("    ".into(), |(_, loss)| format!("{loss:.2}"));
@@ -140,7 +141,7 @@ impl Audience for Show {
             let experts = (0..scene.stage.witness.setup().spec.experts()).map(PartId);
             self.orphans
                 .extend(experts.filter(|&part| scene.owner(part) == Some(host)).map(|part| (part, host)));
-            self.tokens_by_then = scene.view.useful_tokens();
+            self.tokens_by_then = scene.view.lock().useful_tokens();
             self.killed_s = scene.now_s().unwrap_or_default();
             let news = format!(
                 "Killing node {}, the busiest, and wiping its disk. It ran {} experts.",
