@@ -121,7 +121,7 @@ impl<'a> Performance<'a> {
         let mut latest = std::time::Duration::ZERO;
         while let Some(due) = self.director.next_due() {
             self.wait_until(zero_s + due.as_secs_f64()).await;
-let scene = Scene { stage: &self.stage, view: &self.view };
+            let scene = Scene { stage: &self.stage, view: &self.view };
             let orders = self.director.orders(due, &scene);
             self.audience.hear(&orders, scene);
             latest = latest.max(seconds(self.stage.clock.now_s() - zero_s).saturating_sub(due));

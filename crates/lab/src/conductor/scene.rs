@@ -50,7 +50,7 @@ impl Roles for Scene<'_> {
 
     fn busiest_experts(&self) -> Vec<(PartId, Host)> {
         let busiest = self.view.lock().busiest_experts();
-busiest.into_iter().filter_map(|part| Some((part, self.owner(part)?))).collect()
+        busiest.into_iter().filter_map(|part| Some((part, self.owner(part)?))).collect()
     }
 
     fn holders(&self) -> Vec<Host> {

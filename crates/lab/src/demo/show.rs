@@ -43,7 +43,14 @@ impl Show {
         );
         let panel = ProgressBar::with_draw_target(None, ProgressDrawTarget::stdout());
         panel.set_style(ProgressStyle::with_template("{msg}").expect("the template is valid"));
-        Self { panel, began: false, scores_told: 0, orphans: BTreeMap::new(), killed_s: 0.0, tokens_by_then: 0.0 }
+        Self {
+            panel,
+            began: false,
+            scores_told: 0,
+            orphans: BTreeMap::new(),
+            killed_s: 0.0,
+            tokens_by_then: 0.0,
+        }
     }
 
     fn tell(&self, now_s: f64, text: impl std::fmt::Display) {
@@ -56,7 +63,7 @@ impl Show {
             let Some(owner) = scene.owner(part).filter(|&owner| owner != lost) else { continue };
             let (name, owner) = (spec.part_name(part), node(owner));
             let restored_steps = scene.view.lock().owned_from(part).map_or(0, |version| version.step);
-match restored_steps {
+            match restored_steps {
                 0 => self
                     .tell(now_s, format!("expert {name} had never been saved, and starts afresh on {owner}")),
                 steps => self.tell(
@@ -67,7 +74,9 @@ match restored_steps {
             self.orphans.remove(&part);
             if self.orphans.is_empty() {
                 let news = format!(
-                    "All are back after {:.0} s. Meanwhile {:.0} more tokens were learned.", now_s - self.killed_s, scene.view.lock().useful_tokens() - self.tokens_by_then
+                    "All are back after {:.0} s. Meanwhile {:.0} more tokens were learned.",
+                    now_s - self.killed_s,
+                    scene.view.lock().useful_tokens() - self.tokens_by_then
                 );
                 self.tell(now_s, style(news).green());
             }
@@ -77,8 +86,7 @@ match restored_steps {
     fn draw(&self, scene: Scene<'_>) -> String {
         let (setup, census) = (scene.stage.witness.setup(), scene.stage.census.lock());
         let mut chart = Chart::new(CHART_COLUMNS, CHART_ROWS);
-        let place =
-            |&(t, loss): &(f64, f64)| (t / setup.train_s, height_of(loss));
+        let place = |&(t, loss): &(f64, f64)| (t / setup.train_s, height_of(loss));
         chart.draw(&census.scores.iter().map(place).collect::<Vec<_>>());
 
         let cell = |expert| match scene.owner(PartId(expert)) {
@@ -101,14 +109,14 @@ match restored_steps {
             console::pad_str(&title, CHART_COLUMNS, console::Alignment::Left, None)
         ));
         for (row, (line, beside)) in chart.lines().zip(beside).enumerate() {
-            let axis = style(format!("{:3.1} ┤", loss_at(1.0 - (row as f64 + 0.5) / CHART_ROWS as f64))).dim();
+            let axis =
+                style(format!("{:3.1} ┤", loss_at(1.0 - (row as f64 + 0.5) / CHART_ROWS as f64))).dim();
             lines.push(format!("{axis}{}  {beside}", style(line).cyan()));
         }
         let now_s = scene.now_s().map(|now_s| now_s.min(setup.train_s));
         let done = (now_s.unwrap_or_default() / setup.train_s * CHART_COLUMNS as f64) as usize;
-        let time = now_s.map_or("the swarm is forming".into(), |now_s| {
-            format!("{now_s:.0} of {} s", setup.train_s)
-        });
+        let time =
+            now_s.map_or("the swarm is forming".into(), |now_s| format!("{now_s:.0} of {} s", setup.train_s));
         let axis = format!(
             "{}{}{}",
             style("    └").dim(),

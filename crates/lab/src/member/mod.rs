@@ -66,8 +66,10 @@ fn live() -> Outcome {
     }
     let tokio = Builder::new_current_thread().enable_all().build()?;
     // Only its pool of blocking threads is used.
-    let background = Builder::new_current_thread().on_thread_start(|| os::be_nicer(ARITHMETIC_NICENESS)).build()?;
-    let arithmetic = if brief.crowded && brief.member.trains() { &background } else { &tokio }.handle().clone();
+    let background =
+        Builder::new_current_thread().on_thread_start(|| os::be_nicer(ARITHMETIC_NICENESS)).build()?;
+    let arithmetic =
+        if brief.crowded && brief.member.trains() { &background } else { &tokio }.handle().clone();
     let outcome = tokio.block_on(async {
         let machine = Arc::new(Machine::assemble(brief, arithmetic)?);
         let listener = machine.clone();
