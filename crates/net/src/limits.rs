@@ -108,6 +108,8 @@ pub const RATE_USED: f64 = 0.98;
 pub const QUEUE: Duration = ms(20);
 pub const QUEUE_PROBING: Duration = ms(110);
 pub const QUEUE_MAX: Duration = ms(150);
+/// A turn that began at the limit may end here. Beyond it even retransmissions wait.
+pub const QUEUE_FULL: Duration = ms(180);
 pub const PROBE_TIME: Duration = ms(160);
 pub const PROBE_PERIOD: Duration = ms(640);
 /// How long a booked reply may stand in the downlink's queue, and how far ahead bookings go.
@@ -139,8 +141,10 @@ pub const KNOCKS: usize = 6;
 pub const RETEST_FIRST: Duration = s(3);
 pub const RETEST_LAST: Duration = s(120);
 /// How often a node asks its relays to go on, which is also how it learns that one has died.
-pub const LODGING_PERIOD: Duration = s(4);
+pub const LODGING_PERIOD: Duration = s(3);
 pub const LODGING_TIME: Duration = s(40);
+/// Members asked, each time, to pass a packet to a peer that doesn't answer by its own relays.
+pub const GUIDES: usize = 2;
 /// With one node in ten reachable, a relay has 18 lodgers.
 pub const LODGERS: usize = 64;
 /// Of its uplink, the most that a relay gives to others, and for how long a burst may exceed that.

@@ -97,6 +97,7 @@ impl Engine {
     }
 
     fn sign_contact(&mut self, above: u64, whereabouts: Whereabouts) {
+        tracing::debug!(?whereabouts, "new contact");
         self.address.contact = Contact::new(&self.config.identity, above.saturating_add(1), whereabouts);
         if self.config.listens {
             // Dials get theirs when they are established.

@@ -86,6 +86,7 @@ impl Engine {
             return Err(CallError::Busy);
         }
         let number = CallNumber(self.next_serial());
+        tracing::trace!(?number, peer = ?call.peer, method = call.kind.method, "call");
         self.calls.insert(number, call);
         self.place_call(number);
         Ok(number)
@@ -160,6 +161,7 @@ impl Engine {
     /// For a call that is not in the queue.
     pub(super) fn finish_call(&mut self, number: CallNumber, outcome: Result<Bytes, CallError>) {
         if let Some(call) = self.calls.remove(&number) {
+            tracing::trace!(?number, outcome = ?outcome.as_ref().map(Bytes::len), "answer");
             let _ = call.caller.send(outcome);
         }
     }

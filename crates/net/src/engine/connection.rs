@@ -48,9 +48,9 @@ pub struct Connection {
     pub search_due: Option<Instant>,
     pub tails: Tails,
 
-    /// Packets received since we last sent, and when they must be acknowledged.
+    /// Packets received since we last sent, and when to send what QUIC has ready.
     pub unacknowledged: u8,
-    pub ack_due: Option<Instant>,
+    pub flush_due: Option<Instant>,
     /// The next packets get parity.
     pub guarded: bool,
     pub dirty: bool,
@@ -92,7 +92,7 @@ impl Connection {
             search_due: None,
             tails: Tails::default(),
             unacknowledged: 0,
-            ack_due: None,
+            flush_due: None,
             guarded: false,
             dirty: false,
             timer: None,
@@ -137,7 +137,7 @@ impl Connection {
 
     pub fn next_due(&mut self) -> Option<Instant> {
         let punch = self.punch.map(|(due, _)| due);
-        [self.quic.poll_timeout(), self.ack_due, self.tails.due(), self.search_due, punch]
+        [self.quic.poll_timeout(), self.flush_due, self.tails.due(), self.search_due, punch]
             .into_iter()
             .flatten()
             .min()

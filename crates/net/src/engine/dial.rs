@@ -107,6 +107,7 @@ impl Engine {
             return false;
         }
         let route = self.routes_to(id).first().copied();
+        tracing::debug!(peer = ?id, hurried, routes = ?self.routes_to(id), "dialling");
         let dial = route.and_then(|route| self.connect(route, Target::Peer(id), hurried));
         self.peer_entry(id).dial = dial;
         if dial.is_none() {

@@ -14,7 +14,7 @@ use crate::wire::envelope::Route;
 use crate::wire::message::Farewell;
 use crate::{CallError, DialError, limits, quic};
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Ending {
     /// By either side.
     Farewell(Farewell),
@@ -87,6 +87,7 @@ impl Engine {
         }
         let dial = connection.dial.take();
         let dialled = dial.is_some();
+        tracing::debug!(peer = ?id, dialled, route = ?connection.route, "connected");
         connection.peer = Some(id);
         connection.guarded = connection.hurried;
         let banned = self.banned.contains(&id);
@@ -142,6 +143,7 @@ impl Engine {
     pub(super) fn end(&mut self, number: ConnectionNumber, ending: Ending) {
         let mut calls = self.drop_exchanges_of(number);
         let Some(mut connection) = self.connections.remove(&number) else { return };
+        tracing::debug!(peer = ?connection.peer, ?ending, "connection ended");
         calls.extend(&connection.waiting);
         self.endpoint.handle_event(connection.handle, EndpointEvent::drained());
         connection.timer.map(|due| self.timers.remove(&(due, number)));

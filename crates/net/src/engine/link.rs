@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Instant;
 
+use hivemesh_ids::PeerId;
 use hivemesh_world::{Meter, Socket};
 
 use crate::Purpose;
@@ -50,6 +51,12 @@ impl Link {
         };
         self.socket.send(to, bytes);
         self.count_sent(now, bytes.len(), purpose);
+    }
+
+    pub fn seek(&mut self, now: Instant, through: SocketAddr, peer: PeerId, packet: Packet<'_>) {
+        let mut inner = Vec::new();
+        self.envelope.write(packet, &mut inner);
+        self.send(now, Route::Direct(through), Packet::Seek { peer, inner: &inner }, Purpose::Relay);
     }
 
     pub fn knock(&mut self, now: Instant, to: SocketAddr, nonce: [u8; 8]) {

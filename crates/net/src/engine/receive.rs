@@ -25,6 +25,10 @@ impl Engine {
                 self.forward(from, to, inner);
                 Some(Purpose::Relay)
             }
+            Ok(Packet::Seek { peer, inner }) => {
+                self.introduce(from, peer, inner);
+                Some(Purpose::Relay)
+            }
             Ok(Packet::Forwarded { from: far, inner }) => {
                 let route = Route::Relayed(Detour { relay: from, far });
                 self.receive_on(route, self.link.envelope.read(inner), inner.len())
@@ -65,7 +69,10 @@ impl Engine {
                     Purpose::Dht,
                 );
             }
-            Ok(Packet::KeepAlive | Packet::Forward { .. } | Packet::Forwarded { .. }) | Err(_) => {}
+            Ok(
+                Packet::KeepAlive | Packet::Seek { .. } | Packet::Forward { .. } | Packet::Forwarded { .. },
+            )
+            | Err(_) => {}
         }
         Some(Purpose::Relay)
     }
@@ -109,7 +116,7 @@ impl Engine {
         connection.unacknowledged = connection.unacknowledged.saturating_add(elicits.into());
         let may_wait = after.stream > before.stream && after.crypto == before.crypto && !lost;
         if may_wait && connection.unacknowledged < limits::PACKETS_PER_ACK {
-            connection.ack_due.get_or_insert(self.now + limits::ACK_DELAY);
+            connection.flush_due.get_or_insert(self.now + limits::ACK_DELAY);
             self.set_timer(number);
         } else {
             self.mark_dirty(number);

@@ -72,6 +72,16 @@ impl Engine {
         self.send_note(number, &Note::Lodged(taken.then_some(far)));
     }
 
+    /// Takes `id` in as a lodger for a while, so that it can answer by the same way.
+    pub(super) fn introduce(&mut self, from: SocketAddr, id: PeerId, inner: &[u8]) {
+        let live = self.connection_to(id).filter(|connection| !connection.is_silent(self.now));
+        let Some(Route::Direct(far)) = live.map(|connection| connection.route) else { return };
+        if self.contact().is_open() && self.relays.lodgers.len() < limits::LODGERS {
+            self.relays.lodgers.insert(far, (id, self.now));
+        }
+        self.forward(from, far, inner);
+    }
+
     pub(super) fn forward(&mut self, from: SocketAddr, to: SocketAddr, inner: &[u8]) {
         let Relays { lodgers, budget, .. } = &mut self.relays;
         // A lodger that has found a nearer relay keeps its old connections through this one.

@@ -5,13 +5,14 @@
 //! come down to sending a ping by another way.
 
 use hivemesh_ids::PeerId;
+use rand::seq::IteratorRandom;
 
 use super::Engine;
 use super::connection::ConnectionNumber;
 use super::dial::Target;
-use crate::limits;
-use crate::wire::envelope::Route;
+use crate::wire::envelope::{Packet, Route};
 use crate::wire::message::Note;
+use crate::{Contact, limits};
 
 impl Engine {
     /// Every way that the peer's contact offers, direct first.
@@ -48,6 +49,7 @@ impl Engine {
         }
         connection.heard = Some(self.now);
         if std::mem::replace(&mut connection.route, route) != route && connection.peer.is_some() {
+            tracing::debug!(peer = ?connection.peer, ?route, "route changed");
             connection.round_trip.forget();
             self.route_changed(number);
         }
@@ -85,10 +87,39 @@ impl Engine {
     /// For a peer that may have moved or lost its relay, or after we have moved ourselves.
     pub(super) fn try_every_route(&mut self, number: ConnectionNumber) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
+        let overdue = connection.asked.is_some_and(|asked| self.now - asked >= connection.patience());
         connection.expect_answer(self.now);
-        let Some(id) = connection.peer else { return self.repeat_dial(number) };
         let current = connection.route;
-        let others = self.routes_to(id).into_iter().filter(|route| *route != current);
-        self.ping_over(number, &[current].into_iter().chain(others).collect::<Vec<_>>());
+        if let Some(id) = connection.peer {
+            let others = self.routes_to(id).into_iter().filter(|route| *route != current);
+            let ping = self.ping_over(number, &[current].into_iter().chain(others).collect::<Vec<_>>());
+            if let Some(ping) = ping.filter(|_| overdue) {
+                self.seek(id, Packet::Quic(&ping));
+            }
+        } else if let Some(dial) = &connection.dial {
+            let (flight, hurried) = (dial.flight.clone(), connection.hurried);
+            let sought = if let Target::Peer(id) = dial.target { Some(id) } else { None };
+            for quic in &flight {
+                self.send_quic(number, quic);
+                sought.into_iter().for_each(|id| self.seek(id, Packet::Handshake { hurried, quic }));
+            }
+            self.set_timer(number);
+        }
+    }
+
+    /// A node behind a router may have lost all the relays that we know of. Its other connections
+    /// are still open, and in a swarm where trainers call every host, most members have one.
+    fn seek(&mut self, id: PeerId, packet: Packet<'_>) {
+        if self.contact_of(id).is_none_or(Contact::is_open) {
+            return;
+        }
+        let guides = self.peers.values().filter(|peer| peer.contact.as_ref().is_some_and(Contact::is_open));
+        let guides = guides.filter_map(|peer| self.connections.get(&peer.connection?));
+        let guides = guides.filter(|guide| !guide.is_silent(self.now)).map(|guide| guide.route);
+        for route in guides.choose_multiple(&mut self.rng, limits::GUIDES) {
+            if let Route::Direct(guide) = route {
+                self.link.seek(self.now, guide, id, packet);
+            }
+        }
     }
 }

@@ -35,7 +35,8 @@ impl Engine {
         self.dirty = dirty;
     }
 
-    /// Sends all that QUIC has ready. The pacer has had its say: it decides what QUIC is given.
+    /// Sends all that QUIC has ready. The pacer has had its say, since it decides what QUIC is given,
+    /// except on a flood of retransmissions; those wait while the link is full.
     pub(super) fn flush(&mut self, number: ConnectionNumber) {
         let mut burst = std::mem::take(&mut self.burst);
         burst.bytes.clear();
@@ -43,10 +44,18 @@ impl Engine {
         while let Some(connection) = self.connections.get_mut(&number) {
             let before = connection.quic.stats().frame_tx;
             burst.scratch.clear();
-            if connection.quic.poll_transmit(self.now, 1, &mut burst.scratch).is_none() {
+            let queue = self.link.up.delay(self.now, 0);
+            let held = queue > limits::QUEUE_FULL;
+            self.feedback.hold(held && !connection.quic.is_closed());
+            let sent = connection.quic.poll_transmit(self.now, 1, &mut burst.scratch);
+            self.feedback.hold(false);
+            if sent.is_none() {
+                if held {
+                    connection.flush_due = Some(self.now + queue - limits::QUEUE_PROBING);
+                }
                 break;
             }
-            (connection.unacknowledged, connection.ack_due) = (0, None);
+            (connection.unacknowledged, connection.flush_due) = (0, None);
             let after = connection.quic.stats().frame_tx;
             if quic::eliciting(&after) > quic::eliciting(&before) {
                 self.link.up.expect_ack(self.now, burst.scratch.len());
@@ -95,7 +104,7 @@ impl Engine {
         }
     }
 
-    fn send_quic(&mut self, number: ConnectionNumber, quic: &[u8]) {
+    pub(super) fn send_quic(&mut self, number: ConnectionNumber, quic: &[u8]) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         connection.spoke = self.now;
         let (route, purpose) = (connection.route, connection.purpose);
@@ -111,26 +120,18 @@ impl Engine {
         }
     }
 
-    /// Sends a packet that the peer will answer, over each of `routes`.
-    pub(super) fn ping_over(&mut self, number: ConnectionNumber, routes: &[Route]) {
+    /// Sends a packet that the peer will answer, over each of `routes`, and returns it.
+    pub(super) fn ping_over(&mut self, number: ConnectionNumber, routes: &[Route]) -> Option<Vec<u8>> {
         self.flush(number);
-        let Some(connection) = self.connections.get_mut(&number) else { return };
+        let (connection, mut packet) = (self.connections.get_mut(&number)?, Vec::new());
         connection.quic.ping();
-        let mut packet = Vec::new();
-        if connection.quic.poll_transmit(self.now, 1, &mut packet).is_some() && !is_handshake(&packet) {
-            for &route in routes {
-                self.link.send(self.now, route, Packet::Quic(&packet), connection.purpose);
-            }
+        let made =
+            connection.quic.poll_transmit(self.now, 1, &mut packet).is_some() && !is_handshake(&packet);
+        for &route in routes.iter().filter(|_| made) {
+            self.link.send(self.now, route, Packet::Quic(&packet), connection.purpose);
         }
         self.set_timer(number);
-    }
-
-    pub(super) fn repeat_dial(&mut self, number: ConnectionNumber) {
-        let flight = self
-            .connections
-            .get(&number)
-            .and_then(|connection| Some(connection.dial.as_ref()?.flight.clone()));
-        flight.iter().flatten().for_each(|packet| self.send_quic(number, packet));
+        made.then_some(packet)
     }
 
     pub(super) fn set_timer(&mut self, number: ConnectionNumber) {
@@ -147,7 +148,7 @@ impl Engine {
         let now = self.now;
         let Some(connection) = self.connections.get_mut(&number) else { return };
         connection.timer = None;
-        connection.ack_due.take_if(|due| *due <= now);
+        connection.flush_due.take_if(|due| *due <= now);
         let (tails, route) = (connection.tails.take_overdue(now), connection.route);
         let search = connection.search_due.take_if(|due| *due <= now).is_some();
         let punch = connection.punch.take_if(|(due, _)| *due <= now);

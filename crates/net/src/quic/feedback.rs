@@ -1,8 +1,9 @@
-//! Stands where QUIC expects a congestion controller. It never holds a packet back, because the
-//! node's one pacer decides that, and only passes on what acknowledgements reveal.
+//! Stands where QUIC expects a congestion controller. It has no opinion of its own: it passes on
+//! what acknowledgements reveal, and holds packets back only when the node's one pacer says so.
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
@@ -14,7 +15,10 @@ const NO_WINDOW: u64 = 1 << 40;
 
 /// Shared by all connections, and emptied after each packet that one of them handles.
 #[derive(Clone, Default)]
-pub struct Feedback(Arc<Mutex<News>>);
+pub struct Feedback {
+    news: Arc<Mutex<News>>,
+    held: Arc<AtomicBool>,
+}
 
 #[derive(Default)]
 pub struct News {
@@ -25,11 +29,16 @@ pub struct News {
 }
 
 impl Feedback {
+    /// While held, connections send only acknowledgements and probes.
+    pub fn hold(&self, held: bool) {
+        self.held.store(held, Ordering::Relaxed);
+    }
+
     /// Swaps buffers with `news`, so that neither is allocated again.
     pub fn take(&self, news: &mut News) {
         news.acked.clear();
         (news.all_acked, news.lost_bytes) = (false, 0);
-        std::mem::swap(news, &mut self.0.lock());
+        std::mem::swap(news, &mut self.news.lock());
     }
 }
 
@@ -41,21 +50,21 @@ impl ControllerFactory for Feedback {
 
 impl Controller for Feedback {
     fn on_ack(&mut self, _: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
-        self.0.lock().acked.push((sent, bytes as usize));
+        self.news.lock().acked.push((sent, bytes as usize));
     }
 
     fn on_end_acks(&mut self, _: Instant, in_flight: u64, _: bool, _: Option<u64>) {
-        self.0.lock().all_acked = in_flight == 0;
+        self.news.lock().all_acked = in_flight == 0;
     }
 
     fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, lost_bytes: u64) {
-        self.0.lock().lost_bytes += lost_bytes as usize;
+        self.news.lock().lost_bytes += lost_bytes as usize;
     }
 
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        NO_WINDOW
+        if self.held.load(Ordering::Relaxed) { 0 } else { NO_WINDOW }
     }
 
     fn initial_window(&self) -> u64 {

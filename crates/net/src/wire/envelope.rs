@@ -6,6 +6,10 @@
 
 use std::net::SocketAddr;
 
+use hivemesh_ids::PeerId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
 use crate::contact::Detour;
 
 /// Raised whenever nodes of the old and the new code could misunderstand each other.
@@ -19,6 +23,7 @@ const FORWARD: u8 = 4;
 const FORWARDED: u8 = 5;
 const KNOCK: u8 = 6;
 const KEEP_ALIVE: u8 = 7;
+const SEEK: u8 = 8;
 
 pub type Seal = [u8; 16];
 
@@ -51,6 +56,11 @@ pub enum Packet<'a> {
     },
     Forwarded {
         from: SocketAddr,
+        inner: &'a [u8],
+    },
+    /// Asks any reachable member to pass `inner` on, if it happens to be connected to `peer`.
+    Seek {
+        peer: PeerId,
         inner: &'a [u8],
     },
     /// Sent from a port that the receiver never wrote to, to see if its router lets it in.
@@ -86,6 +96,7 @@ impl Envelope {
             Packet::Parity(parity) => put(&[&[PARITY], parity]),
             Packet::Forward { to, inner } => self.write_relayed(FORWARD, to, inner, out),
             Packet::Forwarded { from, inner } => self.write_relayed(FORWARDED, from, inner, out),
+            Packet::Seek { peer, inner } => self.write_relayed(SEEK, peer, inner, out),
             Packet::Knock(nonce) => put(&[&[KNOCK], &nonce]),
             Packet::KeepAlive => put(&[&[KEEP_ALIVE]]),
         }
@@ -103,6 +114,7 @@ impl Envelope {
             [FORWARDED, rest @ ..] => {
                 self.read_relayed(rest).map(|(from, inner)| Packet::Forwarded { from, inner })
             }
+            [SEEK, rest @ ..] => self.read_relayed(rest).map(|(peer, inner)| Packet::Seek { peer, inner }),
             [KNOCK, nonce @ ..] => nonce.try_into().ok().map(Packet::Knock),
             [KEEP_ALIVE] => Some(Packet::KeepAlive),
             _ => None,
@@ -126,7 +138,7 @@ impl Envelope {
         Ok(Packet::Handshake { hurried: *hurried != 0, quic })
     }
 
-    fn write_relayed(&self, tag: u8, far: SocketAddr, inner: &[u8], out: &mut Vec<u8>) {
+    fn write_relayed(&self, tag: u8, far: impl Serialize, inner: &[u8], out: &mut Vec<u8>) {
         out.extend([tag, 0, 0, 0, 0]);
         let start = out.len();
         postcard::to_io(&far, &mut *out).expect("an address always encodes");
@@ -135,7 +147,7 @@ impl Envelope {
         out[start - 4..start].copy_from_slice(&seal);
     }
 
-    fn read_relayed<'a>(&self, bytes: &'a [u8]) -> Option<(SocketAddr, &'a [u8])> {
+    fn read_relayed<'a, Far: DeserializeOwned>(&self, bytes: &'a [u8]) -> Option<(Far, &'a [u8])> {
         let (seal, rest) = bytes.split_first_chunk()?;
         (*seal == self.relay_seal(rest)).then(|| postcard::take_from_bytes(rest).ok())?
     }
@@ -168,9 +180,7 @@ mod tests {
                 Packet::Parity(inner),
                 Packet::Forward { to: address, inner },
                 Packet::Forwarded { from: address, inner },
-                Packet::Knock(nonce),
-                Packet::KeepAlive,
-            ] {
+                Packet::Seek { peer: PeerId([3; 32]), inner }, Packet::Knock(nonce), Packet::KeepAlive, ] {
                 let bytes = written(&envelope, packet);
                 prop_assert_eq!(envelope.read(&bytes), Ok(packet));
             }
@@ -187,7 +197,7 @@ mod tests {
             ] {
                 let sealed = matches!(
                     ours.read(&bytes),
-                    Ok(Packet::Handshake { .. } | Packet::Forward { .. } | Packet::Forwarded { .. })
+                    Ok(Packet::Handshake { .. } | Packet::Forward { .. } | Packet::Forwarded { .. } | Packet::Seek { .. })
                 );
                 prop_assert!(!sealed);
             }

@@ -144,3 +144,23 @@ fn a_routers_promise_to_forward_a_port_is_believed_only_once_it_is_kept() {
         assert_eq!(node.net.contact().address(), Some(node.machine.address()));
     });
 }
+
+#[test]
+fn a_host_whose_relays_have_all_just_died_is_reached_through_any_member_that_knows_it() {
+    for nat in [Nat::PortRestricted, Nat::Symmetric] {
+        run(9, |bed| async move {
+            bed.set_links(Links::steady(400.0));
+            let relays = nodes(&bed, 2);
+            relays[0].meet(&relays[1..]).await;
+            let host = join_through(&bed, nat, &relays).await;
+            bed.sleep(s(10.0)).await;
+            let trainer = join_through(&bed, Nat::Open, &relays).await;
+            trainer.meet(std::slice::from_ref(&host)).await;
+            let client = join_through(&bed, Nat::PortRestricted, std::slice::from_ref(&trainer)).await;
+            bed.sleep(s(1.0)).await;
+            client.learn(&host);
+            relays.iter().for_each(|relay| relay.machine.kill());
+            client.call(&host).await.unwrap();
+        });
+    }
+}
