@@ -56,10 +56,13 @@ Three transfers of 6 MB at 1% loss, starting with no connection and no knowledge
 | 20, 20 Mbps, 500 ms | 5.1, 3.7, 3.9 |
 | 50, 10 Mbps, 500 ms | 6.7, 5.8, 6.0 |
 | 50, 50 Mbps, 1,000 ms | 7.2, 4.7, 3.1 |
-| 2, 50 Mbps, 100 ms | 44.4, 27.3, 26.9 |
+| 2, 50 Mbps, 100 ms | 27.4, 27.4, 27.5 |
 
-The last row is a weakness. The first guess is 10 Mbps, and a much slower link is flooded for some
-seconds before the estimate comes down; QUIC's retransmissions are counted by the pacer but not held back.
+The first guess is 10 Mbps, so a much slower link is flooded for some seconds before the estimate comes
+down: in the last row the sender sent 1.42 times its payload. Its first transfer took 44.4 s while
+retransmissions went round the pacer and kept the flood going. They now wait too when the link is full. We
+also tried charging each lost packet to its transfer's pace, and dropped that: under a small grant the
+debt stalled saves (p99 76 s, against 37).
 
 ## Wrong guesses
 

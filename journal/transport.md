@@ -55,8 +55,8 @@ busy machine.
   of a handshake follows a round trip later and can't be held back, and every packet was sent twice
   because a call was waiting. Dials are now charged for the whole handshake up front, and are not
   doubled in a crowd: 2.9 s.
-- **The first flow-control window was the limit in a storm**: 1 MB a connection is 8 Mbps at a 1 s round
-  trip. It now grows with what the last second brought, within a bound for the whole node.
+- **The flow-control window was too small for a storm**, by arithmetic: 1 MB a connection is 8 Mbps at a 1 s
+  round trip. It now grows with what the last second brought, within a bound for the whole node.
 - **quinn miscounts a stream that is reset before it is accepted**, and panics in a debug build. Custody's
   random faults found it in about 1% of seeds. Such a stream is now left alone.
 

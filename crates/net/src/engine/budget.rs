@@ -25,6 +25,11 @@ impl Budget {
         fits
     }
 
+    #[cfg(test)]
+    pub fn total(&self) -> usize {
+        self.total
+    }
+
     pub fn give_back(&mut self, peer: PeerId, bytes: usize) {
         let Some(held) = self.by_peer.get_mut(&peer) else { return };
         *held -= bytes;

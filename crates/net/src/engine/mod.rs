@@ -6,6 +6,8 @@ mod calls;
 mod connection;
 mod dial;
 mod exchange;
+#[cfg(test)]
+mod hostile_tests;
 mod lifecycle;
 mod link;
 mod notes;

@@ -33,6 +33,8 @@ struct Lodging {
     connection: ConnectionNumber,
     detour: Option<Detour>,
     renewed: Instant,
+    /// A relay gets one answer for each question, or it could make us sign new contacts without end.
+    answered: bool,
 }
 
 impl Relays {
@@ -140,7 +142,12 @@ impl Engine {
         let farthest = lodgings.iter().filter_map(|lodging| self.distance(lodging.connection)).max();
         let wanted = lodgings.len() < 2 || lodgings.len() == 2 && farthest > Some(distance + WORTH_MOVING);
         if wanted {
-            self.relays.lodgings.push(Lodging { connection: number, detour: None, renewed: self.now });
+            self.relays.lodgings.push(Lodging {
+                connection: number,
+                detour: None,
+                renewed: self.now,
+                answered: false,
+            });
             self.send_note(number, &Note::Lodge);
         }
         wanted
@@ -153,14 +160,17 @@ impl Engine {
 
     pub(super) fn renew_lodgings(&mut self) {
         for index in 0..self.relays.lodgings.len() {
-            self.relays.lodgings[index].renewed = self.now;
-            self.send_note(self.relays.lodgings[index].connection, &Note::Lodge);
+            let lodging = &mut self.relays.lodgings[index];
+            (lodging.renewed, lodging.answered) = (self.now, false);
+            let relay = lodging.connection;
+            self.send_note(relay, &Note::Lodge);
         }
     }
 
     pub(super) fn lodged(&mut self, number: ConnectionNumber, far: Option<SocketAddr>) {
         let mut lodgings = std::mem::take(&mut self.relays.lodgings);
         if let Some(index) = lodgings.iter().position(|lodging| lodging.connection == number)
+            && !std::mem::replace(&mut lodgings[index].answered, true)
             && let Some(connection) = self.connections.get_mut(&number)
         {
             connection.used = self.now;

@@ -1,0 +1,147 @@
+//! A member that has the invite and a real connection, and does anything that QUIC allows with it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hivemesh_testbed::{Links, Testbed, run};
+use hivemesh_world::{Rng, Task};
+use parking_lot::Mutex;
+use quinn_proto::{Dir, StreamId};
+use rand::Rng as _;
+use rand::seq::IndexedRandom;
+
+use super::Engine;
+use crate::driver::{Shared, drive};
+use crate::rpc::Kind;
+use crate::touch::Stamp;
+use crate::wire::message::{Head, Note, Refusal, Subject, encode};
+use crate::{Class, Identity, NetConfig, Purpose, limits};
+
+const KIND: Kind = Kind {
+    method: 1,
+    class: Class::Call,
+    purpose: Purpose::Calls,
+    bytes_max: 400_000,
+    reply_bytes_max: 400_000,
+};
+
+/// An engine that echoes, with its insides within reach.
+fn start(bed: &Testbed) -> (Arc<Shared>, Task) {
+    let (world, socket) = bed.machine().boot();
+    let config = NetConfig::new(Identity::generate(&mut world.rng()), [0; 32]);
+    let mut engine = Engine::new(world.clone(), socket.clone(), config).unwrap();
+    engine.serve(KIND, Arc::new(|_, body| Box::pin(async { Some(body) })));
+    let shared = Arc::new(Shared { world, engine: Mutex::new(engine) });
+    (shared.clone(), shared.world.spawn_owned(drive(shared.clone(), socket)))
+}
+
+async fn echoes(bed: &Testbed, from: &Shared, to: &Shared, bytes: usize) -> bool {
+    let (contact, body) = (to.engine().contact().clone(), Bytes::from(vec![7; bytes]));
+    let (caller, reply) = futures::channel::oneshot::channel();
+    let limit = Duration::from_secs(3);
+    let call = super::Call::new(contact.id(), KIND, body.clone(), bytes, from.world.now() + limit, caller);
+    let Ok(number) = from.change(|engine| engine.learn(contact).then(|| engine.call(call)).unwrap()) else {
+        return false;
+    };
+    let reply = bed.within(limit, reply).await;
+    from.engine().withdraw(number);
+    reply == Some(Ok(Ok(body)))
+}
+
+fn false_message(rng: &mut Rng) -> Vec<u8> {
+    let mut size = || *[0, 1, 30, 3000, 30_000, 300_000].choose(rng).unwrap();
+    let (claimed, actual) = (size(), size());
+    let request = Subject::Request {
+        method: rng.random_range(0..3),
+        time_left_ms: rng.random::<u32>() >> rng.random_range(0..32),
+    };
+    let subject =
+        *[request, request, request, Subject::Reply, Subject::Refused(Refusal::Busy)].choose(rng).unwrap();
+    let stamp: Stamp = postcard::from_bytes(&[0, rng.random(), rng.random(), rng.random()]).unwrap();
+    let mut bytes =
+        encode(&Head { subject, stamp, body_bytes: if rng.random_bool(0.1) { u32::MAX } else { claimed } });
+    bytes.resize(bytes.len() + if rng.random() { claimed } else { actual } as usize, 0);
+    if rng.random_bool(0.2) {
+        bytes.truncate(rng.random_range(0..40));
+        rng.fill(&mut bytes[..]);
+    }
+    bytes
+}
+
+fn false_note(rng: &mut Rng, engine: &Engine) -> Vec<u8> {
+    let address = (rng.random::<[u8; 4]>(), rng.random()).into();
+    let stranger = crate::Contact::new(&Identity::generate(rng), u64::MAX, Default::default());
+    let notes = [
+        Note::Hello(Box::new(engine.contact().clone())),
+        Note::Outranked(Box::new(stranger)),
+        Note::Seen(address),
+        Note::Grant(rng.random::<u32>() >> rng.random_range(0..32) >> 1),
+        Note::Knock { nonce: rng.random(), port: Some(0) },
+        Note::Lodge,
+        Note::Lodged(Some(address)),
+    ];
+    if rng.random_bool(0.02) { false_message(rng) } else { encode(notes.choose(rng).unwrap()) }
+}
+
+/// Writes to, ends, resets or stops some stream: a new one, an old one, or one of the victim's.
+fn misbehave(engine: &mut Engine, rng: &mut Rng, streams: &mut Vec<StreamId>) -> Option<()> {
+    let (note, number) = (false_note(rng, engine), *engine.connections.keys().next_back()?);
+    engine.mark_dirty(number);
+    let quic = &mut engine.connections.get_mut(&number)?.quic;
+    let theirs = StreamId::new(!quic.side(), Dir::Bi, rng.random_range(0..30));
+    let (id, bytes) = match rng.random_range(0..5) {
+        0 => (quic.streams().open(Dir::Uni)?, note),
+        1 => (*streams.choose(rng)?, false_message(rng)),
+        2 => (engine.exchanges.contains_key(&(number, theirs)).then_some(theirs)?, false_message(rng)),
+        _ => (quic.streams().open(Dir::Bi)?, false_message(rng)),
+    };
+    if id.initiator() != quic.side() && !engine.exchanges.contains_key(&(number, id)) {
+        return None;
+    }
+    let _ = quic.send_stream(id).write(&bytes);
+    if id.dir() == Dir::Bi {
+        streams.push(id);
+    }
+    match rng.random_range(0..6) {
+        0 => quic.send_stream(id).reset(9u8.into()).ok(),
+        1 if id.dir() == Dir::Bi => quic.recv_stream(id).stop(9u8.into()).ok(),
+        2 => None,
+        _ => quic.send_stream(id).finish().ok(),
+    }
+}
+
+#[test]
+fn whatever_a_member_sends_the_victim_serves_others_and_gets_all_its_memory_back() {
+    for seed in 0..12 {
+        run(seed, |bed| async move {
+            bed.set_links(Links { rtt_ms: 50.0..=200.0, ..Links::HOME });
+            let [(victim, _a), (rogue, _b), (honest, _c), (other, _d)] = [(); 4].map(|()| start(&bed));
+            assert!(echoes(&bed, &honest, &victim, 1).await && echoes(&bed, &other, &victim, 1).await);
+            let (mut rng, address) = (bed.rng(), victim.engine().contact().address());
+            for _ in 0..12 {
+                let mischief = async {
+                    let mut streams = Vec::new();
+                    for _ in 0..40 {
+                        rogue.change(|engine| misbehave(engine, &mut rng, &mut streams));
+                        bed.sleep(Duration::from_millis(25)).await;
+                    }
+                };
+                echoes(&bed, &rogue, &victim, 1).await;
+                let calls = futures::future::join(
+                    echoes(&bed, &victim, &rogue, 100_000),
+                    echoes(&bed, &honest, &victim, 900),
+                );
+                assert!(futures::future::join(mischief, calls).await.1.1, "seed {seed}");
+            }
+            assert_eq!(victim.engine().contact().address(), address, "one witness moves nobody");
+            assert!(victim.engine().in_touch_since().is_some(), "false clocks are believed only so often");
+
+            bed.sleep(limits::CALL_TIME + Duration::from_secs(5)).await;
+            let victim = victim.engine();
+            assert!(victim.exchanges.is_empty() && victim.calls.is_empty() && victim.granted.is_empty());
+            assert_eq!((victim.budget.total(), victim.queue.bytes_through(Class::Bulk, 0)), (0, 0));
+            assert_eq!((victim.queue.earliest(), victim.dials.arrivals), (None, 0));
+        });
+    }
+}
