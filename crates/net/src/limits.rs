@@ -26,6 +26,7 @@ pub const PARITY_PACKETS_MIN: usize = 3;
 pub const PARITY_BACKLOG_MAX: Duration = ms(300);
 /// Last packets that are repeated if they go unacknowledged. Bursts of loss average three.
 pub const TAIL_PACKETS: usize = 3;
+pub const TAIL_REPEATS: u8 = 2;
 /// QUIC's default, which the peer allows for.
 pub const ACK_DELAY: Duration = ms(25);
 pub const PACKETS_PER_ACK: u8 = 16;

@@ -24,6 +24,8 @@ pub struct Connection {
     pub peer: Option<PeerId>,
     /// Present while our own handshake is not.
     pub dial: Option<Box<Dial>>,
+    /// Our first packets, kept for repeating until the handshake is done.
+    pub flight: Vec<Vec<u8>>,
     /// Handshake packets are sent twice, because a call is waiting.
     pub hurried: bool,
     /// The peer's contact has arrived; no request is served before.
@@ -76,6 +78,7 @@ impl Connection {
             handle,
             peer: None,
             dial: None,
+            flight: Vec::new(),
             hurried: false,
             greeted: false,
             opened: now,

@@ -21,8 +21,6 @@ pub struct Dial {
     pub target: Target,
     /// Of the first packet, which a refusal has to quote.
     pub seal: Option<Seal>,
-    /// What we last sent, to be repeated.
-    pub flight: Vec<Vec<u8>>,
 }
 
 pub enum Target {
@@ -121,7 +119,7 @@ impl Engine {
         let (handle, quic) =
             self.endpoint.connect(self.now, self.client_config.clone(), ANYWHERE, "peer").ok()?;
         let mut connection = Connection::new(handle, quic, route, self.now);
-        connection.dial = Some(Box::new(Dial { target, seal: None, flight: Vec::new() }));
+        connection.dial = Some(Box::new(Dial { target, seal: None }));
         connection.hurried = hurried;
         let number = self.adopt(connection);
         self.flush(number);

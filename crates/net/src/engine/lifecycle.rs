@@ -88,7 +88,7 @@ impl Engine {
         let dial = connection.dial.take();
         let dialled = dial.is_some();
         tracing::debug!(peer = ?id, dialled, route = ?connection.route, "connected");
-        connection.peer = Some(id);
+        (connection.peer, connection.flight) = (Some(id), Vec::new());
         connection.guarded = connection.hurried;
         let banned = self.banned.contains(&id);
         match dial.map(|dial| dial.target) {

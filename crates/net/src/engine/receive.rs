@@ -86,7 +86,12 @@ impl Engine {
         let mut answer = Vec::new();
         match self.endpoint.handle(self.now, ANYWHERE, None, None, BytesMut::from(packet), &mut answer)? {
             DatagramEvent::ConnectionEvent(handle, event) => {
-                return self.deliver(*self.numbers.get(handle.0)?, route, event);
+                let number = *self.numbers.get(handle.0)?;
+                let purpose = self.deliver(number, route, event);
+                if packet.len() >= FIRST_PACKET_BYTES && quic::is_handshake(packet) {
+                    self.answer_again(number, route);
+                }
+                return purpose;
             }
             DatagramEvent::NewConnection(incoming) => self.accept(incoming, route, hurried),
             DatagramEvent::Response(_) if self.has_room_for_strangers() => {

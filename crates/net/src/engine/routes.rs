@@ -97,13 +97,26 @@ impl Engine {
                 self.seek(id, Packet::Quic(&ping));
             }
         } else if let Some(dial) = &connection.dial {
-            let (flight, hurried) = (dial.flight.clone(), connection.hurried);
+            let (flight, hurried) = (connection.flight.clone(), connection.hurried);
             let sought = if let Target::Peer(id) = dial.target { Some(id) } else { None };
             for quic in &flight {
                 self.send_quic(number, quic);
                 sought.into_iter().for_each(|id| self.seek(id, Packet::Handshake { hurried, quic }));
             }
             self.set_timer(number);
+        }
+    }
+
+    /// The peer is repeating its dial, perhaps by a better way, so our answer was lost. We answer only
+    /// when asked, so that a forged address can't draw more from us than was sent.
+    pub(super) fn answer_again(&mut self, number: ConnectionNumber, route: Route) {
+        let Some(connection) = self.connections.get_mut(&number) else { return };
+        if connection.peer.is_none()
+            && connection.dial.is_none()
+            && self.now - connection.spoke > limits::REDIAL_PERIOD / 2
+        {
+            connection.route = route;
+            connection.flight.clone().iter().for_each(|quic| self.send_quic(number, quic));
         }
     }
 

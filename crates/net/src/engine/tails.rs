@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::limits::TAIL_PACKETS;
+use crate::limits::{TAIL_PACKETS, TAIL_REPEATS};
 use crate::quic::is_handshake;
 
 /// The ends of a connection's recent bursts, oldest first. They are at least a quarter of a round
@@ -17,24 +17,30 @@ struct Tail {
     /// Of all that was sent at that instant.
     unacknowledged_bytes: usize,
     packets: Vec<Vec<u8>>,
+    repeats: u8,
 }
 
 impl Tails {
     /// `patience` is how long an acknowledgement may take.
     pub fn keep(&mut self, now: Instant, patience: Duration, burst: &[&[u8]]) {
         // This burst's acknowledgement will show any gap in one that left just before it.
-        let superseded = self.0.pop_if(|tail| now - tail.sent < patience / 4);
+        // Not so the end of a handshake, without which the peer can't read this burst at all.
+        let superseded = self.0.pop_if(|tail| {
+            now - tail.sent < patience / 4 && !tail.packets.iter().any(|packet| is_handshake(packet))
+        });
         let earlier = superseded.filter(|tail| tail.sent == now).map_or(0, |tail| tail.unacknowledged_bytes);
         // The end of a handshake is never acknowledged, but nothing beside it could be without it.
         let bytes = burst.iter().map(|packet| if is_handshake(packet) { 0 } else { packet.len() });
+        let kept = burst
+            .iter()
+            .enumerate()
+            .filter(|(index, packet)| index + TAIL_PACKETS >= burst.len() || is_handshake(packet));
         self.0.push(Tail {
             sent: now,
             due: now + patience,
             unacknowledged_bytes: earlier + bytes.sum::<usize>(),
-            packets: burst[burst.len().saturating_sub(TAIL_PACKETS)..]
-                .iter()
-                .map(|packet| packet.to_vec())
-                .collect(),
+            packets: kept.map(|(_, packet)| packet.to_vec()).collect(),
+            repeats: 0,
         });
     }
 
@@ -52,7 +58,13 @@ impl Tails {
         self.0.iter().map(|tail| tail.due).min()
     }
 
-    pub fn take_overdue(&mut self, now: Instant) -> Vec<Vec<u8>> {
-        self.0.extract_if(.., |tail| tail.due <= now).flat_map(|tail| tail.packets).collect()
+    pub fn take_overdue(&mut self, now: Instant, patience: Duration) -> Vec<Vec<u8>> {
+        let mut overdue = Vec::new();
+        for tail in self.0.iter_mut().filter(|tail| tail.due <= now) {
+            (tail.due, tail.repeats) = (now + patience, tail.repeats + 1);
+            overdue.extend_from_slice(&tail.packets);
+        }
+        self.0.retain(|tail| tail.repeats < TAIL_REPEATS);
+        overdue
     }
 }

@@ -93,14 +93,11 @@ impl Engine {
             }
         }
         let patience = connection.patience() + self.link.up.delay(self.now, 0);
-        match &mut connection.dial {
-            Some(dial) => {
-                dial.flight =
-                    packets.iter().take(limits::TAIL_PACKETS).map(|packet| packet.to_vec()).collect()
-            }
-            // Only the side that dials insists, so that a forged address can't aim our packets.
-            None if connection.peer.is_none() => {}
-            None => connection.tails.keep(self.now, patience, packets),
+        if connection.peer.is_some() {
+            connection.tails.keep(self.now, patience, packets);
+        } else if connection.flight.is_empty() {
+            connection.flight =
+                packets.iter().take(limits::TAIL_PACKETS).map(|packet| packet.to_vec()).collect();
         }
     }
 
@@ -149,7 +146,7 @@ impl Engine {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         connection.timer = None;
         connection.flush_due.take_if(|due| *due <= now);
-        let (tails, route) = (connection.tails.take_overdue(now), connection.route);
+        let (tails, route) = (connection.tails.take_overdue(now, connection.patience()), connection.route);
         let search = connection.search_due.take_if(|due| *due <= now).is_some();
         let punch = connection.punch.take_if(|(due, _)| *due <= now);
         connection.quic.handle_timeout(now);

@@ -127,3 +127,27 @@ fn warmed_connections_come_quickly_and_outlast_those_made_for_an_errand() {
         assert_eq!(trainer.machine.tasks(), 1);
     });
 }
+
+#[test]
+fn losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip() {
+    for flight in 0..3 {
+        run(8, |bed| async move {
+            bed.set_links(Links::steady(900.0));
+            let (a, b) = pair(&bed);
+            let (from, to) = if flight == 1 { (&b, &a) } else { (&a, &b) };
+            let outage = async {
+                bed.sleep(s((0.45 * f64::from(flight) - 0.1).max(0.0))).await;
+                bed.block(&[&from.machine], &[&to.machine]);
+                bed.sleep(s(0.55)).await;
+                bed.heal();
+            };
+            let join_and_call = async {
+                a.net.dial(b.machine.address(), a.net.world().now() + s(10.0)).await.unwrap();
+                a.echo::<CALL>(&b, 10, 10, s(10.0)).await.unwrap();
+                bed.now()
+            };
+            let took = join(outage, join_and_call).await.1;
+            assert!((s(2.7)..s(3.0)).contains(&took), "flight {flight}: {took:?}");
+        });
+    }
+}
