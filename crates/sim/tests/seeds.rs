@@ -22,12 +22,12 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn running_owners_answer_while_their_council_has_no_leader() {
-    pass([0, 39, 42, 55]);
+    pass([0, 2, 39, 42, 55]);
 }
 
 #[test]
 fn newcomers_reach_a_part_that_is_being_handed_over() {
-    pass([2, 50, 105, 206, 239]);
+    pass([50, 105, 206, 239]);
 }
 
 #[test]

@@ -1,4 +1,5 @@
 //! A short run, played by hand, whose figures can be worked out on paper.
+#![allow(clippy::unwrap_used)]
 
 use std::sync::Arc;
 

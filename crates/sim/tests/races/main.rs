@@ -1,4 +1,5 @@
 //! The known races, each told as a story on whole nodes. The witness judges every one of them afterwards.
+#![allow(clippy::unwrap_used)]
 
 mod stage;
 
