@@ -15,7 +15,7 @@ from hivemesh.torch import load_export
 # Uneven on purpose: the first axis doesn't divide among the layers, nor the layers among the rounds.
 SKEW = 'skew={expert_share=0.1,call_share=0.3,layout="scattered"}'
 MODEL = ["layers=3", "rounds=2", "grid=[7,5,2]", "expert_width=32", "context=32", SKEW]
-HELD_OUT = ROOT / "LICENSE"
+CORPUS, HELD_OUT = ROOT / "crates/model/src", ROOT / "LICENSE"
 
 
 def free_port():
@@ -44,7 +44,7 @@ def exported(binary, tmp_path_factory):
 
     settings = [f"--set={setting}" for setting in MODEL]
     address = f"127.0.0.1:{free_port()}"
-    invite = run("init", "run", "--data", ROOT / "docs/python.md", "--address", address, *settings)["invite"]
+    invite = run("init", "run", "--data", CORPUS, "--address", address, *settings)["invite"]
     with contextlib.ExitStack() as running:
         running.enter_context(node("--key", "run", "--dir", "founder"))
         for name in ("second", "third"):

@@ -18,6 +18,7 @@ from safetensors import SafetensorError, safe_open
 from torch import Tensor, nn
 from torch.nn import functional
 
+FORMAT = 1
 NORM_EPSILON = 1e-6
 BEAM_PER_CHOICE = 4
 # Where the channels of each of the last four tokens begin and end, in sixteenths of the width.
@@ -28,6 +29,8 @@ def load_export(folder: str | PathLike[str]) -> ExportedModel:
     """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
     try:
         config = SimpleNamespace(**json.loads(Path(folder, "config.json").read_text()))
+        if getattr(config, "format", None) != FORMAT:
+            raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
         if config.dense_params is not None:
             raise ValueError("its trainers brought a model of their own, which only their code can rebuild")
         with safe_open(Path(folder, "model.safetensors"), "pt") as file:
