@@ -18,11 +18,13 @@ impl Workload {
         let age_s = age.as_secs_f64();
         let grown_s = (self.upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
         let young_s = (self.upload_s / SAVE_UPLINK_SHARE_YOUNG).max(age_s * SAVE_AGE_SHARE);
+        let newborn_s = (self.upload_s / SAVE_UPLINK_SHARE_NEWBORN).max(age_s * SAVE_AGE_SHARE_NEWBORN);
         // Parts that are seldom called learn little, and shouldn't cost more to save than to serve.
         let worthwhile_s = self.upload_s / (f64::from(self.load) * SAVE_LOAD_SHARE);
         let quiet_s = worthwhile_s.min(age_s * SAVE_AGE_SHARE_QUIET).min(SAVE_EVERY_QUIET.as_secs_f64());
         let longest_s = UNSAVED_AGE_AIM.saturating_sub(last_took).as_secs_f64();
-        Duration::from_secs_f64(grown_s.min(young_s).max(quiet_s).min(longest_s)).max(SAVE_EVERY_MIN)
+        Duration::from_secs_f64(grown_s.min(young_s).min(newborn_s).max(quiet_s).min(longest_s))
+            .max(SAVE_EVERY_MIN)
     }
 }
 
@@ -49,5 +51,10 @@ mod tests {
     fn large_parts_keep_to_their_share_of_the_uplink_unless_work_would_go_unsaved_too_long() {
         assert_eq!(interval_s(1.5, 0.5, 600, 5), 50);
         assert_eq!(interval_s(8.0, 0.5, 600, 25), 60);
+    }
+
+    #[test]
+    fn a_large_parts_first_saves_come_early() {
+        assert_eq!([0, 30, 60, 200].map(|age_s| interval_s(4.0, 0.5, age_s, 8)), [13, 15, 30, 50]);
     }
 }
