@@ -47,6 +47,8 @@ pub const STEP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// An expert that nobody chooses steps this often all the same, so that its bias can rise.
 pub const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
 
+/// A host that is refusing work wants this much less of it. Short of 1, so that its experts still learn.
+pub const PRESSURE_RELIEF: f32 = 0.8;
 /// Above what one trainer can send one expert between two messages.
 pub const FAIR_ROWS_MAX: f32 = 16_384.0;
 
