@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::Client;
+use hivemesh_client::{CallError, Client, Gradient};
 use hivemesh_ids::{CallId, PartId};
 use hivemesh_model::{Batch, Feedback, Pass, Trunk};
 use parking_lot::Mutex;
@@ -108,8 +108,13 @@ impl Exchange {
         for gradient in &mut gradients {
             self.sabotage.spoil(&mut gradient.rows, gradient.ticket.len, gradient.ticket.len);
         }
-        // A push that fails is one trainer's gradient for one step; the next is worth more than a resend.
-        drop(self.client.backward_packed(gradients));
+        // After a failed push of a small shard, the next step's gradient is worth more than a resend.
+        let is_large = |gradient: &Gradient| {
+            self.period((gradient.ticket.part.0 - self.parts[0].0) as usize) > EVERY_STEP_PERIOD
+        };
+        let (large, small) = gradients.into_iter().partition(is_large);
+        drop(self.client.backward_packed(small));
+        self.client.world().spawn(push_until_taken(self.client.clone(), large));
     }
 
     pub async fn keep_pulling(self: Arc<Self>) {
@@ -133,11 +138,14 @@ impl Exchange {
             .collect();
         wanted.sort_by_key(|&index| shards[index].pull_due);
         wanted.retain(|&index| {
-            let is_time = !shards[index].is_in_use()
-                || self.period(index) > EVERY_STEP_PERIOD
-                || next_step.is_some_and(|step| {
-                    now + self.client.round_trip(self.parts[index]).unwrap_or_default() + PULL_MARGIN >= step
-                });
+            let for_a_step = shards[index].is_in_use() && self.period(index) <= EVERY_STEP_PERIOD;
+            let needed = if for_a_step { *next_step } else { Some(now) };
+            // A shard whose owner isn't answering is left until the client has found one that does.
+            let is_time = needed.filter(|&needed| needed <= now + PULL_LEAD_MAX).is_some_and(|needed| {
+                self.client
+                    .round_trip(self.parts[index])
+                    .is_some_and(|trip| now + trip + PULL_MARGIN >= needed)
+            });
             let go = is_time && in_flight < PULL_BYTES_MAX;
             if go {
                 in_flight += size(index);
@@ -160,7 +168,7 @@ impl Exchange {
                 let shard = &mut books.shards[wanted[position]];
                 shard.pulling = false;
                 let Ok(answer) = result else {
-                    shard.pull_due = Some(world.now() + PULL_RETRY);
+                    shard.pull_due = Some(world.now() + RETRY_PAUSE);
                     continue;
                 };
                 // The first pulls all come together; spread the next ones over a period.
@@ -176,5 +184,19 @@ impl Exchange {
         let bytes = self.sizes[index] * self.parts.len();
         let link = self.client.net().downlink_bytes_per_s() as f64;
         Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * LINK_SHARE))
+    }
+}
+
+/// Resending is safe, since a ticket is spent once.
+async fn push_until_taken(client: Client, mut gradients: Vec<Gradient>) {
+    for _ in 0..PUSH_ATTEMPTS {
+        let mut results = client.backward_packed(gradients.clone()).all().await.into_iter();
+        gradients.retain(|_| {
+            matches!(results.next(), Some(Err(CallError::Busy | CallError::Congested | CallError::Timeout)))
+        });
+        if gradients.is_empty() {
+            return;
+        }
+        client.world().sleep(RETRY_PAUSE).await;
     }
 }

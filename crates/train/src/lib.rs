@@ -17,6 +17,7 @@ use std::time::Duration;
 use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
 use hivemesh_model::{Batch, Bits};
+use hivemesh_net::Class;
 use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -141,6 +142,8 @@ impl Shared {
                 continue;
             }
 
+            self.wait_for_link().await;
+
             let length = self.client.spec().context;
             let Some(tokens) = self.batches.draw(&mut rng, plan.sequences, length + 1) else {
                 self.idle(Activity::WaitingForText).await;
@@ -182,6 +185,13 @@ impl Shared {
                 return;
             }
             self.idle(Activity::WaitingForExperts { found, of }).await;
+        }
+    }
+
+    async fn wait_for_link(&self) {
+        let (world, began) = (self.client.world(), self.client.world().now());
+        while self.client.net().backlog(Class::Call) > BACKLOG_MAX && world.since(began) < BACKLOG_PATIENCE {
+            world.sleep(IDLE_POLL).await;
         }
     }
 

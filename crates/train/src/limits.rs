@@ -28,6 +28,9 @@ pub const MESSAGES_PER_S: f64 = 200.0;
 pub const LINK_SHARE: f64 = 0.3;
 /// Steps in flight, where one alone would leave the link idle while it waits or computes.
 pub const LANES_MAX: usize = 3;
+/// No step begins while the link is this far behind, for up to that long: others' calls come first.
+pub const BACKLOG_MAX: Duration = Duration::from_millis(200);
+pub const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
 /// A step that loses more of its rows than this was too much for the swarm.
 pub const FAILED_SHARE_MAX: f32 = 0.25;
 
@@ -38,11 +41,15 @@ pub const TRUNK_BYTES_PER_S: f64 = 250_000.0;
 pub const PULL_BYTES_MAX: usize = 512 << 10;
 /// A pull is timed to arrive this long before the step that will use it.
 pub const PULL_MARGIN: Duration = Duration::from_millis(120);
+/// No pull that could succeed takes longer.
+pub const PULL_LEAD_MAX: Duration = Duration::from_millis(2500);
 /// A shard that may be pulled this often is pulled for every step: no step is much shorter.
 pub const EVERY_STEP_PERIOD: Duration = Duration::from_secs(2);
 /// A paused trainer keeps its trunk about this fresh, so that it can resume at once.
 pub const UNUSED_MAX: Duration = Duration::from_secs(10);
-pub const PULL_RETRY: Duration = Duration::from_millis(500);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A large shard's gradient sums most of a minute's work, so it is worth some 20 s of trying.
+pub const PUSH_ATTEMPTS: usize = 8;
 pub const EXCHANGE_TICK: Duration = Duration::from_millis(50);
 
 /// A trainer waits for this share of the experts, since its gate would learn to shun the rest...
