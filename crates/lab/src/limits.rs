@@ -28,13 +28,12 @@ pub const LATE_SHARE_MAX: f64 = 0.01;
 /// A fault that comes later than this voids the run. A tenth of the time between two scores.
 pub const ORDER_LATE_MAX: Duration = Duration::from_secs(2);
 
-/// A machine with more processes than this for each core is crowded, and they are ranked by niceness.
+/// A machine with more processes than this for each core is crowded.
 pub const PROCESSES_PER_CORE_MAX: usize = 8;
-/// The lab comes first, since it is one thread among a thousand and keeps everyone's time.
+/// There the lab comes first, since it is one thread among a thousand and keeps everyone's time.
 pub const MEMBER_NICENESS: i32 = 10;
-/// Trainers' arithmetic comes last. It is the source of all calls, so the swarm then slows down to what the
-/// machine can carry, instead of delaying every packet.
-pub const ARITHMETIC_NICENESS: i32 = 9;
+/// Processor time that a crowded launch leaves for each new connection. A handshake costs a sixth of it.
+pub const CONNECTION_ALLOWANCE: Duration = Duration::from_millis(8);
 
 /// A capped node may run this far ahead of its share of the processor, as under a system's scheduler.
 pub const CPU_BURST: Duration = Duration::from_millis(100);

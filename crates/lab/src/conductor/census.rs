@@ -14,7 +14,7 @@ pub struct Census {
     pub processes: Vec<Process>,
     /// By council, as its leader last reported.
     pub voters: BTreeMap<u16, Vec<PeerId>>,
-    /// From time 0 on.
+    /// Counted afresh from time 0.
     pub punctuality: Punctuality,
     pub callable_share: Option<f64>,
     /// The run's time, and the saved model's bits per byte.

@@ -247,9 +247,7 @@ async fn listen(output: ChildStdout, stage: Arc<Stage>, host: Host, ready: Arc<N
             Ok(Report::Ready) => ready.notify_one(),
             Ok(Report::Callable(share)) => census.callable_share = Some(share),
             Ok(Report::Pulse(mut pulse)) => {
-                if stage.witness.now_s().is_some_and(|now_s| now_s >= 0.0) {
-                    census.punctuality += pulse.punctuality;
-                }
+                census.punctuality += pulse.punctuality;
                 census.voters.extend(std::mem::take(&mut pulse.councils));
                 census.process(host).pulse = pulse;
             }

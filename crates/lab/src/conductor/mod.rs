@@ -5,6 +5,7 @@ mod census;
 mod disks;
 mod keeper;
 mod performance;
+mod punctuality;
 mod scene;
 mod scoring;
 mod stage;

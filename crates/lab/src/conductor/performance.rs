@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_links::Host;
-use hivemesh_weather::{Director, Order, probe};
+use hivemesh_weather::{Director, Order, Role, Start, probe};
 use hivemesh_witness::View;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::keeper::{self, Errand};
+use super::punctuality::fell_behind;
 use super::scene::{Audience, Scene};
 use super::scoring::Scoring;
 use super::stage::Stage;
@@ -88,7 +90,7 @@ impl<'a> Performance<'a> {
     async fn form(&mut self, form_s: f64) -> f64 {
         let stage = self.stage.clone();
         let mut launched_s = 0.0;
-        for (at, host, start) in self.director.launch() {
+        for (at, host, start) in self.launch_order() {
             launched_s = at.as_secs_f64();
             self.wait_until(launched_s).await;
             self.send(host, Errand::Order(Order::Start(host, start)));
@@ -111,14 +113,42 @@ impl<'a> Performance<'a> {
                 "the swarm is still forming ({unsettled} processes unsettled); starting anyway"
             ));
         }
+        let late_share = std::mem::take(&mut stage.census.lock().punctuality).late_share();
+        if late_share > LATE_SHARE_MAX {
+            let percent = 100.0 * late_share;
+            self.audience.warn(&format!(
+                "the machine fell behind while the swarm formed: {percent:.1}% of packets were late"
+            ));
+        }
         stage.zero_s.get_or_init(|| zero_s);
         stage.witness.begin(zero_s);
         self.broadcast(&Command::Begin(zero_s));
         zero_s
     }
 
+    /// A trainer or a probe connects to every host as it starts. On a crowded machine they therefore start
+    /// last, and slowly enough that their handshakes don't starve everyone.
+    fn launch_order(&mut self) -> Vec<(Duration, Host, Start)> {
+        let (stage, launches) = (&self.stage, self.director.launch());
+        if !stage.crowded || stage.switchboard.machines.len() > 1 {
+            return launches;
+        }
+        let gap = CONNECTION_ALLOWANCE * launches.len() as u32 / os::cores() as u32;
+        let only_hosts =
+            |host: Host| host.0 == 0 || stage.plan.member(host).role == Role::Node { trains: false };
+        let (mut order, callers): (Vec<_>, Vec<_>) =
+            launches.into_iter().partition(|&(_, host, _)| only_hosts(host));
+        let hosts_started = order.last().map_or(Duration::ZERO, |&(at, ..)| at);
+        order.extend(
+            (1..)
+                .zip(callers)
+                .map(|(turn, (at, host, start))| (at.max(hosts_started + gap * turn), host, start)),
+        );
+        order
+    }
+
     async fn play(&mut self, zero_s: f64) {
-        let mut latest = std::time::Duration::ZERO;
+        let mut latest = Duration::ZERO;
         while let Some(due) = self.director.next_due() {
             self.wait_until(zero_s + due.as_secs_f64()).await;
             let scene = Scene { stage: &self.stage, view: &self.view };
@@ -198,27 +228,4 @@ async fn follow_record(stage: Arc<Stage>, view: Arc<Mutex<View>>) {
         let _ = tokio::task::spawn_blocking(move || view.lock().catch_up(&stage.witness)).await;
         tokio::time::sleep(TICK.max(FOLLOWER_REST * began.elapsed())).await;
     }
-}
-
-/// Why this machine's share of the run can't be trusted, if it can't.
-fn fell_behind(stage: &Stage) -> Option<String> {
-    let census = stage.census.lock();
-    // A paused process is meant to lose packets.
-    let counts = |&(port, _): &(u16, u64)| {
-        let process = port
-            .checked_sub(stage.switchboard.first_port)
-            .and_then(|host| census.processes.get(usize::from(host)));
-        process.is_some_and(|process| process.running && !process.ever_paused)
-    };
-    let overrun: u64 = os::udp_overruns().into_iter().filter(counts).map(|(_, packets)| packets).sum();
-    let late_share = census.punctuality.late_share();
-    let overrun_share = overrun as f64 / (census.punctuality.packets + overrun).max(1) as f64;
-    (late_share + overrun_share > LATE_SHARE_MAX).then(|| {
-        format!(
-            "the machine could not keep up: {:.1}% of packets were over {LATE:?} late while their nodes were \
-             not busy, and {:.1}% overran their sockets",
-            100.0 * late_share,
-            100.0 * overrun_share
-        )
-    })
 }

@@ -33,7 +33,8 @@ pub struct Stage {
     pub internet: Mutex<Internet>,
     /// What `clock` shows at time 0.
     pub zero_s: OnceLock<f64>,
-    crowded: bool,
+    /// Whether this machine has far more processes than cores.
+    pub crowded: bool,
     peers: Vec<PeerId>,
     hosts: BTreeMap<PeerId, Host>,
 }

@@ -20,10 +20,9 @@ use hivemesh_weather::{Condition, Storm};
 use hivemesh_witness::{Scribe, Usage, Witness};
 use hivemesh_world::{Rng, World};
 use rand::SeedableRng;
-use tokio::runtime::{Builder, Handle};
 use tokio::sync::{Notify, SetOnce, watch};
 
-use crate::limits::{ARITHMETIC_NICENESS, MEMBER_NICENESS, PAUSE_NOTICE_MAX};
+use crate::limits::{MEMBER_NICENESS, PAUSE_NOTICE_MAX};
 use crate::os;
 use crate::talk::{self, Brief, Command, Report};
 use crate::unsynced::Unsynced;
@@ -64,32 +63,26 @@ fn live() -> Outcome {
     if brief.crowded {
         os::be_nicer(MEMBER_NICENESS);
     }
-    let tokio = Builder::new_current_thread().enable_all().build()?;
-    // Only its pool of blocking threads is used.
-    let background =
-        Builder::new_current_thread().on_thread_start(|| os::be_nicer(ARITHMETIC_NICENESS)).build()?;
-    let arithmetic =
-        if brief.crowded && brief.member.trains() { &background } else { &tokio }.handle().clone();
+    let tokio = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let outcome = tokio.block_on(async {
-        let machine = Arc::new(Machine::assemble(brief, arithmetic)?);
+        let machine = Arc::new(Machine::assemble(brief)?);
         let listener = machine.clone();
         std::thread::spawn(move || listener.listen());
         tokio::spawn(machine.processor.clone().enforce_cap());
         roles::play(&machine).await
     });
     tokio.shutdown_background();
-    background.shutdown_background();
     outcome
 }
 
 impl Machine {
-    fn assemble(brief: Brief, arithmetic: Handle) -> Result<Self, Box<dyn Error>> {
+    fn assemble(brief: Brief) -> Result<Self, Box<dyn Error>> {
         let Brief { member, folder, clock, .. } = &brief;
         let (host, condition) = (member.host, brief.start.condition);
         let witness = Witness::on_disk(folder.root(), &brief.setup, clock.for_witness());
         let scribe = witness.scribe(talk::identity(member).id())?;
         let processor = Processor::new(brief.swarm.cores_per_node.filter(|_| member.is_node()));
-        let runtime = Arc::new(LabRuntime::new(processor.clone(), arithmetic));
+        let runtime = Arc::new(LabRuntime::new(processor.clone()));
         let unsynced =
             brief.power_may_fail.then(|| Unsynced { disk: folder.disk(host), notes: folder.unsynced(host) });
         let disk = Arc::new(LabDisk::open(&folder.disk(host), brief.disk_bytes(), unsynced)?);

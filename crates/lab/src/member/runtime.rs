@@ -10,13 +10,11 @@ use futures::future::BoxFuture;
 use hivemesh_world::real::TokioRuntime;
 use hivemesh_world::{Runtime, Timer};
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
 
 use super::processor::Processor;
 
 pub struct LabRuntime {
     real: TokioRuntime,
-    arithmetic: Handle,
     dial: Arc<Mutex<Dial>>,
     processor: Arc<Processor>,
 }
@@ -52,12 +50,12 @@ impl Dial {
 }
 
 impl LabRuntime {
-    /// Call it inside a tokio runtime. Heavy jobs go to the blocking threads of `arithmetic`.
-    pub fn new(processor: Arc<Processor>, arithmetic: Handle) -> Self {
+    /// Call it inside a tokio runtime.
+    pub fn new(processor: Arc<Processor>) -> Self {
         let now = Instant::now();
         let first = (now, SystemTime::now());
         let dial = Dial { set_at: now, shown: now, rate: 1.0, frozen: false, first, offset_s: 0.0 };
-        Self { real: TokioRuntime::current(), arithmetic, dial: Arc::new(Mutex::new(dial)), processor }
+        Self { real: TokioRuntime::current(), dial: Arc::new(Mutex::new(dial)), processor }
     }
 
     pub fn set_clock(&self, offset_s: f64, drift_ppm: f64) {
@@ -95,7 +93,7 @@ impl Runtime for LabRuntime {
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
         let processor = self.processor.clone();
-        self.arithmetic.spawn_blocking(move || processor.run_job(job));
+        self.real.compute(Box::new(move || processor.run_job(job)));
     }
 }
 
@@ -130,7 +128,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_frozen_clock_loses_the_time_and_its_timers_wait_for_it() {
-        let runtime = LabRuntime::new(Processor::new(None), Handle::current());
+        let runtime = LabRuntime::new(Processor::new(None));
         runtime.set_frozen(true);
         let (frozen_at, wall) = (runtime.now(), runtime.wall());
         let mut timer = runtime.timer(frozen_at + MOMENT);
@@ -145,7 +143,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_slow_clock_makes_timers_late_and_an_offset_moves_only_the_calendar() {
-        let runtime = LabRuntime::new(Processor::new(None), Handle::current());
+        let runtime = LabRuntime::new(Processor::new(None));
         runtime.set_clock(-900.0, -500_000.0);
         let began = Instant::now();
         let mut timer = runtime.timer(runtime.now() + MOMENT);

@@ -1,0 +1,28 @@
+//! The lab judges itself.
+
+use super::stage::Stage;
+use crate::limits::{LATE, LATE_SHARE_MAX};
+use crate::os;
+
+/// Why this machine's share of the run can't be trusted, if it can't.
+pub fn fell_behind(stage: &Stage) -> Option<String> {
+    let census = stage.census.lock();
+    // A paused process is meant to lose packets.
+    let counts = |&(port, _): &(u16, u64)| {
+        let process = port
+            .checked_sub(stage.switchboard.first_port)
+            .and_then(|host| census.processes.get(usize::from(host)));
+        process.is_some_and(|process| process.running && !process.ever_paused)
+    };
+    let overrun: u64 = os::udp_overruns().into_iter().filter(counts).map(|(_, packets)| packets).sum();
+    let late_share = census.punctuality.late_share();
+    let overrun_share = overrun as f64 / (census.punctuality.packets + overrun).max(1) as f64;
+    (late_share + overrun_share > LATE_SHARE_MAX).then(|| {
+        format!(
+            "the machine could not keep up: {:.1}% of packets were over {LATE:?} late while their nodes were \
+             not busy, and {:.1}% overran their sockets",
+            100.0 * late_share,
+            100.0 * overrun_share
+        )
+    })
+}

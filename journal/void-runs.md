@@ -1,0 +1,48 @@
+# Knowing when the lab, and not the swarm, was slow
+
+**Problem.** A thousand processes share 32 cores. If the machine falls behind, calls miss their deadlines for a reason that
+no volunteer would meet, and the run must be void. But a node that is late because its own thread is busy would be as late
+at home, and a lab that voided those runs would hide real bugs.
+
+**The measure.** Each process knows when each packet was due and when it got it. It also reads its thread's processor
+clock whenever it empties its socket. The lab takes the blame for the lateness times the share of that interval in which the
+thread wasn't running. A node that spins on a core of its own is never the lab's fault, and one that sat in the run queue
+wholly is. Over 1% of packets more than 100 ms late voids the run. We considered the load average, which can't tell whose
+threads waited, and a heartbeat thread, which the scheduler favours because it mostly sleeps; neither was built.
+
+It follows real harm closely. Each row is one run:
+
+| run | over 10 ms | over 100 ms | calls that timed out | longest call |
+| --- | --- | --- | --- | --- |
+| `home`, 12 nodes, beside many compilers | 0.2% | 0.00% | 0.4% | 2.61 s |
+| `home`, 32 nodes on one core, half training | 8.6% | 0.03% | 0.0% | 2.61 s |
+| `home`, 40 nodes on one core, all training | 74.8% | 10.5% | 28.7% | 3.02 s |
+| `thousand` for 80 s, with about 27 cores | 33.8% | 24.7% | 3.9% | 6.34 s |
+
+## The lab starved too
+
+In that first `thousand`, the lab was one runnable process among hundreds. It took 36 s to read the checkpoints for one
+score, and gave an order 4.4 s late, which was waiting on the same lock as the record's reader. Now its processes run at a
+lower priority on a crowded machine, orders take that lock only if they select by role, and the scorer reads the record
+ahead of each sample. The first deadlines were missed 24 s after the launch, when 110 trainers and probes were each
+connecting to 1,000 hosts, so those now start last and slowly.
+
+## A wrong guess: let the trainers' arithmetic yield
+
+Trainers' arithmetic is the source of all calls. If it ran only on idle cores, the swarm should slow to what the machine
+can carry, and packets stay on time. Commit `d9bf65a` ran it on threads of the lowest priority. `home` without faults, on one core:
+
+| | equal priority | arithmetic last |
+| --- | --- | --- |
+| 32 nodes, half training, 60 s | 3,287 tokens/s, 2.58 bits per byte, 0.03% late | 2,599, 2.67, 0.01% |
+| 40 nodes, all training, 40 s | 1,690 tokens/s, 3.97, 10.5% late: void | 692, **7.53**, 0.7% late: not void |
+
+It did keep packets on time, and that was the trouble. The overloaded run learned next to nothing, still lost 30% of its calls to
+timeouts, and no longer looked void. The delay had only moved to where the measure doesn't see it. Removed. The same blind
+spot remains in a milder form: the lab doesn't measure how long heavy jobs wait for a core.
+
+## Nice is not enough
+
+On a Linux machine with `sched_autogroup_enabled`, processor time is first shared between login sessions, and `nice` acts only
+inside one. Beside niced compilers in other sessions, our 1,000 processes got 13% of the machine. Run large scenarios on an
+otherwise idle machine.
