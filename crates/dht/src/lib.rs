@@ -129,7 +129,7 @@ impl Dht {
         // A founder with no company yet is the only keeper there is.
         let founding = || shared.role() == Role::Keeper && alone() && shared.state().doors.is_empty();
         let read = async {
-            while !(founding() || shared.read_now(key).await) {
+            while !(founding() || shared.read_to_the_end(key).await) {
                 shared.world.sleep(PATIENCE_SLACK).await;
             }
         };

@@ -59,7 +59,7 @@ pub const TABLE_PEERS_MAX: usize = 8192;
 /// How often a question may be passed on. Two hops usually reach a keeper among 1,000 nodes.
 pub const HOPS_MAX: u8 = 4;
 /// How long a question passed along warm connections has before the asker also walks the way itself.
-pub const RELAY_HEAD_START: Duration = Duration::from_millis(2500);
+pub const RELAY_HEAD_START: Duration = Duration::from_millis(1500);
 /// How long a node works on a question that was passed to it, before it answers with what it has.
 pub const RELAY_LIMIT: Duration = seconds(4);
 /// How long a stranger's question may be put off, while this node makes sure that it has not just woken.

@@ -1,8 +1,10 @@
 //! Reading a key: from its keepers, or through peers that are nearer to them.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::channel::oneshot;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
@@ -41,8 +43,18 @@ impl Shared {
         }
     }
 
+    /// Goes on if the caller gives up. A caller with a short deadline that asks again then joins this
+    /// read, where it would otherwise start from nothing every time.
+    pub async fn read_to_the_end(self: &Arc<Self>, key: Key) -> bool {
+        let (shared, (done, answered)) = (self.clone(), oneshot::channel());
+        self.world.spawn(async move {
+            let _unwanted = done.send(shared.world.within(LOOKUP_LIMIT, shared.read_now(key)).await);
+        });
+        answered.await == Ok(Some(true))
+    }
+
     /// Reads `key` by the fastest way. Returns whether anybody answered.
-    pub async fn read_now(&self, key: Key) -> bool {
+    async fn read_now(&self, key: Key) -> bool {
         self.read_in_turn(key, async {
             let keepers_known = self.state().watchlist.last_read(key).is_some();
             if keepers_known { self.read_from_keepers(key).await } else { self.read_cold(key).await }
