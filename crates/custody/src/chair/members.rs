@@ -103,6 +103,11 @@ impl Members {
         !self.is_dead(peer) && self.live(peer).is_none_or(|report| !report.leaving)
     }
 
+    /// One that is still awaited gets the benefit of the doubt.
+    pub fn is_open(&self, peer: PeerId) -> bool {
+        self.live(peer).is_none_or(|report| report.open)
+    }
+
     pub fn has_ended(&self, owner: Owner) -> bool {
         self.is_dead(owner.peer) || self.live(owner.peer).is_some_and(|report| report.life != owner.life)
     }

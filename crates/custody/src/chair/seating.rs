@@ -60,7 +60,7 @@ impl Seating {
                 && members.live(peer).is_none_or(|report| report.writable)
                 && self.lag(seat, members) < LEARNER_PATIENCE
         };
-        let is_open = |peer| members.live(peer).is_none_or(|report| report.open);
+
         let mut reseat = Reseat::default();
         let (mut voters, mut unfit, mut learners, mut failed) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
@@ -93,7 +93,9 @@ impl Seating {
         for (seat, peer) in unfit {
             let floor = match members.live(peer) {
                 Some(report) if report.leaving => 1,
-                _ if members.silence(peer).max(self.lag(seat, members)) >= VOTER_GIVEN_UP => COPIES_MIN,
+                _ if members.silence(peer).max(self.lag(seat, members)) >= VOTER_GIVEN_UP => {
+                    VOTERS_SAFE_MIN - 1
+                }
                 _ => VOTERS_SAFE_MIN,
             };
             if size > floor {
@@ -102,37 +104,33 @@ impl Seating {
             }
         }
         voters.sort_by_key(|&(seat, peer)| {
-            (peer != self.me, !is_open(peer), reseat.promote.contains(&seat), seat)
+            (peer != self.me, !members.is_open(peer), reseat.promote.contains(&seat), seat)
         });
         for (seat, _) in voters.drain(voters.len().min(self.voters_wanted)..) {
             reseat.promote.retain(|&promoted| promoted != seat);
             reseat.remove.push(seat);
         }
 
-        let staying = || {
-            voters
-                .iter()
-                .map(|&(_, peer)| peer)
-                .filter(|&peer| members.stays(peer))
-                .chain(learners.iter().copied())
-        };
-        let vacancies = self.voters_wanted.saturating_sub(staying().count());
-        let open_vacancies =
-            self.voters_wanted.saturating_sub(staying().filter(|&peer| is_open(peer)).count());
-        let mut candidates: Vec<(PeerId, &Report)> = (members.willing())
-            .filter(|&(peer, report)| {
-                report.writable && roster.seat_of(peer).is_none() && !self.failed.contains_key(&peer)
-            })
-            .collect();
-        candidates
-            .sort_by_key(|&(peer, report)| (!report.open, report.seats, lot(peer, self.council.into())));
-        let invited = candidates
-            .iter()
-            .enumerate()
-            .take_while(|(place, (_, report))| *place < if report.open { open_vacancies } else { vacancies });
-        reseat.invite = invited.map(|(_, &(peer, _))| peer).collect();
+        let staying = voters.iter().map(|&(_, peer)| peer).filter(|&peer| members.stays(peer));
+        reseat.invite = self.invitations(roster, members, staying.chain(learners).collect());
         self.failed.extend(failed);
         reseat
+    }
+
+    /// Anyone may fill an empty seat; a member that strangers can reach may also replace one that they can't.
+    fn invitations(&self, roster: &Roster, members: &Members, staying: Vec<PeerId>) -> Vec<PeerId> {
+        let vacancies = self.voters_wanted.saturating_sub(staying.len());
+        let open = staying.iter().filter(|&&peer| members.is_open(peer)).count();
+        let open_vacancies = self.voters_wanted.saturating_sub(open);
+        let is_new = |peer| roster.seat_of(peer).is_none() && !self.failed.contains_key(&peer);
+        let mut candidates: Vec<(PeerId, &Report)> =
+            members.willing().filter(|&(peer, report)| report.writable && is_new(peer)).collect();
+        candidates
+            .sort_by_key(|&(peer, report)| (!report.open, report.seats, lot(peer, self.council.into())));
+        let room = |report: &Report| if report.open { open_vacancies } else { vacancies };
+        let invited =
+            candidates.into_iter().enumerate().take_while(|(place, (_, report))| *place < room(report));
+        invited.map(|(_, (peer, _))| peer).collect()
     }
 
     /// A voter who should lead instead: if this one is going, is behind a router, or leads several councils.

@@ -35,7 +35,7 @@ impl Member {
         self.on(|member, _, fetch: Fetch| async move { member.vault.fetch(fetch.part, fetch.digest).await });
     }
 
-    /// The net outlives nothing that it serves: a handler holds this node weakly.
+    /// Handlers hold this node weakly, since it holds the net that holds them.
     fn on<R, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, PeerId, R) -> F + Send + Sync + 'static)
     where
         R: Rpc<Reply: Default>,
