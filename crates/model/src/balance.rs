@@ -4,9 +4,14 @@ use std::time::Duration;
 
 use crate::limits::BIAS_MAX;
 
-/// How fast the bias moves when the load is off by a factor of e. It evens a skewed gate out in about
-/// 20 s, and is slow enough not to swing while news of it reaches the trainers.
-const GAIN_PER_S: f32 = 0.04;
+/// How fast a new expert's bias moves when its load is off by a factor of e. It evens a skewed gate
+/// out in about 20 s.
+const FIRST_GAIN_PER_S: f32 = 0.04;
+
+/// Once the gate has settled, there is only drift to follow. A gain this low doesn't swing even if
+/// trainers take most of a minute to hear of a new bias.
+const LAST_GAIN_PER_S: f32 = 0.01;
+const GAIN_HALF_LIFE_S: f32 = 90.0;
 
 /// Added to the load, so that a moment without calls is not an infinite shortfall.
 const LOAD_FLOOR: f32 = 0.25;
@@ -15,11 +20,12 @@ const LOAD_FLOOR: f32 = 0.25;
 const MOVE_MAX: f32 = 1.0;
 
 /// The bias after `elapsed` at `load` times the mean load of the expert's layer.
-pub(crate) fn rebalanced(bias: f32, load: f32, elapsed: Duration) -> f32 {
+pub(crate) fn rebalanced(bias: f32, load: f32, elapsed: Duration, age_s: f32) -> f32 {
     if !load.is_finite() {
         return bias;
     }
+    let gain = (FIRST_GAIN_PER_S * (-age_s / GAIN_HALF_LIFE_S).exp2()).max(LAST_GAIN_PER_S);
     let excess = ((load.max(0.0) + LOAD_FLOOR) / (1.0 + LOAD_FLOOR)).ln();
-    (bias - (GAIN_PER_S * excess * elapsed.as_secs_f32()).clamp(-MOVE_MAX, MOVE_MAX))
+    (bias - (gain * excess * elapsed.as_secs_f32()).clamp(-MOVE_MAX, MOVE_MAX))
         .clamp(-BIAS_MAX, BIAS_MAX)
 }

@@ -129,6 +129,6 @@ impl Learner {
 
     /// Steers the bias, given the expert's rows a second over its layer's mean during `elapsed`.
     pub fn balance(&mut self, load: f32, elapsed: Duration) {
-        self.named.bias = balance::rebalanced(self.named.bias, load, elapsed);
+        self.named.bias = balance::rebalanced(self.named.bias, load, elapsed, self.named.age.seconds as f32);
     }
 }

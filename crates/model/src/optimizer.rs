@@ -27,7 +27,7 @@ pub struct Pace {
 /// How much training a part has had. It is saved with the part, so no clock need be shared.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Age {
-    seconds: f64,
+    pub seconds: f64,
     turnarounds: f64,
 }
 
