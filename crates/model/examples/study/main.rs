@@ -6,7 +6,6 @@
 //! ```
 
 mod owner;
-mod rivals;
 mod swarm;
 
 use std::path::PathBuf;
@@ -72,12 +71,6 @@ struct Timing {
     /// The time between a trainer's exchanges of a shard; 0 for every step.
     #[arg(long, default_value_t = 0.0)]
     exchange_s: f64,
-    /// Push only this share of each gradient, the largest entries.
-    #[arg(long)]
-    top_share: Option<f32>,
-    /// Step the trunk locally and push the change; owners add this many times the trainers' mean change.
-    #[arg(long)]
-    outer_rate: Option<f32>,
     /// The share of calls that fail.
     #[arg(long, default_value_t = 0.03)]
     lost: f64,

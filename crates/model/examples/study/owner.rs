@@ -27,8 +27,6 @@ pub struct Owner {
     /// A shard's recent versions as they were served, since a pull arrives old.
     served: VecDeque<(Ticket, Packed)>,
     is_shard: bool,
-    /// With local steps: the sum of the changes pushed, in place of the optimizer.
-    pub merged: Option<Vec<f32>>,
 }
 
 impl Owner {
@@ -36,7 +34,6 @@ impl Owner {
         let served = is_shard.then(|| (Ticket::default(), learner.served())).into_iter().collect();
         let (rows, fair_rows, pending) = Default::default();
         Self {
-            merged: None,
             learner,
             version: 0,
             stepped_s: 0.0,
@@ -88,10 +85,7 @@ impl Owner {
         self.pending.clear();
         (self.version, self.stepped_s) = (self.version + 1, now_s);
         if self.is_shard {
-            self.served.push_back((
-                self.ticket(now_s),
-                self.merged.as_deref().map_or_else(|| self.learner.served(), crate::rivals::packed),
-            ));
+            self.served.push_back((self.ticket(now_s), self.learner.served()));
             while self.served.get(1).is_some_and(|(made, _)| made.issued_s < now_s - 10.0) {
                 self.served.pop_front();
             }

@@ -45,8 +45,6 @@ struct Shard {
     ticket: Option<Ticket>,
     feedback: Feedback,
     exchange_due_s: f64,
-    unsent: Vec<f32>,
-    local: Option<crate::rivals::Local>,
 }
 
 enum Stage {
@@ -96,15 +94,6 @@ impl<'a> Swarm<'a> {
             {
                 let owner = &mut self.owners[part.0 as usize];
                 if owner.spend(ticket, self.now_s) {
-                    if let Some(rate) = self.timing.outer_rate {
-                        let merged = owner.merged.get_or_insert_with(|| owner.learner.weights().to_vec());
-                        let change = gradient.unpack_row(merged.len()).expect("training has not diverged");
-                        merged
-                            .iter_mut()
-                            .zip(change)
-                            .for_each(|(w, c)| *w += rate * c / self.timing.trainers as f32);
-                        continue;
-                    }
                     owner.learner.add_gradient(&gradient, tokens).expect("training has not diverged");
                 }
             }
@@ -127,12 +116,6 @@ impl<'a> Swarm<'a> {
     pub fn model(&self) -> Model {
         let mut model = Model::initial(&self.spec);
         for (part, owner) in (0..).map(PartId).zip(&self.owners) {
-            if let Some(merged) = &owner.merged {
-                model
-                    .load(part, &crate::rivals::checkpoint(part, merged))
-                    .expect("training has not diverged");
-                continue;
-            }
             let live = || (self.timing.save_s == 0.0).then(|| owner.learner.checkpoint());
             if let Some(checkpoint) = live().or_else(|| self.saved[part.0 as usize].clone()) {
                 model.load(part, &checkpoint).expect("training has not diverged");
@@ -185,12 +168,6 @@ impl<'a> Swarm<'a> {
             let (ticket, weights) = self.owners[part.0 as usize].pulled(self.now_s - age_s);
             trainer.trunk.load_shard(part, weights).expect("training has not diverged");
             shard.ticket = Some(ticket);
-            if self.timing.outer_rate.is_some() {
-                shard
-                    .local
-                    .get_or_insert_with(|| crate::rivals::Local::new(&self.spec, part))
-                    .pulled(weights);
-            }
         }
         let length = self.timing.length.unwrap_or(self.spec.context);
         let starts =
@@ -232,19 +209,6 @@ impl<'a> Swarm<'a> {
 
     fn finish(&mut self, trainer: &mut Trainer, pass: Pass) {
         for ((part, shard), gradient) in self.spec.shard_parts().zip(&mut trainer.shards).zip(pass.finish()) {
-            let mut gradient = gradient;
-            if let Some(local) = &mut shard.local {
-                gradient =
-                    local.step(&gradient, self.timing.tokens as u32, self.now_s / self.timing.planned_s);
-                trainer
-                    .trunk
-                    .load_shard(part, &crate::rivals::packed(&local.weights))
-                    .expect("training has not diverged");
-            }
-            if let Some(share) = self.timing.top_share {
-                let due = shard.exchange_due_s <= self.now_s;
-                gradient = crate::rivals::top(&mut shard.unsent, &gradient, if due { share } else { 0.0 });
-            }
             shard.feedback.add(&gradient, self.timing.tokens as u32);
             if shard.exchange_due_s <= self.now_s
                 && let (Some(ticket), Some((gradient, tokens))) = (shard.ticket.take(), shard.feedback.take())
