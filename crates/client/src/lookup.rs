@@ -110,6 +110,9 @@ impl Client {
     /// The round trip to the part's owner, if it has one that is answering.
     pub fn round_trip(&self, part: PartId) -> Option<Duration> {
         let (host, _) = self.0.knowledge.lock().offer(part, self.world().now())?;
+        if host == self.net().id() {
+            return Some(Duration::ZERO);
+        }
         self.net().round_trip(host).filter(|_| !self.net().is_silent(host))
     }
 
