@@ -6,6 +6,9 @@ use std::time::Duration;
 /// Unassigned by IANA. UDP for peers, and TCP on loopback for the page.
 pub const DEFAULT_PORT: u16 = 7423;
 
+/// For arithmetic and the disk. Each thread keeps a heap of its own, so more of them cost memory.
+pub const WORKER_THREADS: usize = 8;
+
 /// How often the node's supervisor looks at its limits and its books.
 pub const TICK: Duration = Duration::from_millis(250);
 /// A crash forgets at most this much of the month's traffic and of the node's credit.

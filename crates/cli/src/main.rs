@@ -42,7 +42,7 @@ enum Command {
     Join(join::Args),
     /// Say what the local node is doing, or why it is idle
     Status(local::Args),
-    /// Hand this node's work to others, and use nothing until `resume`
+    /// Hand this node's work to others, and rest until `resume`
     Pause(local::Args),
     /// Go back to work after `pause`
     Resume(local::Args),

@@ -90,7 +90,7 @@ impl Status {
                 (State::HandingOver, format!("Saving and handing over: {} still here.", some(parts, "part")))
             }
             (Phase::Resting(Rest::Paused), _) => {
-                (State::Paused, "Paused, and using nothing. `hivemesh resume` starts it again.".into())
+                (State::Paused, "Paused. `hivemesh resume` starts it again.".into())
             }
             (Phase::Resting(Rest::Traffic), _) => (
                 State::Resting,

@@ -14,6 +14,7 @@ use parking_lot::RwLock;
 use tokio::sync::oneshot;
 
 use crate::files;
+use crate::limits::WORKER_THREADS;
 
 pub struct Life {
     pub world: World,
@@ -27,7 +28,10 @@ impl Life {
         let (sender, receiver) = std::sync::mpsc::channel();
         let (end, ended) = oneshot::channel();
         let thread = std::thread::Builder::new().name("node".into()).spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .max_blocking_threads(WORKER_THREADS)
+                .enable_all()
+                .build();
             runtime.expect("the system has room for an event loop").block_on(async {
                 let _ = sender.send((real::world(Arc::new(disk)), Port::bind(address, any_port_will_do)));
                 let _ = ended.await;

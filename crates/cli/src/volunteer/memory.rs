@@ -8,6 +8,11 @@ pub fn used_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
 }
 
+/// The allocator keeps what was freed for reuse, and a node that has gone quiet never makes it think again.
+pub fn give_back() {
+    mimalloc::collect(true);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Diet {
     Full,

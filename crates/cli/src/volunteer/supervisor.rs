@@ -37,6 +37,7 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: Plan) -> Result<()> {
             Some(Rest::Leaving) => return Ok(()),
             Some(reason) => {
                 volunteer.state.lock().phase = Phase::Resting(reason);
+                memory::give_back();
                 sleep(TICK).await;
             }
             None => {
@@ -176,6 +177,9 @@ impl Volunteer {
         if state.phase == Phase::Running {
             let diet = state.memory.diet();
             node.set_training(diet == Diet::Full);
+            if diet != Diet::Full {
+                memory::give_back();
+            }
             node.set_allowance(limits.allowance(if let Diet::Parts(parts) = diet {
                 Some(parts)
             } else {

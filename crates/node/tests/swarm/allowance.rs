@@ -37,3 +37,20 @@ fn a_node_allowed_no_parts_hands_them_over() {
         );
     });
 }
+
+/// A volunteer's process outlives many nodes: one for each `resume`.
+#[test]
+fn a_node_that_has_left_is_freed() {
+    run(3, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 5).await;
+        let Member { machine, node, config } = swarm.members.remove(2);
+        node.set_training(true);
+        bed.sleep(seconds(20)).await;
+        assert_eq!(machine.run(node.leave()).await, Some(true));
+        let (host, text) = (Arc::downgrade(node.host()), Arc::downgrade(config.batches.as_ref().unwrap()));
+        drop((node, config));
+        machine.kill();
+        bed.sleep(seconds(1)).await;
+        assert_eq!((host.strong_count(), text.strong_count()), (0, 0));
+    });
+}

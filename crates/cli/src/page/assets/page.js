@@ -31,7 +31,7 @@ function showStatus() {
   document.title = status.run ? `${status.run} · Hivemesh` : "Hivemesh";
   find("run").textContent = status.run || "Hivemesh";
   find("lamp").className = status.state;
-  find("summary").textContent = status.state === "paused" ? "Paused, and using nothing." : status.summary;
+  find("summary").textContent = status.state === "paused" ? "Paused. Nothing is being sent or computed." : status.summary;
   find("pause").textContent = status.paused ? "Resume" : "Pause";
   find("troubles").replaceChildren(...status.troubles.map((trouble) => make("li", "", trouble)));
   find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
