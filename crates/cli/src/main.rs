@@ -97,10 +97,17 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("hivemesh: {error:#}");
+            eprintln!("hivemesh: {}", in_one_line(&error));
             ExitCode::FAILURE
         }
     }
+}
+
+/// With its causes, but for those that the message already quotes.
+fn in_one_line(error: &anyhow::Error) -> String {
+    let add =
+        |line: String, cause: String| if line.contains(&cause) { line } else { format!("{line}: {cause}") };
+    error.chain().map(ToString::to_string).reduce(add).unwrap_or_default()
 }
 
 /// The swarm is built to survive a crash. A node that limps on without one of its tasks is worse.

@@ -65,7 +65,7 @@ impl Tokenizer {
     pub fn decode(&self, tokens: &[u32]) -> Result<String> {
         match self {
             Self::Bytes => {
-                let bytes: Vec<u8> = tokens.iter().filter_map(|&token| token.try_into().ok()).collect();
+                let bytes: Vec<u8> = tokens.iter().filter_map(|&token| u8::try_from(token).ok()).collect();
                 Ok(String::from_utf8_lossy(&bytes).into())
             }
             Self::Learned(tokenizer) => tokenizer.decode(tokens, true).map_err(|error| anyhow!(error)),

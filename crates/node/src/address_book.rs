@@ -4,10 +4,11 @@ use std::net::SocketAddr;
 
 use futures::future::join_all;
 use hivemesh_dht::Dht;
-use hivemesh_net::{DialError, Net};
+use hivemesh_net::{CallError, DialError, Net};
 use hivemesh_world::World;
 use rand::seq::SliceRandom;
 
+use crate::entry::AskWelcome;
 use crate::limits::{ASK_TIMEOUT, REMEMBER_EVERY, REMEMBERED_PEERS_MAX};
 use crate::notes;
 
@@ -31,7 +32,15 @@ pub(crate) async fn recall(world: &World) -> Vec<SocketAddr> {
 /// Why the members at `doors` turn this node away, if all that answer do.
 pub(crate) async fn refusal(net: &Net, doors: &[SocketAddr]) -> Option<DialError> {
     let deadline = net.world().now() + ASK_TIMEOUT;
-    let answers = join_all(doors.iter().map(|&door| net.dial(door, deadline))).await;
+    // The caller's half of a handshake ends before the peer has seen who it is, so only a call shows a ban.
+    let knock = |&door| async move {
+        match net.call(net.dial(door, deadline).await?, &AskWelcome, deadline).await {
+            Ok(_) => Ok(()),
+            Err(CallError::Banned) => Err(DialError::Banned),
+            Err(_) => Err(DialError::NoAnswer),
+        }
+    };
+    let answers = join_all(doors.iter().map(knock)).await;
     let refuses = |why: &DialError| matches!(why, DialError::Banned | DialError::WrongVersion { .. });
     let refusal = answers.iter().find_map(|answer| answer.err().filter(refuses));
     refusal.filter(|_| answers.iter().all(Result::is_err))

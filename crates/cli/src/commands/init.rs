@@ -158,6 +158,7 @@ fn undo(dir: &Path) {
     for name in [RUN_FILE, INVITE, KEY] {
         let _ = fs::remove_file(dir.join(name));
     }
+    let _ = fs::remove_dir(dir);
 }
 
 fn explain(dir: &Path, run: &RunFile, invite: &Invite) {

@@ -43,6 +43,6 @@ fn a_corpus_of_words_comes_from_a_url_and_its_tokenizer_goes_with_the_export() {
     let _others = ["a", "b"].map(|name| desk.join(name, &format!("{invite} --port 0 --host-only")));
     // Four bytes a word, so 0.5 is two bits a word; guessing among the seven would cost 2.8.
     until("the saved model has learned", || saved_bits_per_byte(&desk, &founder) < 0.5);
-    let sample = desk.run("generate model --prompt owl --temperature 0 --tokens 12");
-    assert!(sample.starts_with("owl ") && sample.contains("saw the"), "{sample}");
+    let sample = desk.run("generate model --prompt saw --temperature 0 --tokens 12");
+    assert!(sample.starts_with("saw the "), "{sample}");
 }

@@ -15,8 +15,9 @@ fn a_run_outlives_its_founder_and_a_newcomer_exports_it() {
     let newcomer = desk.join("newcomer", &format!("{} --port 0 --name Ada", nodes[2].invite()));
     newcomer.until("it trains", |status| status["state"] == "training");
     until("the saved model has learned", || saved_bits_per_byte(&desk, &newcomer) < 1.5);
-    let sample = desk.run("generate model --prompt the --temperature 0 --tokens 40");
-    assert!(sample.contains(" saw the "), "{sample}");
+    let sample =
+        desk.command("generate model --temperature 0 --tokens 6").args(["--prompt", "the cat sa"]).output();
+    assert_eq!(String::from_utf8(sample.unwrap().stdout).unwrap(), "the cat saw the \n");
     assert!(desk.run("members --dir v0").contains("Ada"));
 }
 

@@ -73,6 +73,7 @@ fn a_banned_member_gets_nowhere_and_its_parts_go_to_others() {
         swarm.order(&swarm.organiser, Order::Ban(outcast.node.net().id())).await;
         bed.sleep(seconds(60)).await;
         assert!(!calls(part).await);
+        assert_eq!(outcast.machine.run(outcast.node.refusal()).await.unwrap(), Some(DialError::Banned));
         let serving = swarm.members.iter().flat_map(|member| member.node.status().host.parts);
         assert_eq!(serving.filter(|part| part.serving).count() as u32, outcast.node.run().model.parts());
 
