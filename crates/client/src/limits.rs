@@ -31,7 +31,3 @@ pub const SHUNNED_MAX: usize = 8;
 
 /// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
 pub const PRESSURE_PENALTY: f32 = 3.0;
-
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}

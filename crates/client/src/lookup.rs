@@ -94,11 +94,9 @@ impl Client {
     pub fn offers(&self) -> Vec<(PartId, f32)> {
         let now = self.world().now();
         let knowledge = self.0.knowledge.lock();
-        let (far, near) = (knob("T_FAR", 9.0), knob("T_NEAR", 0.0));
         let offer = |part| {
             let (host, bias) = knowledge.offer(part, now)?;
-            let rtt = self.net().round_trip(host).unwrap_or_default().as_secs_f64();
-            (!self.net().is_silent(host) && rtt < far).then_some((part, bias - (near * rtt) as f32))
+            (!self.net().is_silent(host)).then_some((part, bias))
         };
         (0..self.spec().experts()).map(PartId).filter_map(offer).collect()
     }

@@ -127,7 +127,6 @@ impl Exchange {
         wanted.sort_by_key(|&index| shards[index].pull_due);
         wanted.retain(|&index| {
             let is_time = !shards[index].is_in_use()
-                || knob("T_EAGER", 0.0) > 0.0
                 || self.period(index) > EVERY_STEP_PERIOD
                 || next_step.is_some_and(|step| {
                     now + self.client.round_trip(self.parts[index]).unwrap_or_default() + PULL_MARGIN >= step

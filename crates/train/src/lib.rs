@@ -82,11 +82,7 @@ struct Shared {
 impl Trainer {
     pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
         client.watch_all();
-        let bits = if client.spec().expert_width >= knob("T_FOUR", FOUR_BIT_WIDTH_MIN as f64) as usize {
-            Bits::Four
-        } else {
-            Bits::Eight
-        };
+        let bits = if client.spec().expert_width >= FOUR_BIT_WIDTH_MIN { Bits::Four } else { Bits::Eight };
         let shared = Arc::new(Shared {
             pace: Mutex::new(Pace::new(client.spec(), bits, config.step_tokens_max)),
             cores: Mutex::new(1.0),
@@ -142,7 +138,7 @@ impl Shared {
             self.wait_for_parts(&exchange).await;
             if !self.running.load(Ordering::Relaxed) {
                 self.resumed.notified().await;
-                world.sleep(STAGGER.mul_f64(knob("T_STAGGER", 1.0)).mul_f32(rng.random())).await;
+                world.sleep(STAGGER.mul_f32(rng.random())).await;
                 continue;
             }
 
@@ -173,7 +169,7 @@ impl Shared {
         loop {
             let found = self.client.offers().len();
             let impatient = self.client.world().since(began) > EXPERTS_PATIENCE;
-            if found as f32 >= 0.5 * EXPERTS_WANTED_SHARE * of as f32 || (found > 0 && impatient) {
+            if found as f32 >= EXPERTS_WANTED_SHARE * of as f32 || (found > 0 && impatient) {
                 return;
             }
             self.idle(Activity::WaitingForExperts { found, of }).await;

@@ -50,7 +50,3 @@ pub const STAGGER: Duration = Duration::from_secs(1);
 
 /// Rows this wide travel at 4 bits, which cost no loss in our study. Narrower ones were not tried.
 pub const FOUR_BIT_WIDTH_MIN: usize = 64;
-
-pub fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(default)
-}

@@ -50,12 +50,9 @@ impl Pace {
     /// `cores` is how much of a processor training may use.
     pub fn plan(&self, link_bytes_per_s: f64, cores: f32) -> Plan {
         let link = link_bytes_per_s * self.confidence;
-        let for_link =
-            link * knob("T_SEND", ROUND_SENDING.as_secs_f64()) * self.rounds as f64 / self.token_bytes;
+        let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
-        let wanted = (for_link.min(for_processor) as usize)
-            .max(knob("T_MIN", STEP_TOKENS_MIN as f64) as usize)
-            .min(self.tokens_max);
+        let wanted = (for_link.min(for_processor) as usize).max(STEP_TOKENS_MIN).min(self.tokens_max);
         let sequences = (wanted / self.context).max(1);
 
         let tokens = sequences * self.context;

@@ -45,13 +45,11 @@ pub async fn gather<T>(
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.
 fn patience(share: f32, elapsed: Duration, usual: Option<Duration>) -> Option<Duration> {
-    let graced = elapsed.mul_f32(knob("T_GRACE", ROUND_GRACE as f64) as f32);
-    if share >= knob("T_QUORUM", ROUND_QUORUM as f64) as f32 {
+    let graced = elapsed.mul_f32(ROUND_GRACE);
+    if share >= ROUND_QUORUM {
         Some(graced)
     } else {
-        usual
-            .filter(|_| share >= 0.5)
-            .map(|usual| usual.mul_f32(knob("T_OVERRUN", ROUND_OVERRUN as f64) as f32).max(graced))
+        usual.filter(|_| share >= 0.5).map(|usual| usual.mul_f32(ROUND_OVERRUN).max(graced))
     }
 }
 

@@ -8,7 +8,6 @@ use hivemesh_model::{Batch, Packed, Pass};
 
 use crate::Shared;
 use crate::exchange::Exchange;
-use crate::limits::knob;
 use crate::pace::Lesson;
 use crate::round;
 
@@ -26,9 +25,6 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<Exchange>, batch: Batch, 
     let mut step = Step { trainer, computing: Duration::ZERO, failed_share: 0.0 };
     let (mut pass, bases) = exchange.begin(batch).await;
 
-    if knob("T_NODX", 0.0) > 0.0 {
-        exchange.expect_step(world.now() + trainer.pace.lock().round().unwrap_or_default());
-    }
     let mut tickets = Vec::with_capacity(rounds);
     for _ in 0..rounds {
         let round;
@@ -115,12 +111,7 @@ impl Step<'_> {
         let tickets: Vec<Ticket> = calls.iter().map(|call| call.ticket.clone()).collect();
         let rows: Vec<usize> = tickets.iter().map(|ticket| ticket.len / width).collect();
         on_send(self.trainer.pace.lock().round().unwrap_or_default());
-        let receipts = if knob("T_NODX", 0.0) > 0.0 {
-            drop(client.backward_packed(calls));
-            rows.iter().map(|_| None).collect()
-        } else {
-            self.gather(client.backward_packed(calls), &rows).await
-        };
+        let receipts = self.gather(client.backward_packed(calls), &rows).await;
 
         self.compute(move || {
             let mut gradients = vec![None; visits];
