@@ -1,0 +1,42 @@
+# Whom a client believes, and whom a host refuses
+
+## Claims
+
+Any member can write any listing to the DHT. A client takes the claim with the highest epoch, and
+promise 2 makes it refuse lower versions ever after. So one false claim with a huge epoch would have
+cut that client off from the part for good. We saw this on paper and not in a run.
+
+Options, of which only the last was built:
+
+- **Ask the council at each change of owner.** It puts councils on the path of failover, and a
+  newcomer that sees two claims needs 3 or 4 s more of its 10.
+- **Believe first and audit later.** Undoing a false floor lowers it, and a stale answer from a council
+  would then break promise 2.
+- **Deeds.** The council signs (part, owner, epoch) with a key that the organiser's key vouches for.
+  A client asks for the deed in its first message of an epoch, and shows no version until it has
+  checked it. That costs two signature checks for each part and epoch, and no extra round trip for a
+  direct call. A gate starts using a new owner one round trip later.
+
+`a_member_that_claims_a_part_without_its_deed_is_never_believed` is the test. Someone who has sat on
+a council knows its key, and is not defended against.
+
+## Overload
+
+A host forecasts how long a message would wait for its processor and its uplink, and refuses it at
+once if that is too long. One limit for everyone would let a storm take nearly all the places. So
+there are three: 200 ms for callers who lately took over three times the median's bytes, 700 ms for
+other forward calls, and 1 s for gradients, whose forward work is already spent.
+
+In `a_storm_is_refused_while_modest_callers_are_served`, a storm asks 26 Mbps of a 10 Mbps uplink,
+and all 625 modest calls were answered. At first 34% of the storm's calls timed out instead of being
+refused. The cause was in the transport, which was mended; the test stayed as it was.
+
+## Balance
+
+A host must know what an even share would be, and can't count calls that it doesn't get. Each trainer's
+message therefore says how many rows each expert would have had since its last one, under an even
+gate. The host adds these up and needs no table of callers. A lost message loses the rows and their
+yardstick together, and probes, which say nothing, don't move the bias.
+
+In `full-size` this worked against us: the bias kept every expert at an even share, so it cancelled
+the penalty by which slow hosts shed load. A host under pressure now scales down what it calls fair.

@@ -1,0 +1,59 @@
+# How large a step is, and how often one starts
+
+## The problem
+
+No scenario tells a node its link or the size of the swarm, and the right step differs a hundredfold:
+`home` is bound by round trips, `full-size` by uplinks, and `thousand` by the cost of messages.
+
+## Round trips: as large as is free
+
+A step waits 2.1 s whatever its size. `home` in the simulator, saved bits per byte at 20 s, seeds 11 and
+12 (the switches are in `c44310a`):
+
+| tokens a step | bits per byte | useful tokens/s | wire bytes a visit |
+| --- | --- | --- | --- |
+| 256 | 2.811, 2.808 | 7,400 | 433 |
+| from the link: 512 at least, about 600 | 2.684, 2.688 | 17,500 | 295 |
+| 1,024 at least | 2.646, 2.649 | 29,300 | 246 |
+| from the link, at 8 bits and not 4 | 2.730, 2.727 | 14,700 | 483 |
+
+So a step grows until sending one round takes 120 ms or computing on it takes 150 ms. Past 512 tokens
+the gain is small, and a slow processor would pay for it in delay.
+
+Trainers that start together stay together, and owners then get one burst of gradients a step:
+
+| starts spread over | bits per byte at 20 s |
+| --- | --- |
+| nothing | 2.787, 2.771 |
+| 1 s | 2.684, 2.688 |
+| **2.2 s, one step** | 2.646, 2.667 |
+
+We had cut the spread from 2 s to 1 s to start sooner. That was a wrong guess: the wait costs less
+than the bursts.
+
+## Messages: larger and rarer among many hosts
+
+The first run of `thousand` was void. Each trainer sent 2,000 messages of about 4 rows every step, and
+the machine spent 93% of its time on the nodes' network threads, with no hot spot: the cost is per
+message. Since trainers are staggered, what matters to a part is the tokens it gets each second and
+how old each gradient is, and not how much of the time any one trainer is busy. So a step now grows
+until its messages hold 12 rows, and steps are spaced to 200 messages a second.
+
+| `thousand`, 80 s, one run each | useful tokens/s | step p50, p99 (s) | packets over 100 ms late | time to 2.75 |
+| --- | --- | --- | --- | --- |
+| about 512 tokens, back to back | 9,200 | 4.25, 9.75 | 24.7%, void | 67 s |
+| **1,472 tokens every 10 s** | 14,100 | 2.62, 3.62 | 0.22% | 60 s |
+
+Both shared the machine with compilers, and the first had a crash of 100 nodes, so only the large
+differences mean anything.
+
+The price: the 200 is fixed. A trainer among 1,000 hosts makes about 145 tokens/s however much
+processor it has, against about 350 among 64. Raising the rate until timers run late would adapt, but
+it seeks out the edge of overload, where deadlines are missed. It was not built.
+
+## Uplinks: several steps in flight
+
+One sequence of `loom` is already too large to be free, and one step at a time would leave the link
+idle while the trainer computes or waits. So up to 3 steps overlap, spaced to fill 30% of the link.
+The rest is for hosting, the trunk and saves. The share falls when a quarter of a round's rows fail,
+and no step starts while the link is 200 ms behind.
