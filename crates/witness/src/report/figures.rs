@@ -157,7 +157,7 @@ fn link_limit_tokens_per_s(setup: &Setup, ledger: &Ledger) -> f64 {
         node.member.up_mbps * 1e6 / 8.0 * live_s as f64
     });
     let token_bytes = 4.0 * setup.visits_per_token() * setup.spec.expert_width as f64;
-    uplink_bytes.sum::<f64>() / seconds().count() as f64 / token_bytes
+    uplink_bytes.fold(0.0, |sum, bytes| sum + bytes) / seconds().count() as f64 / token_bytes
 }
 
 /// The last of the busiest 5% counts in part, so that the figure doesn't jump with the grid's size.
