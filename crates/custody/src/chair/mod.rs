@@ -113,6 +113,13 @@ impl Chair {
         self.size_up_swarm();
     }
 
+    /// A leader that has gone deaf finds everybody dead a moment before it steps down. It must not act
+    /// on that: its proposals still get out, and its successor would commit them.
+    pub fn hears_a_majority(&self, roster: &Roster) -> bool {
+        let heard = roster.voters().filter(|&(_, peer)| self.members.silence(peer) < MEMBER_DOUBTED);
+        2 * heard.count() > roster.voters().count()
+    }
+
     pub fn plan_owners(&mut self, ledger: &Ledger) -> Vec<Command> {
         self.owners.plan(ledger, &self.members)
     }

@@ -96,6 +96,8 @@ impl Seating {
                 _ if members.silence(peer).max(self.lag(seat, members)) >= VOTER_GIVEN_UP => {
                     VOTERS_SAFE_MIN - 1
                 }
+                // It remembers and will most likely be back, which is worth more than a smaller quorum.
+                Some(report) if !report.writable => self.voters_wanted,
                 _ => VOTERS_SAFE_MIN,
             };
             if size > floor {

@@ -134,7 +134,8 @@ impl Seat {
         }
 
         office.planned.take_if(|planned| planned.try_recv() != Ok(None));
-        if office.planned.is_none() {
+        let hears = office.chair.hears_a_majority(roster);
+        if hears && office.planned.is_none() {
             let commands = office.chair.plan_owners(ledger);
             office.planned = (!commands.is_empty()).then(|| office.submit(commands));
         }
@@ -149,8 +150,8 @@ impl Seat {
                 ));
             }
         }
-        let next_move =
-            replica.can_reseat().then(|| office.chair.plan_seats(roster, |seat| replica.keeps_up(seat)));
+        let next_move = (hears && replica.can_reseat())
+            .then(|| office.chair.plan_seats(roster, |seat| replica.keeps_up(seat)));
 
         if !office.batch_waiters.is_empty() {
             office.batch_bytes = 0;

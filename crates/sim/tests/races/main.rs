@@ -5,6 +5,7 @@ mod stage;
 
 use hivemesh_client::CallError;
 use hivemesh_custody::Warrant;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_links::Host;
 use hivemesh_weather::{DiskLeft, Ending, Order, Roles};
 
@@ -145,6 +146,28 @@ fn a_partition_leaves_the_leader_and_an_owner_with_a_minority_of_the_council() {
         swarm.bed().heal();
         swarm.recovers().await;
     });
+}
+
+#[test]
+fn a_leader_that_goes_deaf_deposes_nobody() {
+    // Whether it finds its members dead before it steps down depends on where in its rounds the cut falls.
+    for delay_ms in (0..4000).step_by(500) {
+        race(async |swarm| {
+            swarm.bed().sleep(std::time::Duration::from_millis(delay_ms)).await;
+            let (leader, before) = (swarm.voters()[0], swarm.saved_versions());
+            let parts =
+                (0..before.len() as u32).map(PartId).filter(|&part| swarm.owner(part) != Some(leader));
+            let parts: Vec<_> = parts.collect();
+            let others: Vec<_> = swarm.nodes().into_iter().map(|host| swarm.machine(host)).collect();
+            swarm.bed().block(&others[..leader.index()], &[swarm.machine(leader)]);
+            swarm.bed().block(&others[leader.index() + 1..], &[swarm.machine(leader)]);
+            swarm.wait(30).await;
+            for part in parts {
+                let epoch = |version: Option<Version>| version.unwrap().epoch;
+                assert_eq!(epoch(swarm.saved_versions()[part.0 as usize]), epoch(before[part.0 as usize]));
+            }
+        });
+    }
 }
 
 #[test]
