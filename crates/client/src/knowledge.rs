@@ -100,6 +100,12 @@ impl Knowledge {
         claims.iter().find(|claim| facts.is_usable(claim, now)).copied()
     }
 
+    /// The proven owner's claim, even if it has just refused the part: it may only have lacked a lease.
+    pub fn proven_among(&self, part: PartId, claims: &[Claim], now: Instant) -> Option<Claim> {
+        let proven = self.parts.get(part.0 as usize)?.proven?;
+        claims.iter().find(|claim| (claim.host, claim.epoch) == proven && now < claim.expires).copied()
+    }
+
     /// The part's owner and selection bias, if the gate may choose it.
     pub fn offer(&self, part: PartId, now: Instant) -> Option<(PeerId, f32)> {
         let host = self.owner(part, now)?;

@@ -29,8 +29,11 @@ impl Client {
         for skip_cache in [false, true] {
             let claims = self.claims(part, skip_cache, deadline).await?;
             let now = self.world().now();
-            last_resort = self.0.knowledge.lock().likeliest(part, &claims, now);
-            if last_resort.is_some_and(|claim| !self.net().is_silent(claim.host)) {
+            let knowledge = self.0.knowledge.lock();
+            let likeliest = knowledge.likeliest(part, &claims, now);
+            last_resort = likeliest.or_else(|| knowledge.proven_among(part, &claims, now));
+            drop(knowledge);
+            if likeliest.is_some_and(|claim| !self.net().is_silent(claim.host)) {
                 break;
             }
         }
