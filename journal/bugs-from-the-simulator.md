@@ -39,3 +39,27 @@ No fault was involved, so this could have struck any run in which a node joins.
 Between the freeze and the heir there is arguably "no running owner", and the checker could have been taught to excuse it. We closed the gap instead. A frozen part's weights are exactly
 those that its heir starts from, so the old owner now goes on answering forward calls, and stays listed until 6 s after it has let go. Only gradients are refused. Trainers also go on pulling
 a trunk shard while it moves.
+
+## A deaf leader deposed healthy owners
+
+*Seed 1761.* A partition let a leader send but not hear. It found all its members dead a moment before it stepped down, and proposed new owners for their parts. The proposals got out, its successor
+committed them, and healthy owners were rolled back to their last save in favour of a node that was cut off. A leader now plans nothing unless it has lately heard a majority of the voters.
+`a_leader_that_goes_deaf_deposes_nobody` fails without that.
+
+## A council shrank itself to death
+
+*Seed 1761 again.* Two voters' disks were full for half a minute and two were cut off, so the council removed all four, and went from nine voters to five. Seconds later two of the five lost their disks and one died,
+which nine would have survived. A voter that is alive with a full disk still remembers everything, so it now stays until it has been replaced.
+
+## Two slow joins
+
+*Seed 1893.* The owner's calendar was set forward, which looks like a sleep, so it refused calls until its lease was renewed. After each refusal the client shunned it for 3 s, though nobody else claimed the part.
+A client with no other choice now asks the proven owner again.
+
+*Seed 1937.* Two nodes died as a newcomer joined, and three of its calls in a row timed out before it had dialled the owner. Runs of `routers` showed at the same time that a cold lookup was dropped at each call's deadline
+and begun again from nothing; it now outlives its caller. We didn't confirm that this was the seed's cause, because the seed had already stopped failing after an unrelated change.
+
+## One failure was the simulator's own
+
+*Seed 1793.* Three voters left for good during a blackout, which left six of nine where the design asks for seven. The swarm rightly waited for its organiser, and the simulator wrongly demanded progress. It now
+plays the organiser in exactly that case, and then demands progress as before.

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hivemesh_custody::councils;
+use hivemesh_custody::{Warrant, councils};
 use hivemesh_links::Host;
-use hivemesh_weather::{DiskLeft, Order};
+use hivemesh_weather::{DiskLeft, Member, Order};
 
 use crate::Swarm;
 use crate::limits::{FORGETFUL_MAX, WHOLE_FOR};
@@ -52,4 +52,27 @@ impl Bound {
             now - *last_lacking < WHOLE_FOR
         });
     }
+}
+
+/// After a blackout a council waits for a majority and two more. If several voters have gone for good, and
+/// left fewer than that, the design calls for the organiser's key. Returns whether it was used.
+pub async fn refound_hopeless_councils(swarm: &Swarm) -> bool {
+    let mut refounded = false;
+    for council in 0..councils(swarm.witness().setup().spec.parts()) {
+        let is_hopeless = |member: &&Member| {
+            swarm.seat(member.host, council).is_some_and(|seat| {
+                let running = seat.voters.iter().filter(|&&id| swarm.machine(swarm.host(id)).is_up()).count();
+                let voters = seat.voters.len();
+                !seat.votes && voters - running > 1 && running < voters / 2 + 1 + FORGETFUL_MAX
+            })
+        };
+        let stranded =
+            swarm.plan().members.iter().find(is_hopeless).filter(|_| swarm.leader(council).is_none());
+        if let Some(node) = stranded.and_then(|member| swarm.node(member.host)) {
+            let generation = node.custody().generation(council) + 1;
+            let warrant = Warrant::recovery(swarm.organiser().identity(), council, generation);
+            refounded |= node.custody().recover(warrant).await.is_ok();
+        }
+    }
+    refounded
 }

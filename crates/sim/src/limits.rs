@@ -22,7 +22,7 @@ pub const HOLDER_AWAITED: Duration = Duration::from_secs(600);
 /// The first promise.
 pub const COPIES_MIN: usize = 3;
 
-/// The design's bound: voters of one council whose disks are stale, corrupt, empty or gone at one time.
+/// The design's bound: voters of one council whose disks are stale, corrupt or empty at one time.
 pub const FORGETFUL_MAX: usize = 2;
 
 /// How long a swarm must have looked whole before a forgetful node no longer counts against the bound.

@@ -7,7 +7,7 @@ use hivemesh_corpus::Text;
 use hivemesh_weather::{Director, Plan, Scenario};
 use hivemesh_witness::{Gathered, Report, Scorer, View, Witness};
 
-use crate::bound::Bound;
+use crate::bound::{self, Bound};
 use crate::limits::{HEALING_MAX, HOLDER_AWAITED, LOOK_EVERY, SAMPLE_EVERY, SCORE_EVERY};
 use crate::{Swarm, draw, logging};
 
@@ -98,6 +98,9 @@ async fn demand_progress(swarm: &Swarm) -> Result<(), String> {
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
+    if result.is_err() && bound::refound_hopeless_councils(swarm).await {
+        result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
+    }
     if result.is_err() && swarm.waits_for_a_holder().await {
         result = swarm.wait_until_clear(HOLDER_AWAITED, stalled).await;
     }

@@ -34,3 +34,18 @@ fn newcomers_reach_a_part_that_is_being_handed_over() {
 fn a_council_with_blank_voters_gets_a_leader_that_can_commit() {
     pass([12, 32, 46, 61, 212, 259, 279, 292]);
 }
+
+#[test]
+fn a_council_is_not_ruined_by_a_deaf_leader_and_some_full_disks() {
+    pass([1761]);
+}
+
+#[test]
+fn newcomers_get_past_dead_keepers_and_a_lapsed_lease() {
+    pass([1893, 1937]);
+}
+
+#[test]
+fn the_organiser_revives_a_council_that_voters_left_during_a_blackout() {
+    pass([1793]);
+}
