@@ -61,7 +61,7 @@ fn node(status: Option<&Status>) -> Check {
             .failing_if(true, "Start it with `hivemesh join`, or give its --dir.");
     };
     Check::of("node", &status.summary)
-        .failing_if(!status.troubles.is_empty(), status.troubles.join(" "))
+        .failing_if(!status.troubles.is_empty(), status.troubles.join(". Also, "))
         .failing_if(status.state == State::Resting, "Raise the limit with `hivemesh limits`.")
         .failing_if(status.state == State::Refused, "Ask the organiser.")
 }

@@ -16,6 +16,7 @@ mod tokens;
 mod volunteer;
 mod words;
 
+use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -74,7 +75,11 @@ fn main() -> ExitCode {
     let command = Cli::parse().command;
     abort_on_panic();
     let filter = EnvFilter::try_from_env("HIVEMESH_LOG").unwrap_or_else(|_| "error,hivemesh=warn".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(stderr)
+        .with_ansi(stderr().is_terminal())
+        .init();
 
     let outcome = match command {
         Command::Demo(args) => return hivemesh_lab::demo::main(args),

@@ -1,14 +1,20 @@
 use super::*;
 
+fn until_all_five_vote(nodes: &[Node]) {
+    for node in nodes {
+        node.until("it is one of five who vote", |status| {
+            let seat = &status["node"]["custody"]["seats"][0];
+            seat["votes"] == true && seat["voters"][4].is_array()
+        });
+    }
+}
+
 #[test]
 fn a_run_outlives_its_founder_and_a_newcomer_exports_it() {
     let desk = Desk::new();
     let mut nodes = desk.swarm(4);
     nodes[0].until("its corpus is elsewhere too", |status| status["node"]["corpus"]["only_here"] == 0);
-    nodes[0].until("all five vote", |status| {
-        let full = |seat: &Value| seat["voters"].as_array().unwrap().len() == 5;
-        status["node"]["custody"]["seats"].as_array().unwrap().iter().all(full)
-    });
+    until_all_five_vote(&nodes);
     nodes.remove(0);
     fs::remove_dir_all(desk.path("run")).unwrap();
 
@@ -68,7 +74,7 @@ fn the_key_recovers_a_council_whose_majority_is_gone() {
     let mut nodes = desk.swarm(4);
     until("the saved model has learned", || saved_bits_per_byte(&desk, &nodes[4]) < 3.0);
     desk.run("order --key run pause");
-    nodes[4].until("all five vote", |status| status["node"]["custody"]["seats"][0]["voters"][4].is_array());
+    until_all_five_vote(&nodes);
     nodes.drain(..3);
     nodes[0].until("it says what is wrong", |status| status["troubles"].to_string().contains("council"));
 
