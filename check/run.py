@@ -34,7 +34,7 @@ def parse():
     parser.add_argument("--grid", default="[4,4,3]")
     parser.add_argument("--nat-pct", default="0")
     parser.add_argument("--prefix", default="check", help="of the namespaces")
-    parser.add_argument("--subnet", default="10.77.0.0/16")
+    parser.add_argument("--subnet", default="10.91.0.0/16")
     options = parser.parse_args()
     options.hosts = options.nodes + options.clients + 1
     options.trainers *= bool(options.data)
