@@ -87,7 +87,7 @@ class Bench:
         for host in HOSTS:
             way_in = ["--key", "run"] if host == HOSTS[0] else [self.invite]
             join = [binary, "join", *way_in, "--dir", host, "--no-port-mapping"]
-            self.hosts[host] = self.start(host, *join, stdout=subprocess.DEVNULL)
+            self.hosts[host] = self.start(host, *join, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
     def start_trainers(self):
         settings = [self.invite, self.arguments.bits, self.arguments.lanes, self.arguments.tokens]
