@@ -1,7 +1,7 @@
 //! Reading a key: from its keepers, or through peers that are nearer to them.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use futures::StreamExt;
 use futures::channel::oneshot;
@@ -111,21 +111,10 @@ impl Shared {
         }
     }
 
-    /// Asks `guides` to find the answer, and returns whether one brought a complete one. The asker and
-    /// its first peer ask all theirs at once. Later hops, which would multiply the cost, ask in turn.
+    /// Asks all `guides` at once to find the answer, and returns whether one brought a complete one.
     pub async fn read_through(&self, guides: &[PeerId], key: Key, hops: u8) -> bool {
-        let mut delay = Duration::ZERO;
-        let mut asks = FuturesUnordered::new();
-        for &guide in guides {
-            let wait = self.world.sleep(delay);
-            asks.push(async move {
-                wait.await;
-                self.read_from(guide, key, hops).await
-            });
-            if hops + 1 < HOPS_MAX {
-                delay += self.patience(guide);
-            }
-        }
+        let mut asks: FuturesUnordered<_> =
+            guides.iter().map(|&guide| self.read_from(guide, key, hops)).collect();
         while let Some(visit) = asks.next().await {
             if visit.is_some_and(|visit| visit.conclusive) {
                 return true;

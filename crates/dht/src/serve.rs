@@ -82,21 +82,20 @@ impl Shared {
         }
     }
 
-    /// Finds the answer on another's behalf, over connections that are open already.
+    /// Finds the answer on another's behalf, through two guides in case one is dead: the nearest with an open
+    /// connection, and the nearest of the rest, whose handshake costs no more than the hop that it may save.
     async fn relay(&self, asker: PeerId, key: Key, hops: u8) -> bool {
         let keeps = self.role() == Role::Keeper;
         let reach = if keeps { key.distance(self.net.id()) } else { u64::MAX };
         let mut nearer: Vec<_> = self.state().table.all_keepers().collect();
-        nearer.retain(|&peer| {
-            key.distance(peer) < reach
-                && peer != asker
-                && self.net.is_connected(peer)
-                && !self.net.is_silent(peer)
-        });
-        match nearest(key, 2, nearer.into_iter()).as_slice() {
-            [] => self.read_from_keepers(key).await,
-            guides => self.read_through(guides, key, hops.min(HOPS_MAX) - 1).await,
+        nearer.retain(|&peer| key.distance(peer) < reach && peer != asker && !self.net.is_silent(peer));
+        let mut guides = nearest(key, 1, nearer.iter().copied().filter(|peer| self.net.is_connected(*peer)));
+        nearer.retain(|peer| !guides.contains(peer));
+        guides.extend(nearest(key, 2 - guides.len(), nearer.into_iter()));
+        if guides.is_empty() {
+            return self.read_from_keepers(key).await;
         }
+        self.read_through(&guides, key, hops.min(HOPS_MAX) - 1).await
     }
 
     /// Whether every writer of `key` has had the time and the reason to come here.
