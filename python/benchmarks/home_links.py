@@ -21,6 +21,7 @@ LINK_SEED = 102
 HOSTS, TRAINERS, VANISHING = range(1, 65), range(65, 69), 6
 # 2 x 128 x 512 = 131,072 parameters an expert.
 MODEL = ["layers=1", "grid=[8,8]", "expert_width=128", "expert_hidden=512", "top_k=2", "dense_params=1024"]
+OUTCOMES = ["ok", "busy", "congested", "timeout", "expired", "stale", "moved", "unavailable"]
 WARM_UP_S, CALM_S, DEAD_S = 20, 60, 30
 
 
@@ -51,6 +52,7 @@ def train(invite, bits, lanes, tokens):
     for _ in sys.stdin:
         counts = {name: sum(getattr(moe.visits, name) for moe in layers) for name in ("asked", "learned")}
         owners = {swarm.lookup(expert)[0] for expert in swarm.live_experts()}
+        counts |= {name: swarm.outcomes().get(name, 0) for name in OUTCOMES}
         print(json.dumps({**counts, "t": time.monotonic(), "owners": len(owners)}), flush=True)
     os._exit(0)
 
@@ -99,7 +101,9 @@ class Bench:
     def sample(self):
         for trainer in self.trainers:
             print(file=trainer.stdin, flush=True)
-        return [json.loads(trainer.stdout.readline()) for trainer in self.trainers], self.control("stats")
+        return [json.loads(trainer.stdout.readline()) for trainer in self.trainers], self.control("stats")[
+            "hosts"
+        ]
 
     def measure(self, span_s):
         before, sent_before = self.sample()
@@ -108,14 +112,14 @@ class Bench:
         gains = [{key: new[key] - old[key] for key in new} for old, new in zip(before, after, strict=True)]
         rates = [gain["learned"] / 2 / gain["t"] for gain in gains]
         learned, asked = (sum(gain[key] for gain in gains) for key in ("learned", "asked"))
-        wire = {
-            key: sent_after["total"][key] - sent_before["total"][key] for key in ("tx_bytes", "tx_packets")
-        }
+        sent = [new["tx_bytes"] - old["tx_bytes"] for old, new in zip(sent_before, sent_after, strict=True)]
         return {
             "tokens_per_s": round(sum(rates) / len(rates)),
             "by_trainer": [round(rate) for rate in rates],
-            "wire_bytes_per_visit": round(wire["tx_bytes"] / learned),
+            "wire_bytes_per_visit": round(sum(sent) / learned),
+            "of_which_from_trainers": round(sum(sent[host] for host in TRAINERS) / learned),
             "learned_share": round(learned / asked, 3),
+            "calls": {name: count for name in OUTCOMES if (count := sum(gain[name] for gain in gains))},
             "hosts_with_experts": before[0]["owners"],
         }
 

@@ -120,6 +120,10 @@ class Swarm:
                 raise Unavailable(f"no running node serves {len(missing)} experts, such as {min(missing)}")
             time.sleep(POLL_S)
 
+    def outcomes(self) -> dict[str, int]:
+        """Counts this client's calls so far by how they ended: `"ok"`, `"busy"`, `"timeout"` and so on."""
+        return self._connection.outcomes()
+
     def lookup(self, part: str) -> list[str]:
         """The ids of the hosts that say they own the part, the newest claim first."""
         return self._connection.lookup(part)

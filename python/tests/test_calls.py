@@ -31,6 +31,7 @@ def test_a_gradient_is_taken_once_and_is_saved_on_three_peers(local, swarm, laye
     swarm.backward(ticket, ROWS)
     with pytest.raises(hivemesh.Duplicate):
         swarm.backward(ticket, ROWS)
+    assert swarm.outcomes() == {"ok": 2, "duplicate": 1}
 
     eventually(lambda: not np.array_equal(swarm.expert_weights(expert).input, before.input))
     saved = swarm.saved(expert)

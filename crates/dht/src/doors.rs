@@ -22,13 +22,15 @@ pub(crate) struct Doors(VecDeque<Door>);
 struct Door {
     address: SocketAddr,
     knocks_left: u8,
+    /// A second dial would replace the connection that the first makes, and its calls would be sent again.
+    busy_until: Instant,
 }
 
 impl Doors {
-    fn add(&mut self, addresses: &[SocketAddr]) {
+    fn add(&mut self, addresses: &[SocketAddr], now: Instant) {
         self.0.retain(|door| !addresses.contains(&door.address));
         for &address in addresses.iter().rev() {
-            self.0.push_front(Door { address, knocks_left: KNOCKS_PER_DOOR });
+            self.0.push_front(Door { address, knocks_left: KNOCKS_PER_DOOR, busy_until: now + CALL_LIMIT });
         }
         self.0.truncate(DOORS_MAX);
     }
@@ -38,13 +40,18 @@ impl Doors {
     }
 
     /// The next address in turn. A node that is cut off never gives up on one.
-    pub fn next(&mut self, cut_off: bool) -> Option<SocketAddr> {
-        let index = self.0.iter().position(|door| cut_off || door.knocks_left > 0)?;
+    pub fn next(&mut self, cut_off: bool, now: Instant) -> Option<SocketAddr> {
+        let index =
+            self.0.iter().position(|door| door.busy_until <= now && (cut_off || door.knocks_left > 0))?;
         let mut door = self.0.remove(index)?;
         door.knocks_left = door.knocks_left.saturating_sub(1);
         let address = door.address;
         self.0.push_back(door);
         Some(address)
+    }
+
+    fn knocking(&mut self, address: SocketAddr, until: Instant) {
+        self.0.iter_mut().filter(|door| door.address == address).for_each(|door| door.busy_until = until);
     }
 
     fn answered(&mut self, address: SocketAddr) {
@@ -54,7 +61,7 @@ impl Doors {
 
 impl Shared {
     pub async fn join(&self, addresses: &[SocketAddr], deadline: Instant) -> Result<PeerId, JoinError> {
-        self.state().doors.add(addresses);
+        self.state().doors.add(addresses, self.world.now());
         let dial = |(index, &address): (usize, &SocketAddr)| async move {
             self.world.sleep(DIAL_GAP * index as u32).await;
             loop {
@@ -79,7 +86,9 @@ impl Shared {
     }
 
     pub async fn knock(&self, address: SocketAddr) -> Result<PeerId, DialError> {
-        let outcome = self.net.dial(address, self.world.now() + CALL_LIMIT).await;
+        let deadline = self.world.now() + CALL_LIMIT;
+        self.state().doors.knocking(address, deadline + TICK);
+        let outcome = self.net.dial(address, deadline).await;
         let mut state = self.state();
         if outcome != Err(DialError::NoAnswer) {
             state.doors.answered(address);

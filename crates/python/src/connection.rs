@@ -1,5 +1,6 @@
 //! One client of a swarm, and its calls to single parts.
 
+use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -87,6 +88,11 @@ impl Connection {
             client.watch_all();
             client.offers().into_iter().map(|(part, _)| client.spec().part_name(part)).collect()
         })
+    }
+
+    fn outcomes(&self) -> BTreeMap<String, u64> {
+        let calls = self.worker.world.meter().readings().counters.remove("calls").unwrap_or_default();
+        calls.into_iter().map(|(outcome, count)| (outcome.into(), count)).collect()
     }
 
     fn lookup(&self, py: Python<'_>, part: &str) -> PyResult<Vec<String>> {
