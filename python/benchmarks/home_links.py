@@ -3,7 +3,7 @@
     python home_links.py HOMELINKS HIVEMESH [--bits 8] [--seed 1]
 
 HOMELINKS is a link emulator that gives each host a network namespace, and HIVEMESH a release build. It
-measures a minute of calm, then the 30 s after 6 hosts vanish, and prints the figures as JSON.
+measures the first 100 s, the next minute, and the 30 s after 6 hosts vanish, and prints JSON.
 """
 
 import argparse
@@ -22,7 +22,8 @@ HOSTS, TRAINERS, VANISHING = range(1, 65), range(65, 69), 6
 # 2 x 128 x 512 = 131,072 parameters an expert.
 MODEL = ["layers=1", "grid=[8,8]", "expert_width=128", "expert_hidden=512", "top_k=2", "dense_params=1024"]
 OUTCOMES = ["ok", "busy", "congested", "timeout", "expired", "stale", "moved", "unavailable"]
-WARM_UP_S, CALM_S, DEAD_S = 20, 60, 30
+# A swarm saves young experts every few seconds, which costs bytes that a long run doesn't pay.
+YOUNG_S, CALM_S, DEAD_S = 100, 60, 30
 
 
 def train(invite, bits, lanes, tokens):
@@ -129,8 +130,8 @@ def main():
     parser.add_argument("homelinks", type=os.path.abspath)
     parser.add_argument("hivemesh", type=os.path.abspath)
     parser.add_argument("--bits", type=int, default=8)
-    parser.add_argument("--lanes", type=int, default=12, help="batches in flight on each trainer")
-    parser.add_argument("--tokens", type=int, default=1024, help="in each batch")
+    parser.add_argument("--lanes", type=int, default=8, help="batches in flight on each trainer")
+    parser.add_argument("--tokens", type=int, default=2048, help="in each batch")
     parser.add_argument("--seed", type=int, default=1, help="picks the hosts that vanish")
     parser.add_argument("--prefix", default="pybench", help="of the namespaces' names")
     arguments = parser.parse_args()
@@ -139,8 +140,7 @@ def main():
         bench = Bench(arguments, stack)
         bench.start_hosts()
         bench.start_trainers()
-        bench.sample()
-        time.sleep(WARM_UP_S)
+        young = bench.measure(YOUNG_S)
         calm = bench.measure(CALM_S)
 
         vanishing = sorted(random.Random(arguments.seed).sample(HOSTS, VANISHING))
@@ -149,6 +149,7 @@ def main():
             bench.hosts[host].kill()
         dead = bench.measure(DEAD_S)
         report = {
+            "young": young,
             "calm": calm,
             "dead": dead,
             "kept_share": round(dead["tokens_per_s"] / calm["tokens_per_s"], 3),
