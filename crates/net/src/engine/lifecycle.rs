@@ -134,6 +134,8 @@ impl Engine {
     pub(super) fn hang_up(&mut self, number: ConnectionNumber, farewell: Farewell) {
         if let Some(connection) = self.connections.get_mut(&number) {
             connection.quic.close(self.now, VarInt::from_u32(farewell as u32), Bytes::new());
+            // A peer that misses this finds out only with its next call, and behind a router slowly.
+            connection.guarded = true;
             self.flush(number);
             self.end(number, Ending::Farewell(farewell));
         }

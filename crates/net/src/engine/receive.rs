@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Instant;
 
 use bytes::BytesMut;
-use quinn_proto::{ConnectionEvent, DatagramEvent, Dir, Event, StreamEvent};
+use quinn_proto::{ConnectionError, ConnectionEvent, DatagramEvent, Dir, Event, StreamEvent};
 
 use super::Engine;
 use super::connection::ConnectionNumber;
@@ -175,7 +175,10 @@ impl Engine {
                 Some(Event::Connected) => self.established(number),
                 Some(Event::ConnectionLost { reason }) => {
                     tracing::debug!(peer = ?connection.peer, %reason, "connection lost");
-                    self.flush(number);
+                    // A peer that has said goodbye has already forgotten us.
+                    if matches!(reason, ConnectionError::TransportError(_)) {
+                        self.flush(number);
+                    }
                     self.end(number, reason.into());
                 }
                 Some(Event::Stream(event)) => self.handle_stream_event(number, event),
