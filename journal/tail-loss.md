@@ -44,7 +44,9 @@ Parity on every message would be simplest. On a trainer's rounds (`measure round
 
 A trainer doesn't wait for the last few replies, and with a thousand hosts packets are what its
 processor runs out of. So a message gets parity if it has three packets or more, or if there would be no
-time to repeat it. Behind a backlog only long messages do, since a full link has nothing to spare.
+time to repeat it. Behind a backlog only long messages do, since a full link has nothing to spare. (In the
+table, "needed" still meant time to mend a loss *each* way. Short messages seldom need that, and dropping it
+took the two ratios down to 1.16 and 1.49, with no more calls missing 3 s in the first table.)
 
 ## What went wrong
 

@@ -61,7 +61,8 @@ impl Engine {
                 self.link.up.expect_ack(self.now, burst.scratch.len());
                 connection.expect_answer(self.now);
             }
-            let has_data = quic::lasting(&after) > quic::lasting(&before);
+            let has_data =
+                after.stream + after.crypto > before.stream + before.crypto || connection.quic.is_closed();
             if has_data {
                 burst.bytes.extend_from_slice(&burst.scratch);
                 burst.ends.push(burst.bytes.len());

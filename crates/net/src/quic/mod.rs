@@ -89,11 +89,6 @@ pub fn eliciting(frames: &FrameStats) -> u64 {
         + frames.stop_sending
 }
 
-/// How many of these frames say something that is worth guarding against loss.
-pub fn lasting(frames: &FrameStats) -> u64 {
-    frames.stream + frames.crypto + frames.connection_close
-}
-
 /// Four bytes on every packet, drawn from the node's seed.
 #[derive(Clone)]
 struct ShortIds(Rng);

@@ -151,3 +151,17 @@ fn losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip() {
         });
     }
 }
+
+#[test]
+fn a_goodbye_survives_the_loss_of_a_packet() {
+    run(9, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let (leaver, peers) = (Node::new(&bed), nodes(&bed, 200));
+        leaver.meet(&peers).await;
+        bed.set_links(Links { loss: 0.1, ..Links::steady(100.0) });
+        leaver.net.close();
+        bed.sleep(s(1.0)).await;
+        let unaware = peers.iter().filter(|peer| peer.net.is_connected(leaver.net.id())).count();
+        assert!(unaware < 8, "{unaware} missed it; a single copy would miss about 20");
+    });
+}
