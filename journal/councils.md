@@ -29,8 +29,12 @@ another chance that a crash hits one, made councils few and large: 512 parts eac
 | --- | --- | --- | --- | --- |
 | 64, 520 | 10.8 s | 0.1, 42 | 21 | 14, 63 |
 | 50, 4,104 | 31.7 s | 2.5, 43 | 140 | 32, 49 |
+| 1,000, 4,104 | 45.4 s (all started by 34 s) | 0.1, 92 | 11 | 24, 507 |
 
-The leader is the "most". Nearly all of its bytes are saves copied to its voters.
+The leader is the "most". By our estimate most of its bytes are saves copied to its voters.
+
+A leader first judged the swarm's size by summing its members' shares. But that sum depends on its own last answer, and at 1,000 nodes some councils
+settled on "everyone serves two": nodes ran 2 to 7 parts, and a leader sent 135 KB/s. It now counts only those whose first council it is: 3 to 6 parts, and 92 KB/s.
 
 ## The leader polls
 

@@ -21,10 +21,10 @@ while they keep coming), and go out 32 a node at a time.
 | --- | --- | --- | --- |
 | 64, 520, 2 s | 10.8 s | 520 | 8 to 9 |
 | 50, 4,104, 2 s | 31.7 s | 6,018 | 78 to 84 |
-| 1,000, 4,104, 34 s | 48.4 s | 6,280 | |
+| 1,000, 4,104, 34 s | 45.4 s | 6,221 | 3 to 6 |
 
 The second row is slow because each node first serves one council of eight, and learns only after 10 s that the swarm is small enough for it to serve them all.
-In a minute of training afterwards, neither of the first two moved a part.
+In a minute of training afterwards, none of these moved a part.
 
 ## Where copies go
 

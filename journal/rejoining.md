@@ -38,4 +38,6 @@ random faults seldom allow. Random tests were not evidence for those guards unti
   where it was the only voter, and one of one is a quorum under any rule. The bound on stale disks says nothing about *which roster* they are
   counted in. Now the log is rewritten at each change of roster, so that corruption can't go back past one, and a restarted voter with fewer than four on its roster
   asks the swarm before it stands. That second part is a check and not a proof, and is listed among the assumptions.
+- **Trusted is not sure.** The leader promoted a learner as soon as it trusted it, a heartbeat before the learner heard so. With real processes, a founder killed in that
+  second left four voters who all doubted themselves, and one death had stalled the council for good. It now waits for the learner's own word.
 - **Two voters are worse than one,** since either death ends the council. A council now grows from one straight to three.

@@ -9,6 +9,9 @@ We began with 10 s for everything, expecting runs of minutes. A study of the mod
 saves every 12 s instead of 6 costing 3 s of that. A part learns fastest when it is young, so the interval now follows its age: back to back at
 first (a save takes 2 to 3 s), a tenth of its age after that, and 10 s at most. Two limits sit on top: 3% of the uplink (8% while young), and 85 s of unsaved work.
 
+At 1,000 real nodes that made saves 35 to 51% of all bytes, on a machine that was short of CPU: 4,096 experts that were seldom called were each saved every few seconds. So a third
+limit was added after the table below was measured: saving may cost a node half of what serving does, unless that would stretch the interval past a third of the part's age, or 20 s.
+
 | case (virtual time, home links) | unsaved age | saves, KB/s a node |
 | --- | --- | --- |
 | 64 nodes, 8 parts of 8 KB each | p50 8.2 s, max 12.3 s | 21 |

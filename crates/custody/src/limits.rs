@@ -169,7 +169,8 @@ pub const SAVE_UPLINK_SHARE: f64 = 0.03;
 pub const SAVE_UPLINK_SHARE_YOUNG: f64 = 0.08;
 /// Until its first saves, the saved model knows nothing: in `full-size` it trailed the live one by 50 s.
 pub const SAVE_UPLINK_SHARE_NEWBORN: f64 = 0.3;
-pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.5;
+/// At a half, a 10 Mbps uplink gave more than 15% of its first 200 s to saves.
+pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
 /// Leaves slack under the 120 s that full-size parts are allowed.
 pub const UNSAVED_AGE_AIM: Duration = seconds(85);
 /// How long a save that has its three copies waits for the rest, beyond half the time they took.

@@ -17,20 +17,22 @@ struct Watch {
     life: u64,
     /// `None` once the seat is trusted.
     barrier: Option<u64>,
+    /// It has said that it is sure, so it has heard that it is trusted.
+    knows: bool,
     acknowledged: u64,
 }
 
 impl Probation {
     /// Returns true if what the leader knew of this seat's log came from another life.
     pub fn hear(&mut self, seat: SeatId, life: u64, standing: Standing, next_index: u64) -> bool {
-        let fresh = || Watch { life, barrier: Some(next_index), acknowledged: 0 };
+        let fresh = || Watch { life, barrier: Some(next_index), knows: false, acknowledged: 0 };
         let watch = self.0.entry(seat).or_insert_with(fresh);
         let restarted = watch.life != life;
         if restarted {
             *watch = fresh();
         }
         if standing == Standing::Sure {
-            watch.barrier = None;
+            (watch.barrier, watch.knows) = (None, true);
         }
         restarted
     }
@@ -60,6 +62,10 @@ impl Probation {
             .filter(|(seat, _)| passed.contains(seat))
             .for_each(|(_, watch)| watch.barrier = None);
         !passed.is_empty()
+    }
+
+    pub fn is_sure(&self, seat: SeatId) -> bool {
+        self.0.get(&seat).is_some_and(|watch| watch.knows)
     }
 
     pub fn trusted_life(&self, seat: SeatId) -> Option<u64> {

@@ -57,6 +57,11 @@ impl Roster {
         self.seats().filter(|&(.., role)| role != Role::Learner).map(|(seat, peer, _)| (seat, peer))
     }
 
+    /// Without those who are coming in: the council can't yet do without the others for their sake.
+    pub fn established_voters(&self) -> impl Iterator<Item = (SeatId, PeerId)> + '_ {
+        self.voters().filter(|(seat, _)| self.seats[seat].1 != Role::Incoming)
+    }
+
     pub fn peer(&self, seat: SeatId) -> Option<PeerId> {
         self.seats.get(&seat).map(|&(peer, _)| peer)
     }

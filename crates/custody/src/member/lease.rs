@@ -43,6 +43,7 @@ impl Lease {
             alone || in_touch_since.is_some_and(|since| since <= then + Duration::from_millis(1))
         };
         let granted = self.granted.filter(is_fresh).map(|from| from + LEASE);
-        granted.max(self.caretaking.filter(is_fresh).map(|from| from + CARETAKER_LEASE))
+        let caretaking = self.caretaking.filter(is_fresh).map(|from| from + CARETAKER_LEASE);
+        granted.max(caretaking.min(self.granted.map(|from| from + CARETAKING_MAX)))
     }
 }

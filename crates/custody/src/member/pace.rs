@@ -55,6 +55,6 @@ mod tests {
 
     #[test]
     fn a_large_parts_first_saves_come_early() {
-        assert_eq!([0, 30, 60, 200].map(|age_s| interval_s(4.0, 0.5, age_s, 8)), [13, 15, 30, 50]);
+        assert_eq!([0, 30, 60, 200].map(|age_s| interval_s(4.0, 0.5, age_s, 8)), [13, 18, 36, 50]);
     }
 }

@@ -52,7 +52,9 @@ impl Saving {
             return;
         }
         if parts.values().any(|owned| owned.saved.is_none() && owned.wants_saving()) {
+            // A part that has made one step is hardly worth saving, so its first save waits like any other.
             self.born.get_or_insert(now);
+            self.began.get_or_insert(now);
         }
         let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
         if leaving || self.began.is_none_or(|began| now >= began + interval) {

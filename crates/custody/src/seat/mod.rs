@@ -112,7 +112,7 @@ impl Seat {
     pub fn status(&self) -> (SeatStatus, usize) {
         let State { replica, office, .. } = &*self.state.lock();
         let voters: Vec<(SeatId, PeerId)> =
-            replica.state().iter().flat_map(|(roster, _)| roster.voters()).collect();
+            replica.state().iter().flat_map(|(roster, _)| roster.established_voters()).collect();
         let status = SeatStatus {
             council: self.council,
             generation: self.generation,

@@ -1,7 +1,7 @@
 //! From one node to a swarm.
 
 use hivemesh_ids::PartId;
-use hivemesh_testbed::{Nat, run};
+use hivemesh_testbed::{Links, Nat, run};
 
 use crate::swarm::Swarm;
 
@@ -106,4 +106,22 @@ fn a_crowd_behind_routers_outlives_every_founder() {
         swarm.grow(1).await;
         swarm.settle(60).await;
     });
+}
+
+#[test]
+fn the_founder_dies_the_moment_that_others_have_joined_its_council() {
+    for seed in 6..10 {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::new(bed, 8);
+            swarm.bed.set_links(Links::steady(10.0));
+            swarm.grow(5).await;
+            swarm
+                .until("five vote", 30, |swarm| {
+                    swarm.leaders().iter().any(|(_, seat)| seat.voters.len() == 5)
+                })
+                .await;
+            swarm.kill(&[0]);
+            swarm.settle(60).await;
+        });
+    }
 }

@@ -105,16 +105,13 @@ impl<M: Machine> Replica<M> {
         self.led.filter(|&term| self.node.store().applied.term == term)
     }
 
-    /// On the leader: whether `seat` is trusted and keeps up with the log.
+    /// On the leader: whether `seat` keeps up with the log, and would count in an election. Until it
+    /// has heard that it is trusted it would not, so promoting it would weaken the council.
     pub fn keeps_up(&self, seat: SeatId) -> bool {
-        let behind = |matched| self.node.raft.raft_log.committed.saturating_sub(matched);
-        self.probation.trusted_life(seat).is_some()
-            && self
-                .node
-                .raft
-                .prs()
-                .get(seat)
-                .is_some_and(|seat| behind(seat.matched) <= APPENDS_IN_FLIGHT_MAX as u64)
+        let raft = &self.node.raft;
+        let is_sure = if seat == self.seat() { self.sure } else { self.probation.is_sure(seat) };
+        let behind = raft.prs().get(seat).map(|seat| raft.raft_log.committed.saturating_sub(seat.matched));
+        is_sure && behind.is_some_and(|behind| behind <= APPENDS_IN_FLIGHT_MAX as u64)
     }
 
     pub fn take_output(&mut self) -> Output<M::Effect> {

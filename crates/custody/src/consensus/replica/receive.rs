@@ -114,5 +114,7 @@ impl<M: Machine> Replica<M> {
                 self.step(seat, term, Body::Appended { index });
             }
         }
+        // Heartbeats carry the news.
+        self.node.ping();
     }
 }
