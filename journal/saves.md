@@ -44,3 +44,17 @@ Two things that we got wrong:
 
 Copying from holder to holder would send one checkpoint where saving again sends three. But a part that steps is about to be saved anyway, and a second path
 would be one that seldom runs. So a part that is short of copies is simply saved again. The cost falls on parts that have stopped stepping, and a part with no owner is not repaired.
+
+## In the scenarios
+
+One run each, during development; `docs/performance.md` has the final ones. The simulated runs had 8% of nodes training, so their parts were quiet.
+
+| scenario | unsaved age p99 | failover p99 | back to 3 copies p99 | saves' share of bytes |
+| --- | --- | --- | --- | --- |
+| `split`, real processes | 13.7 s | 34 s (the power cut, restarts included) | 22 s | 5% |
+| `home`, simulated, 330 s | 22.8 s | 12.6 s | 13.6 s | 24% |
+| `routers`, simulated | 30.7 s | 27.5 s | 9.6 s | 19% |
+| `full-size`, real processes, 160 s | 93.6 s | | | 15% |
+
+In `full-size` the saved model at first trailed the live one by 50 s, so a large part's first saves may now take 30% of the uplink. Our first setting for that broke the
+15% story above. We made the saves space out faster, and dropped the one at a part's very first step, which saved nothing worth having.
