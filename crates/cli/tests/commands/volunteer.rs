@@ -6,11 +6,12 @@ fn pause_leave_and_ctrl_c_hand_everything_over_and_the_node_comes_back_as_itself
     let mut nodes = desk.swarm(4);
     let hosted = |nodes: &[Node]| nodes.iter().map(|node| parts(&node.json("status"))).sum::<usize>();
     nodes[4].until("it hosts and trains", |status| parts(status) > 0 && status["state"] == "training");
-    let (all, before) = (hosted(&nodes[..]).max(9), nodes[4].json("status"));
+    let run = hivemesh_run::RunFile::from_toml(&fs::read_to_string(desk.path("run/run.toml")).unwrap());
+    let (all, before) = (run.unwrap().model.parts() as usize, nodes[4].json("status"));
 
     assert_eq!(nodes[4].json("pause")["state"], "paused");
     drop(UdpSocket::bind(format!("127.0.0.1:{}", before["port"])).expect("a paused node has no socket"));
-    until("the others host everything", || hosted(&nodes[..4]) >= all);
+    until("the others host everything", || hosted(&nodes[..4]) == all);
     nodes[4].json("resume");
     nodes[4].until("it hosts and trains again", |status| parts(status) > 0 && status["state"] == "training");
 
