@@ -44,6 +44,7 @@ and signatures stay in.
 | the ticket check | 1 | one gradient was applied in both 0.1.19 and 0.1.20 |
 | the fsync of a checkpoint | 4 | an owner began from initial weights, without the saved 0.1.75 |
 | the epoch check on saves | 6 | an owner began 0.2.9 from 0.1.9, without the saved 0.1.11 |
+| the fsync of a council's log | 8 | an owner began 0.3.39 from 0.2.39, without the saved 0.2.40 |
 | the staleness limit (33 let through) | 2 | 0.1.338 applied a gradient from 0.1.304 |
 | the client's floor on versions | 1 | a client was shown 0.2.225 after 0.2.227 |
 

@@ -61,9 +61,12 @@ pub async fn refound_hopeless_councils(swarm: &Swarm) -> bool {
     for council in 0..councils(swarm.witness().setup().spec.parts()) {
         let is_hopeless = |member: &&Member| {
             swarm.seat(member.host, council).is_some_and(|seat| {
-                let running = seat.voters.iter().filter(|&&id| swarm.machine(swarm.host(id)).is_up()).count();
-                let voters = seat.voters.len();
-                !seat.votes && voters - running > 1 && running < voters / 2 + 1 + FORGETFUL_MAX
+                let hosts = || seat.voters.iter().map(|&id| swarm.host(id));
+                let running = hosts().filter(|&host| swarm.machine(host).is_up()).count();
+                let sure =
+                    hosts().filter(|&host| swarm.seat(host, council).is_some_and(|seat| seat.votes)).count();
+                let (gone, majority) = (seat.voters.len() - running, seat.voters.len() / 2 + 1);
+                gone > 1 && sure < majority && running < majority + FORGETFUL_MAX
             })
         };
         let stranded =

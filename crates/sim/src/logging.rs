@@ -17,9 +17,10 @@ impl FormatTime for VirtualTime {
 }
 
 /// For this thread, until the guard is dropped.
-pub fn start(bed: &Testbed) -> Option<DefaultGuard> {
+pub fn start(bed: &Testbed) -> DefaultGuard {
     // The testbed's spans say which machine speaks.
-    let filter = EnvFilter::new(format!("hivemesh_testbed=error,{}", std::env::var("HIVEMESH_LOG").ok()?));
+    let wanted = std::env::var("HIVEMESH_LOG").map(|wanted| format!("hivemesh_testbed=error,{wanted}"));
+    let filter = EnvFilter::new(wanted.as_deref().unwrap_or("off"));
     let lines = tracing_subscriber::fmt().with_env_filter(filter).with_timer(VirtualTime(bed.clone()));
-    Some(tracing::subscriber::set_default(lines.with_ansi(false).with_writer(std::io::stderr).finish()))
+    tracing::subscriber::set_default(lines.with_ansi(false).with_writer(std::io::stderr).finish())
 }
