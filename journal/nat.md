@@ -41,12 +41,14 @@ that a router which filters by address alone passes for open. These options were
 
 ## What the simulator found
 
-We ran `routers.toml` on virtual time with a join probe every 5 s, and read the trace of each slow join.
+We ran `routers.toml` on virtual time, with 4% of nodes training and a join probe every 5 s, and read the
+traces of the slow joins.
 
 | | seeds | joins that broke the promise | p99 |
 | --- | --- | --- | --- |
 | with seeking, below | 1 to 6 | 6 of 3,312 | 6.0 to 8.2 s |
 | with all three mends | 1, 3, 4, 5, among them all that had failed | 0 of 2,208 | 6.0 to 6.4 s |
+| the same, run afterwards | 6, and the new 7 and 8 | 0 of 1,656 | 5.6 to 7.5 s |
 
 - **Both relays can go at once.** One join failed as five reachable nodes changed address together, and
   we took this for the cause without proving it. A dial that stalls is now also handed to other members,
