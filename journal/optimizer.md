@@ -7,7 +7,8 @@ on what one turnaround can be made to teach.
 Figures are from `cargo run --release -p hivemesh-model --example study`: the real `Pass`, `Learner` and wire formats in one thread,
 on the swarm's timing, with 64 staggered trainers, 512 experts, the skew, and 3% of calls lost. Losses are held-out bits a byte on
 16 KB of gcide. Each figure is one run. Two seeds differed by 0.02, and changes that should do nothing by up to 0.03, so smaller
-differences are noise. Every option below can be run at `4172826` (the first two tables) or `ddf468b` (the rest), as `HM_NAME=value`.
+differences are noise. The losers can be run, as `HM_NAME=value`, at `4172826` (other optimizers, look-ahead, embeddings) and
+`ddf468b` (schedules, panels, twins).
 
 ## Two changes did nearly everything
 
@@ -74,8 +75,8 @@ A larger batch makes a round longer; with saves every 6 s:
 | --- | --- | --- | --- | --- | --- |
 | seconds to 2.75 | 32 | 29 | 24 | 29 | 28 |
 
-So doubling the batch is worth about 15% of a step's time, and the choice is not delicate. Around these settings, halving or doubling
-any one matrix's rate moved the time by 3 s at most, except the head's. All rates at 1.4 times cost 4 s.
+So doubling the batch is worth about 15% of a step's time, and the choice is not delicate. Around these settings, changing
+one matrix's rate by a factor of 1.5 to 3 moved the time by 3 s at most, except the head's. All rates at 1.4 times cost 4 s.
 
 ## One recipe for every swarm
 
@@ -93,7 +94,16 @@ small swarms, where noise and not delay is the limit. Seconds to 2.75, and the l
 
 With 6 trainers the scaling took 167 s to 129 s.
 
-OTHERS
+The final recipe, with no setting changed between rows; 4-bit calls, 3 s steps, and the model as saved every 4 s:
+
+| | seconds to 2.75 | at 40 s | with experts reset |
+| --- | --- | --- | --- |
+| 64 trainers of 512 tokens, seeds 1, 2, 3 | 26, 25, 25 | 2.54, 2.53, 2.54 | 4.81, 4.93, 4.94 |
+| the same on Python's standard library, never used for tuning | 34 | 2.69 | 4.97 |
+| 256 trainers of 256 tokens, 4,096 experts | 31 | 2.51 | 4.84 |
+
+A slightly earlier recipe, scoring the live model, took 45 s with 18 trainers and 34 s with 100 trainers and 4,096 experts. With 64 trainers it ended
+540 s at 1.98, and at 4.64 with its experts reset.
 
 ## Full-size experts
 
