@@ -26,6 +26,5 @@ pub(crate) fn rebalanced(bias: f32, load: f32, elapsed: Duration, age_s: f32) ->
     }
     let gain = (FIRST_GAIN_PER_S * (-age_s / GAIN_HALF_LIFE_S).exp2()).max(LAST_GAIN_PER_S);
     let excess = ((load.max(0.0) + LOAD_FLOOR) / (1.0 + LOAD_FLOOR)).ln();
-    (bias - (gain * excess * elapsed.as_secs_f32()).clamp(-MOVE_MAX, MOVE_MAX))
-        .clamp(-BIAS_MAX, BIAS_MAX)
+    (bias - (gain * excess * elapsed.as_secs_f32()).clamp(-MOVE_MAX, MOVE_MAX)).clamp(-BIAS_MAX, BIAS_MAX)
 }
