@@ -191,13 +191,16 @@ impl Shelves {
             .collect();
         // Everybody sees the same rarest pieces, and must not all copy the first of them.
         missing.shuffle(&mut self.net.world().rng());
-        let (_, piece) = missing.into_iter().min_by_key(|&(copies, _)| copies)?;
-        if !self.has_room(manifest) {
-            let (_, spare) =
-                self.commonest_cached(manifest).filter(|&(copies, _)| copies >= COPIES_WANTED)?;
+        let (rare, piece) = missing.into_iter().min_by_key(|&(copies, _)| copies)?;
+        // A full cache trades a commoner piece for it, with one copy to spare in case another does the same.
+        let spare = match self.has_room(manifest) {
+            true => None,
+            false => Some(self.commonest_cached(manifest).filter(|&(common, _)| common >= rare + 2)?),
+        };
+        let bytes = self.obtain(manifest, piece).await?;
+        if let Some((_, spare)) = spare {
             self.cache.remove(manifest.pieces[spare]).await;
         }
-        let bytes = self.obtain(manifest, piece).await?;
         self.cache.write(manifest.pieces[piece], bytes).await.then_some(())
     }
 
@@ -226,12 +229,14 @@ impl Shelves {
         self.manifest.get().map(|manifest| self.held(manifest).collect()).unwrap_or_default()
     }
 
-    /// With the number of its copies elsewhere.
+    /// With the number of its copies elsewhere. Ties fall at random, or everybody would drop the same piece.
     fn commonest_cached(&self, manifest: &Manifest) -> Option<(u16, usize)> {
         let census = self.census.lock();
         let cached =
             (0..manifest.pieces.len()).filter(|&piece| self.cache.has_cached(manifest.pieces[piece]));
-        cached.map(|piece| (census.copies(piece), piece)).max()
+        let mut counted: Vec<_> = cached.map(|piece| (census.copies(piece), piece)).collect();
+        counted.shuffle(&mut self.net.world().rng());
+        counted.into_iter().max_by_key(|&(copies, _)| copies)
     }
 
     /// Counts each piece as the largest, so it is never too low.
