@@ -59,7 +59,7 @@ impl Census {
         self.0.get(&peer).map(|&(asked, _)| asked)
     }
 
-    fn holders(&self, piece: usize) -> impl Iterator<Item = PeerId> {
+    pub fn holders(&self, piece: usize) -> impl Iterator<Item = PeerId> {
         self.0.iter().filter(move |(_, (_, inventory))| inventory.holds(piece)).map(|(&peer, _)| peer)
     }
 

@@ -172,7 +172,7 @@ impl Shelves {
     async fn keep(&self, manifest: &Manifest) {
         loop {
             while self.disk_bytes(manifest) > *self.disk_bytes_max.lock()
-                && let Some((_, piece)) = self.commonest_cached(manifest)
+                && let Some((_, piece)) = self.most_spare(manifest)
             {
                 self.cache.remove(manifest.pieces[piece]).await;
             }
@@ -192,10 +192,10 @@ impl Shelves {
         // Everybody sees the same rarest pieces, and must not all copy the first of them.
         missing.shuffle(&mut self.net.world().rng());
         let (rare, piece) = missing.into_iter().min_by_key(|&(copies, _)| copies)?;
-        // A full cache trades a commoner piece for it, with one copy to spare in case another does the same.
+        // A full cache trades for it only a piece that stays the commoner of the two.
         let spare = match self.has_room(manifest) {
             true => None,
-            false => Some(self.commonest_cached(manifest).filter(|&(common, _)| common >= rare + 2)?),
+            false => Some(self.most_spare(manifest).filter(|&(nearer, _)| nearer >= rare + 2)?),
         };
         let bytes = self.obtain(manifest, piece).await?;
         if let Some((_, spare)) = spare {
@@ -229,14 +229,19 @@ impl Shelves {
         self.manifest.get().map(|manifest| self.held(manifest).collect()).unwrap_or_default()
     }
 
-    /// With the number of its copies elsewhere. Ties fall at random, or everybody would drop the same piece.
-    fn commonest_cached(&self, manifest: &Manifest) -> Option<(u16, usize)> {
+    /// The cached piece that can best be spared, and how many of its holders are nearer to it than this node.
+    ///
+    /// Counting all holders would not do: each would see the others, and all would drop it together.
+    /// Whatever anyone believes, the holders nearest to a piece never see enough who are nearer.
+    fn most_spare(&self, manifest: &Manifest) -> Option<(u16, usize)> {
         let census = self.census.lock();
+        let nearer = |piece: usize| {
+            let distance = |peer| manifest.pieces[piece].distance_to(peer);
+            census.holders(piece).filter(|&holder| distance(holder) < distance(self.net.id())).count() as u16
+        };
         let cached =
             (0..manifest.pieces.len()).filter(|&piece| self.cache.has_cached(manifest.pieces[piece]));
-        let mut counted: Vec<_> = cached.map(|piece| (census.copies(piece), piece)).collect();
-        counted.shuffle(&mut self.net.world().rng());
-        counted.into_iter().max_by_key(|&(copies, _)| copies)
+        cached.map(|piece| (nearer(piece), piece)).max()
     }
 
     /// Counts each piece as the largest, so it is never too low.

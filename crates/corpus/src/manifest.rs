@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{PASSAGE_TOKENS, PIECE_BYTES_MAX, PIECES_MAX, SHARD_BYTES_MIN, SHARDS_PREFERRED};
@@ -21,6 +22,11 @@ impl Digest {
     /// The piece's name in a node's folder, in the organiser's, and under a mirror's URL.
     pub fn file_name(&self) -> String {
         format!("{FILE_PREFIX}{self}")
+    }
+
+    /// Kademlia's measure. It orders peers differently for each piece, and alike on every node.
+    pub(crate) fn distance_to(&self, peer: PeerId) -> [u8; 32] {
+        std::array::from_fn(|index| self.0[index] ^ peer.0[index])
     }
 
     pub(crate) fn from_file_name(name: &str) -> Option<Self> {
