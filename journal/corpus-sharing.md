@@ -41,6 +41,18 @@ and we left it. The founder's uplink was the real cost, and sparing it took a th
 
 Each variant was a change of a line or two in `library.rs`, so the losers were not committed.
 
+## What a full cache gives up
+
+The test has 8 volunteers with room for half of the corpus each, and then kills the founder.
+
+| a full cache trades for the rarest piece | result |
+| --- | --- |
+| only one that 4 others hold | Passed at first by luck. Later all the caches filled with pieces of 3 or 4 copies, and one piece never left the founder. |
+| any that has 2 more copies than the rarest | Lost a shard in 7 of 120 seeds. Every holder saw the others, and all dropped it together: once from 6 copies to none. |
+| **one with enough holders who are nearer to it, by XOR** | Lost none in 240 seeds. |
+
+The last rule needs no fresh information: the three nearest holders can never see three who are nearer.
+
 ## Not done
 
 A node judges rarity from 24 peers. In a swarm of thousands with a corpus far larger than any cache,

@@ -61,7 +61,12 @@ async fn founder(bed: &Testbed, cut: &Cut) -> Member {
 
 #[test]
 fn the_corpus_outlives_its_founder_though_no_volunteer_has_room_for_it() {
-    hivemesh_testbed::run(1, |bed| async move {
+    // Each of these once lost a shard.
+    [1, 26, 33, 61, 73, 74, 100, 120].into_iter().for_each(outlive_the_founder);
+}
+
+fn outlive_the_founder(seed: u64) {
+    hivemesh_testbed::run(seed, |bed| async move {
         let (cut, room) = (corpus(&bed), 7 << 18);
         let founder = founder(&bed, &cut).await;
         let mut volunteers = Vec::new();
