@@ -33,7 +33,7 @@ impl Admission {
 
         let used = self.usage.get(&caller).copied().unwrap_or(0.0);
         let wait_max = match op {
-            Op::Forward if self.greedy_above.is_some_and(|limit| used > limit) => WAIT_MAX_GREEDY,
+            Op::Forward if self.is_greedy(caller) => WAIT_MAX_GREEDY,
             Op::Forward => WAIT_MAX_FORWARD,
             Op::Backward => WAIT_MAX_BACKWARD,
         };
@@ -55,6 +55,15 @@ impl Admission {
         let mut usage: Vec<f64> = self.usage.values().copied().collect();
         usage.sort_by(f64::total_cmp);
         self.greedy_above = usage.get(usage.len() / 2).map(|median| median * GREED_FACTOR);
+    }
+
+    /// Whether the caller takes more than its share while others are waiting.
+    pub fn is_crowding(&self, caller: PeerId) -> bool {
+        self.pressure > CROWDED_PRESSURE && self.is_greedy(caller)
+    }
+
+    fn is_greedy(&self, caller: PeerId) -> bool {
+        self.usage.get(&caller).zip(self.greedy_above).is_some_and(|(&used, limit)| used > limit)
     }
 
     /// From 0 to 1.

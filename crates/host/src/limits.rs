@@ -19,6 +19,10 @@ const _: () = assert!(FINISH_MAX.as_millis() + ROUND_TRIP_MAX.as_millis() < CALL
 
 /// A caller is greedy if it lately took more than this many times the median caller's bytes.
 pub const GREED_FACTOR: f64 = 3.0;
+/// Half the pressure at which greedy callers are refused.
+pub const CROWDED_PRESSURE: f64 = 0.14;
+/// Such callers then get this much less room for tickets. With it all, a storm took 20 MB more.
+pub const CROWDING_DIVISOR: usize = 8;
 pub const USAGE_HALF_LIFE: Duration = Duration::from_secs(4);
 /// Twice Open Loom's volunteers.
 pub const CALLERS_MAX: usize = 8192;

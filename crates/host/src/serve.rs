@@ -102,7 +102,8 @@ impl Host {
         let rows = rows?;
 
         let kept = Kept { caller, call, part: id, version, input, issued: self.world.now() };
-        let ticket = self.tickets_for(id).lock().issue(kept);
+        let crowding = self.admission.lock().is_crowding(caller);
+        let ticket = self.tickets_for(id).lock().issue(kept, crowding);
         self.note_answer(&part, cost);
         Ok(Output { version, weights, ticket, rows })
     }

@@ -9,7 +9,7 @@ use hivemesh_ids::{CallId, PartId, PeerId, Version};
 use hivemesh_model::Packed;
 use hivemesh_protocol::calls::Refusal;
 
-use crate::limits::TICKET_BYTES;
+use crate::limits::{CROWDING_DIVISOR, TICKET_BYTES};
 
 /// What a host remembers of a forward call.
 #[derive(Debug)]
@@ -64,10 +64,11 @@ impl Tickets {
     }
 
     /// Makes room at the expense of whoever holds too much, oldest ticket first.
-    pub fn issue(&mut self, kept: Kept) -> u64 {
+    pub fn issue(&mut self, kept: Kept, crowding: bool) -> u64 {
+        let room = self.bounds.bytes_per_caller / if crowding { CROWDING_DIVISOR } else { 1 };
         let (caller, bytes) = (kept.caller, kept.bytes());
         while let Some(holdings) = self.callers.get(&caller)
-            && holdings.bytes + bytes > self.bounds.bytes_per_caller
+            && holdings.bytes + bytes > room
             && let Some(&oldest) = holdings.numbers.first()
         {
             self.drop_unspent(oldest);
@@ -157,7 +158,7 @@ mod tests {
     #[test]
     fn a_ticket_is_spent_once_and_only_as_it_was_issued() {
         let mut tickets = tickets();
-        let number = tickets.issue(kept(ANN, Instant::now()));
+        let number = tickets.issue(kept(ANN, Instant::now()), false);
         assert_eq!(tickets.spend(number, BOB, PART, VERSION).err(), Some(Refusal::Invalid));
         assert_eq!(tickets.spend(number, ANN, PartId(8), VERSION).err(), Some(Refusal::Invalid));
         assert_eq!(tickets.spend(number, ANN, PART, VERSION.next()).err(), Some(Refusal::Invalid));
@@ -168,10 +169,12 @@ mod tests {
     #[test]
     fn a_hoarder_loses_its_own_tickets_and_nobody_elses() {
         let (mut tickets, now) = (tickets(), Instant::now());
-        let modest = tickets.issue(kept(ANN, now));
-        let hoard: Vec<u64> = (0..100).map(|_| tickets.issue(kept(BOB, now))).collect();
+        let modest = tickets.issue(kept(ANN, now), false);
+        let hoard: Vec<u64> = (0..100).map(|_| tickets.issue(kept(BOB, now), false)).collect();
         assert_eq!(tickets.live.len(), 4);
         assert_eq!(tickets.spend(hoard[96], BOB, PART, VERSION).err(), Some(Refusal::Expired));
+        tickets.issue(kept(BOB, now), true);
+        assert_eq!(tickets.live.len(), 2, "one who crowds others out keeps even less");
         assert!(tickets.spend(modest, ANN, PART, VERSION).is_ok());
     }
 
@@ -179,7 +182,7 @@ mod tests {
     fn many_callers_stay_within_the_whole_bound_and_expire() {
         let (mut tickets, now) = (tickets(), Instant::now());
         for caller in 0..100 {
-            tickets.issue(kept(PeerId([caller; 32]), now));
+            tickets.issue(kept(PeerId([caller; 32]), now), false);
         }
         assert_eq!((tickets.live.len(), tickets.callers.len()), (5, 5));
         tickets.expire(now + LIFE);
