@@ -204,6 +204,11 @@ impl Knowledge {
         };
         let mut due: Vec<_> = self.hosts.iter_mut().filter(|(_, facts)| is_due(facts)).collect();
         due.sort_by_key(|(_, facts)| (facts.unproven.is_empty(), facts.called_at));
+        let mut cold = 0;
+        due.retain(|(_, facts)| {
+            cold += usize::from(!facts.answers);
+            facts.answers || cold <= COLD_GREETINGS_MAX
+        });
         let greet = |(&host, facts): (&PeerId, &mut HostFacts)| {
             if !facts.unproven.is_empty() {
                 facts.challenged_at = Some(now);

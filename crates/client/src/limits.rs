@@ -22,8 +22,10 @@ pub const REFRESH_INTERVAL_PER_PART: Duration = Duration::from_micros(300);
 pub const GREET_INTERVAL: Duration = Duration::from_secs(20);
 /// Sooner for a host that didn't answer, since its experts are left out until it does.
 pub const GREET_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
-/// For each refresh, so that meeting a thousand hosts doesn't flood the link with handshakes.
+/// For each refresh. Fewer go to hosts that we may have to connect to: when 1,000 trainers each met 76
+/// hosts a second, the handshakes took more processor than training does.
 pub const GREETINGS_MAX: usize = 96;
+pub const COLD_GREETINGS_MAX: usize = 32;
 
 /// How long a part is left out after its owner has said that it moved.
 pub const SHUN_FOR: Duration = Duration::from_secs(2);
