@@ -85,3 +85,6 @@ pub const CLOCK_EXCHANGES: usize = 16;
 pub const MIRROR_FRESH_S: f64 = 3.0;
 /// A slice may start this long after `--start-at`, and catches up with the launch.
 pub const SLICE_LATE_MAX_S: f64 = 10.0;
+
+/// From this many machines on, the first runs no nodes. With 25, collecting and scoring made its own late.
+pub const FIRST_SPARED_FROM_MACHINES: usize = 10;

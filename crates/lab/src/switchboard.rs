@@ -7,7 +7,7 @@ use hivemesh_links::Host;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{LOCAL_PORTS, PORT_BLOCK};
+use crate::limits::{FIRST_SPARED_FROM_MACHINES, LOCAL_PORTS, PORT_BLOCK};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Switchboard {
@@ -47,8 +47,9 @@ impl Switchboard {
     }
 
     pub fn machine_of(&self, host: Host) -> usize {
+        let spared = usize::from(self.machines.len() >= FIRST_SPARED_FROM_MACHINES);
         // The last host calls the roll, which must outlast any other machine.
-        if host.0 + 1 == self.hosts { 0 } else { host.index() % self.machines.len() }
+        if host.0 + 1 == self.hosts { 0 } else { spared + host.index() % (self.machines.len() - spared) }
     }
 
     pub fn hosts_on(&self, machine: usize) -> impl Iterator<Item = Host> {
