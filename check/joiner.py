@@ -9,6 +9,7 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from record import Record
 from verdict import JOIN_S
@@ -40,12 +41,13 @@ def join_once(invite):
         return {"part": part, "answered": answer and time.time(), "errors": errors[:8]}
 
     swarm, errors = persist(lambda: hivemesh.connect(invite))
-    connected = time.time()
+    # Linux counts how long this thread was ready to run and given no processor.
+    timing = {"connected": time.time(), "waited_s": int(Path("/proc/self/schedstat").read_text().split()[1]) / 1e9}
     if swarm is None:
         results = [{"part": None, "answered": None, "errors": errors[:8]}]
     else:
         parts = random.sample(swarm.experts(), min(EXPERTS, len(swarm.experts())))
-        results = [{**result, "connected": connected} for result in ThreadPoolExecutor(EXPERTS).map(reach, parts)]
+        results = [result | timing for result in ThreadPoolExecutor(EXPERTS).map(reach, parts)]
     print(json.dumps(results), flush=True)
     os._exit(0)
 
@@ -69,7 +71,6 @@ def main():
     parser.add_argument("--every-s", type=float, default=4)
     options = parser.parse_args()
     record, end = Record(options.out, "joiner", options.host), time.time() + options.seconds
-    record.note_stalls()
     while time.time() < end - JOIN_S:
         threading.Thread(target=probe, args=(record, *random.choice(options.doors).split("=", 1))).start()
         time.sleep(options.every_s)

@@ -36,7 +36,7 @@ MUST_BE_SEEN = {
     ],
     "join": ["experts reached in time"],
     "dead_records": ["lookups of a part whose former host was long dead"],
-    "progress": ["parts saved again after the last fault"],
+    "progress": ["parts whose work after the last fault had time to be saved"],
 }
 #: The share of packets that homelinks may deliver late. It is homelinks' own limit.
 LATE_SHARE_MAX = 0.01

@@ -103,7 +103,8 @@ class Plan:
             self.log.write("fault", host=f"host{index}", kind="mended")
 
     def blackout(self):
-        self.crash(self.voters(), (3, 15), ("stale", "empty"))
+        disks = ["stale"] * len(self.nodes) if self.options.all_stale else ["stale", "empty"]
+        self.crash(self.voters(), (3, 15), disks)
 
     def mishaps(self):
         """Short troubles for one node at a time, on top of the acts."""

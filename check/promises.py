@@ -13,6 +13,8 @@ ROUNDING = 1e-4
 THREAD_LAG_S = 0.1
 #: A gradient that was taken is in the weights within this time.
 APPLIED_WITHIN_S = 10
+#: Once the faults are over, work is saved within this time.
+SAVED_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
 
@@ -199,7 +201,7 @@ def join(events, timeline):
             verdict.seen["misses excused: a fault on the bootstrap node or the joiner"] += 1
         elif e["part"] and not timeline.owners_were_healthy(e["part"], t0, t1):
             verdict.seen["misses excused: no owner, or a fault on it"] += 1
-        elif e["answered"] and e["answered"] - t1 <= timeline.stalled_s(e["by"], t0, t1):
+        elif e["answered"] and e["answered"] - t1 <= e.get("waited_s", 0):
             verdict.seen["STARVED: late joins on a machine that wasn't running them"] += 1
         else:
             verdict.require(False, "a live expert wasn't reached in 10 s", e)
@@ -239,10 +241,12 @@ def progress(events, timeline):
             status["host"],
             status["troubles"],
         )
-    for part, reads in grouped(with_version(events["saved"]), "part").items():
-        made = {tuple(claim["version"]) for claim in timeline.claims[part] if claim["t"] > calm_t}
-        before = max((e["version"] for e in reads if e["t"] < calm_t), default=[])
-        verdict.seen["parts saved again after the last fault"] += any(
-            e["version"] > before and tuple(e["version"]) in made for e in reads
-        )
+    end_t = max((status["t"] for status in events["status"]), default=0)
+    for export in events["export"]:
+        for part, claims in timeline.claims.items():
+            version = export["versions"].get(part, [0, 0, 0])
+            old = [c for c in claims if calm_t < c["t"] < end_t - SAVED_WITHIN_S and epoch(c) == epoch(claims[-1])]
+            if old:
+                verdict.seen["parts whose work after the last fault had time to be saved"] += 1
+                verdict.require(version[-1] >= old[-1]["version"][-1], "saving didn't resume", old[-1], version)
     return verdict

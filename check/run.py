@@ -33,6 +33,9 @@ def parse():
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--grid", default="[4,4,3]")
     parser.add_argument("--nat-pct", default="0")
+    parser.add_argument(
+        "--all-stale", action="store_true", help="ends beyond what is promised, so the judge must object"
+    )
     parser.add_argument("--prefix", default="check", help="of the namespaces")
     parser.add_argument("--subnet", default="10.91.0.0/16")
     options = parser.parse_args()

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import threading
 import time
-from contextlib import suppress
 
 import watch
 
@@ -104,9 +103,11 @@ class Node:
     def snapshot(self):
         """A copy of the folder as it was at one instant, to come back with later."""
         copy = self.folder.with_name(f"{self.host}.{time.time():.0f}")
-        self.process.send_signal(signal.SIGSTOP)
-        subprocess.run(["cp", "-a", self.folder, copy], check=True)
-        self.process.send_signal(signal.SIGCONT)
+        process = self.process
+        process.send_signal(signal.SIGSTOP)
+        # A file may still be renamed under the copy by a call that was under way; a crash could leave the same.
+        subprocess.run(["cp", "-a", self.folder, copy], check=False)
+        process.send_signal(signal.SIGCONT)
         self.snapshots.append(copy)
         if len(self.snapshots) > 2:
             shutil.rmtree(self.snapshots.pop(0))
@@ -124,7 +125,7 @@ class Node:
                 self.status = status
                 self.record.write("status", host=self.host, **status)
             if time.time() > due and self.busy.acquire(blocking=False):
-                with suppress(subprocess.CalledProcessError):
+                if not ending.is_set():
                     self.snapshot()
                 self.busy.release()
                 due = time.time() + SNAPSHOT_EVERY_S

@@ -91,7 +91,7 @@ class Planted(unittest.TestCase):
 
     def test_the_export_is_behind(self):
         self.add("export", 130, versions={PART: [0, 1, 4]})
-        self.finds("saved: the export lacks a saved version")
+        self.finds("saved: the export lacks a saved version", "progress: saving didn't resume")
 
     def test_a_version_falls(self):
         self.forward(40, [0, 1, 5])
@@ -160,6 +160,12 @@ class Planted(unittest.TestCase):
         self.finds()
         self.call("lookup", 50.1, hosts=["B", "A"])
         self.finds("dead_records: a lookup returned a host dead for 30 s")
+
+    def test_saving_never_resumes(self):
+        for t in (121, 200):
+            self.add("status", t, "b", id="B", parts=[[0, [0, 2, 9], True]], trains=False, troubles=[])
+        self.add("export", 201, versions={PART: [0, 2, 5]})
+        self.finds("progress: saving didn't resume")
 
     def test_a_swarm_that_stays_silent(self):
         self.roll_call["silent"] = [PART]
