@@ -155,6 +155,14 @@ class Planted(unittest.TestCase):
         self.join(80, None)
         self.finds("join: a live expert wasn't reached in 10 s")
 
+    def test_overlapping_cuts_excuse_until_both_are_mended(self):
+        for t, kind in [(60, "cut"), (61, "cut"), (62, "mended"), (80, "mended")]:
+            self.add("fault", t, "b", kind=kind)
+        self.join(65, None)
+        self.finds()
+        self.join(81, None)
+        self.finds("join: a live expert wasn't reached in 10 s")
+
     def test_a_dead_host_is_returned(self):
         self.call("lookup", 49.9, hosts=["B", "A"])
         self.finds()

@@ -37,8 +37,11 @@ class Timeline:
         for host, faults in grouped(self.faults, "host").items():
             for index, fault in enumerate(faults):
                 if ends := SPELLS.get(fault["kind"]):
-                    end = next((later["t"] for later in faults[index:] if later["kind"] in ends), inf)
-                    self.spells[host, fault["kind"]].append((fault["t"], end))
+                    spells = self.spells[host, fault["kind"]]
+                    times = [later["t"] for later in faults[index:] if later["kind"] in ends]
+                    # Two cuts can overlap, and each has a line of its own that ends it.
+                    still_open = sum(end > fault["t"] for _, end in spells) if fault["kind"] == "cut" else 0
+                    spells.append((fault["t"], times[still_open] if still_open < len(times) else inf))
         self.host_of = {status["id"]: status["host"] for status in events["status"]}
         self.saves = grouped(with_version(events["saved"]), "part")
         self.trained = any(status["trains"] for status in events["status"])
