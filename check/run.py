@@ -32,6 +32,7 @@ def parse():
     parser.add_argument("--trainers", type=int, default=10)
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--grid", default="[4,4,3]")
+    parser.add_argument("--join-every-s", default="4", help="rare misses need 0.7 or so")
     parser.add_argument("--nat-pct", default="0")
     parser.add_argument(
         "--all-stale", action="store_true", help="ends beyond what is promised, so the judge must object"
@@ -91,7 +92,7 @@ def check(options, links, nodes, helpers, log):
     table = links.control("links")["hosts"]
     doors = [node for node in nodes if not node.roams and not table[node.index]["nat"]]
     invites = [f"{node.host}={node.invite('--address', f'{address(options, node)}:{node.port}')}" for node in doors]
-    start(options.hosts - 1, "joiner.py", *invites)
+    start(options.hosts - 1, "joiner.py", *invites, "--every-s", options.join_every_s)
     time.sleep(WARM_UP_S)
     faults = plan.Plan(nodes, clients, links, log, options)
     faults.run()

@@ -42,7 +42,7 @@ a gradient so that it shows in the weights was only reasoned about: Adam and the
 the check has a second form with no trainers, where each change of weights must be paid for by a ticket that was taken.
 
 Every run has 4 clients and a joiner, round trips of 100 to 1,000 ms, and 0.5% loss. The machine's 32 cores were shared with builds
-and other swarms. homelinks delivered at most 6 packets late in a run.
+and other swarms. homelinks delivered at most 60 packets late in a run.
 
 | seed | swarm | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -54,7 +54,9 @@ and other swarms. homelinks delivered at most 6 packets late in a run.
 | 6 | 8, training | about 9001d8f | 444 | 24,971 | 2.61 | 477 | 25.0 | held |
 | 7 | 26, training, 1,152 experts | cd8138e | 179 | 29,929 | 2.64 | 561 | 23.9 | held, once the judge was mended |
 | 8 | 12, no trainers, `--all-stale` | cd8138e | 179 | 26,229 | 2.61 | 449 | 24.8 | broke, as it must |
-ROWS
+| 9 | 20, training, 25% behind NAT, dense joins | cd8138e | 66 | 27,178 | 2.61 | 2,211 | 24.6 | **8 late joins** |
+| 10 | 20, training | c5f8941 | 66 | 27,085 | 2.61 | 558 | 24.7 | held |
+| 9 | as seed 9 above | c5f8941 | 50 | 26,913 | 2.61 | 3,470 | 23.7 | held |
 
 "Held" includes that every promise was put at risk. Seed 5, for one, had 148 saves followed by a new owner, 57 restored weights
 compared with the saved ones, 1,544 gradients sent again (172 across a failover), and 557 sent over 32 versions stale. After the
@@ -69,6 +71,13 @@ blackout, the first answer came 2 to 10 s after the last node had been started.
 - **Seed 8** takes every disk back a minute, far beyond the bound of two voters. The judge objected on saves (904 times),
   versions (27) and gradients (5), and to nothing before that blackout. The swarm reported 7 parts as having lost every
   copy. It also used versions a second time, and 8 to 10 of 48 experts didn't answer each client that had lived through it.
+- **Seed 9 broke promise 5**, with no starvation to blame, and while other clients were getting answers from the same owners. One
+  join took 11.2 s to an open owner 784 ms away. A second joiner was then added, starting a process every 0.7 s through the two
+  slowest nodes. Seven more took 11.8 to 16.8 s, all to owners behind NAT, and all begun 1 to 3 s before two open nodes crashed.
+  A dead relay is the likely cause; it can't be seen from outside. That build lacked f53b07e (seek a peer through any member),
+  53d3266 (lost handshake flights) and eef8244 (cold reads). With them, on the same links, joins to healthy owners went from a p99 of 8.5 s
+  and a worst of 16.8 s to 6.1 s and 8.7 s. **That is one run, and other nodes crashed in it**, since victims are chosen by their roles: it
+  doesn't prove that the case of a dead relay is mended.
 
 ### Two rules of the judge that were wrong
 
@@ -83,5 +92,6 @@ Both raised a false alarm, and each replacement has a test on either side of its
 
 - Several real machines, and so real power loss: a kill leaves the page cache. The pieces were run separately on one machine, with
   faults given as a file, and no more.
+- The form without trainers was last run within the bounds on seed 4, an early build.
 - Overload, hostile members, and `order recover`.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
