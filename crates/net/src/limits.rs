@@ -134,7 +134,7 @@ pub const GRANT_SHARE_MIN: f64 = 0.15;
 pub const KEEP_ALIVE_PERIOD: Duration = s(12);
 /// The waits between tries at a direct path. The last repeats.
 pub const PUNCH_WAITS: [Duration; 5] = [ms(300), ms(700), ms(1500), s(4), s(60)];
-/// A relayed packet this soon after a direct one is a straggler, not a change of route.
+/// A relayed packet this soon after one by a better way is a straggler, not a change of route.
 pub const STRAGGLER_TIME: Duration = s(1);
 /// Bursts of loss average three packets.
 pub const KNOCKS: usize = 6;

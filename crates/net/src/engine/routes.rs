@@ -42,8 +42,14 @@ impl Engine {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         self.touch.heard(self.now);
         (connection.asked, connection.search_due) = (None, None);
-        let straggler = matches!((connection.route, route), (Route::Direct(_), Route::Relayed(_)))
-            && connection.heard.is_some_and(|heard| self.now - heard < limits::STRAGGLER_TIME);
+        let worse = match (connection.route, route) {
+            (Route::Direct(_), Route::Relayed(_)) => true,
+            // Both ends must favour the same relay, or each would follow the other back and forth.
+            (Route::Relayed(ours), Route::Relayed(theirs)) => ours.relay < theirs.relay,
+            (_, Route::Direct(_)) => false,
+        };
+        let straggler =
+            worse && connection.heard.is_some_and(|heard| self.now - heard < limits::STRAGGLER_TIME);
         if straggler {
             return;
         }
