@@ -25,6 +25,9 @@ impl Client {
     }
 
     pub(crate) async fn find_owner(&self, part: PartId, deadline: Instant) -> Result<Claim, CallError> {
+        if let Some(claim) = self.remembered_owner(part) {
+            return Ok(claim);
+        }
         let mut last_resort = None;
         for skip_cache in [false, true] {
             let claims = self.claims(part, skip_cache, deadline).await?;
@@ -38,6 +41,15 @@ impl Client {
             }
         }
         last_resort.ok_or(CallError::Unavailable)
+    }
+
+    /// A claim that is still in date and whose host hasn't failed us. Reading it afresh from a keeper
+    /// that has just died could take the call's whole deadline.
+    fn remembered_owner(&self, part: PartId) -> Option<Claim> {
+        let (key, index) = directory::leaf(self.spec(), part)?;
+        let claims = directory::claims(&self.0.dht.cached(key)).remove(&index)?;
+        let claim = self.0.knowledge.lock().likeliest(part, &claims, self.world().now())?;
+        (!self.net().is_silent(claim.host)).then_some(claim)
     }
 
     async fn claims(
