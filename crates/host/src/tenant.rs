@@ -86,6 +86,9 @@ impl Tenant for Host {
             let mut summary = part.summary.lock();
             let was_frozen = std::mem::replace(&mut summary.closed, true);
             summary.lease = summary.lease.min(was_frozen.then(|| self.world.now() + PARTING));
+            if !was_frozen {
+                self.world.record(Event::Deposed { part: id, version: summary.version });
+            }
             drop(summary);
             self.parting.lock().insert(id, part);
             self.changed.notify_one();

@@ -42,10 +42,20 @@ fn a_council_is_not_ruined_by_a_deaf_leader_and_some_full_disks() {
 
 #[test]
 fn newcomers_get_past_dead_keepers_and_a_lapsed_lease() {
-    pass([1893, 1937]);
+    pass([288, 715, 1329, 1893, 1937]);
 }
 
 #[test]
 fn the_organiser_revives_a_council_that_voters_left_during_a_blackout() {
-    pass([1793]);
+    pass([1477, 1793]);
+}
+
+#[test]
+fn a_deposed_owner_is_not_expected_to_answer() {
+    pass([714]);
+}
+
+#[test]
+fn a_newcomer_reaches_an_owner_whose_relay_sleeps() {
+    pass([1591]);
 }

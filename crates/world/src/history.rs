@@ -27,6 +27,8 @@ pub enum Event<'a> {
     },
     /// A new owner starts from `parent`, or from the initial weights.
     Own { part: PartId, parent: Option<Version>, version: Version, weights: Fingerprint },
+    /// An owner has stopped because its council gave the part to another, and not by a handover.
+    Deposed { part: PartId, version: Version },
     /// An owner gave its first answer of an epoch.
     Answered { part: PartId, version: Version },
     /// A holder has synced a checkpoint.

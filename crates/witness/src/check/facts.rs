@@ -55,6 +55,7 @@ pub struct Part {
     pub calls: Vec<Call>,
     pub steps: Vec<Birth>,
     pub owns: Vec<Birth>,
+    pub deposed: Vec<(Version, f64)>,
     /// By version and weights: who synced them, and when.
     pub stored: BTreeMap<(Version, Name), Vec<(Name, f64)>>,
     pub saves: Vec<Saved>,
@@ -176,6 +177,9 @@ impl Facts {
                     weights,
                     holders: holders.into_iter().map(name).collect(),
                 });
+            }
+            Line::Deposed { part, t, version: last } => {
+                group.part(parts, part)?.deposed.push((version(last), t))
             }
             Line::Lost { part, lost, .. } => group.part(parts, part)?.reported_lost.push(version(lost)),
             Line::Join(join) => group.part(parts, join.part.clone())?.joins.push(join),

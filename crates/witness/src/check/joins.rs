@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use hivemesh_ids::Version;
+
 use super::facts::{Facts, Part};
 use super::verdict::Verdict;
 use crate::Fault;
@@ -53,7 +55,11 @@ fn excuse(facts: &Facts, part: &Part, join: &Join) -> Option<String> {
     };
     let mut owners =
         first_owner.into_iter().chain(part.owns.iter().filter(|own| (from..=until).contains(&own.t)));
-    ownerless
+    // From a deposing until the successor starts, if that is within the 10 s.
+    let vacant = |&(version, t): &(Version, f64)| {
+        t <= until && !part.owns.iter().any(|own| own.version > version && own.t <= t.max(from))
+    };
+    (ownerless || part.deposed.iter().any(vacant))
         .then(|| "the expert had no running owner".into())
         .or_else(|| acting("the bootstrap node", &join.bootstrap))
         .or_else(|| owners.find_map(|own| acting("the owner", facts.text(own.node))))

@@ -247,6 +247,11 @@ fn a_join_takes_ten_seconds_unless_a_fault_stood_in_its_way() {
     missed.clone().fault(30.0, &["b"], "partition").but("until", 49).breaks("join");
     missed.clone().fault(30.0, &["b"], "partition").but("until", 51).holds();
     missed.clone().fault(55.0, &["a"], "paused").holds();
+    let deposed = |t: f64| missed.clone().with(json!({"ev": "deposed", "t": t, "version": version((1, 40))}));
+    deposed(45.0).own(51.0, "c", Some((1, 40)), (2, 40)).holds();
+    deposed(45.0).own(49.0, "c", Some((1, 40)), (2, 40)).breaks("join");
+    deposed(55.0).own(52.0, "c", Some((1, 40)), (2, 40)).breaks("join");
+    deposed(61.0).breaks("join");
     let restarted = missed.fault(41.0, &["a"], "down").fault(42.0, &["a"], "up");
     restarted.holds();
     restarted.own(45.0, "a", Some((1, 40)), (2, 40)).breaks("join");

@@ -75,6 +75,12 @@ pub enum Line {
         version: Stamp,
         weights: String,
     },
+    /// The owner of `version` has stopped on its council's word.
+    Deposed {
+        part: String,
+        t: f64,
+        version: Stamp,
+    },
     Stored {
         node: String,
         part: String,
@@ -139,6 +145,7 @@ impl Line {
             Self::Ask { t, .. }
             | Self::Step { t, .. }
             | Self::Own { t, .. }
+            | Self::Deposed { t, .. }
             | Self::Stored { t, .. }
             | Self::Saved { t, .. }
             | Self::Lost { t, .. } => *t = change(*t),

@@ -142,6 +142,9 @@ impl Scribe {
                 let (parent, version, weights) = (parent.map(stamp), stamp(version), weights.to_string());
                 Line::Own { node, part: name(part), t, parent, version, weights }
             }
+            Event::Deposed { part, version } => {
+                Line::Deposed { part: name(part), t, version: stamp(version) }
+            }
             Event::Stored { part, version, weights } => Line::Stored {
                 node,
                 part: name(part),
@@ -186,6 +189,7 @@ impl Recorder for Scribe {
             }
             Event::Step { part, .. }
             | Event::Own { part, .. }
+            | Event::Deposed { part, .. }
             | Event::Stored { part, .. }
             | Event::Saved { part, .. }
             | Event::Lost { part, .. } => {
