@@ -59,7 +59,16 @@ A client with no other choice now asks the proven owner again.
 *Seed 1937.* Two nodes died as a newcomer joined, and three of its calls in a row timed out before it had dialled the owner. Runs of `routers` showed at the same time that a cold lookup was dropped at each call's deadline
 and begun again from nothing; it now outlives its caller. We didn't confirm that this was the seed's cause, because the seed had already stopped failing after an unrelated change.
 
-## One failure was the simulator's own
+## A join through a relay that slept
 
-*Seed 1793.* Three voters left for good during a blackout, which left six of nine where the design asks for seven. The swarm rightly waited for its organiser, and the simulator wrongly demanded progress. It now
+*Seed 1591.* The newcomer reached the owner through a relay, which was paused for 2.5 s, and its calls went on timing out after the relay was back. The log showed the connection changing between two relays eight times in under 4 s, as
+each end followed the other. That was a bug, and both ends now favour the same relay; but it wasn't the cause, and the seed still failed. The calls were spending their whole deadline reading the owner's record afresh, though they had
+one that was in date. A client now calls a remembered owner at once, and the call that had timed out took 1.0 s.
+
+## Two failures were the simulator's own
+
+*Seed 714.* A paused owner was deposed, and its successor died before starting. The part had no running owner, which excuses a missed join, but no line of the history said so. An owner now writes `deposed` when its council stops it. A
+handover writes no such line, so a gap like the one above would still count.
+
+*Seeds 1477 and 1793.* In 1793, three voters left for good during a blackout, which left six of nine where the design asks for seven. The swarm rightly waited for its organiser, and the simulator wrongly demanded progress. It now
 plays the organiser in exactly that case, and then demands progress as before.
