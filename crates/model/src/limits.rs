@@ -10,6 +10,10 @@ pub const MAGNITUDE_MAX: f32 = 1e6;
 /// token that surprises the model.
 pub const OUTLIER_RATIO_MAX: f32 = 16.0;
 
+/// No flood of gradients makes larger ones usual. An expert's grows as the cube of the numbers sent,
+/// and at 1e18 the optimizer's squares overflow and turn the weights to NaN.
+pub const USUAL_GRADIENT_MAX: f32 = 1e6;
+
 /// The organiser's factor on the learning rates is held under this. Two already hurts.
 pub const RATE_SCALE_MAX: f32 = 100.0;
 

@@ -1,6 +1,6 @@
 //! Keeps one caller's huge but finite gradient from drowning everybody else's.
 
-use crate::limits::OUTLIER_RATIO_MAX;
+use crate::limits::{OUTLIER_RATIO_MAX, USUAL_GRADIENT_MAX};
 
 /// Follows the upper quartile of the sizes of the gradients that reach one part. Unlike a mean, it
 /// can't be dragged up by a minority, however large their numbers.
@@ -25,6 +25,7 @@ impl Outliers {
         }
         let trust = (OUTLIER_RATIO_MAX * self.usual / size).min(1.0).powi(2);
         self.usual *= if size > self.usual { FALL.powi(3) } else { FALL.recip() };
+        self.usual = self.usual.min(USUAL_GRADIENT_MAX);
         if trust < 1e-6 { 0.0 } else { trust }
     }
 }

@@ -1,7 +1,8 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::PartId;
-use hivemesh_model::{Bits, CheckpointError, Feedback, Learner, Pace, Packed};
+use hivemesh_model::{Bits, CheckpointError, Feedback, Learner, ModelSpec, Pace, Packed};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{PACE, dot, moved, noise, rng, small};
@@ -96,6 +97,19 @@ fn an_expert_learns_through_a_callers_enormous_gradients() {
         calm < 0.5 * first && sabotaged < 0.5 * first,
         "{first} fell to {calm}, and to {sabotaged} with sabotage"
     );
+}
+
+#[test]
+fn a_flood_of_the_largest_rows_allowed_leaves_a_checkpoint_that_restores() {
+    let spec = Arc::new(ModelSpec::tiny());
+    let mut expert = Learner::initial(&spec, EXPERT);
+    let row: Vec<f32> = expert.weights()[..spec.expert_width].iter().map(|w| 1e6 * w.signum()).collect();
+    let flood = row.repeat(1000);
+    for _ in 0..5 {
+        expert.backward(&flood, &flood);
+        expert.step(PACE);
+    }
+    assert_eq!(Learner::restore(&spec, EXPERT, &expert.checkpoint()).err(), None);
 }
 
 #[test]
