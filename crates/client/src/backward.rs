@@ -50,7 +50,7 @@ impl Client {
             _ => self.net().call_expecting(host, &Backward { items }, bytes, deadline).await,
         };
 
-        let mut reply = reply.map(Vec::into_iter).map_err(CallError::from);
+        let mut reply = reply.map(|reply| reply.results.into_iter()).map_err(CallError::from);
         let finish = |(position, part, id)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
                 let Accepted { staleness, input_gradient } =

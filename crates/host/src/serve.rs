@@ -41,8 +41,7 @@ impl Host {
         serve!(Push, |host, from, message| host.backward(from, message.0));
     }
 
-    async fn forward(&self, caller: PeerId, mut message: Forward) -> ForwardReply {
-        message.items.truncate(ITEMS_MAX);
+    async fn forward(&self, caller: PeerId, message: Forward) -> ForwardReply {
         self.count_demand(&message);
         let costs: Vec<Cost> =
             message.items.iter().map(|item| self.cost(item.part, Op::Forward, item.input.as_ref())).collect();
@@ -60,8 +59,7 @@ impl Host {
         ForwardReply { results, notice: self.notice(&message.deeds_wanted) }
     }
 
-    async fn backward(&self, caller: PeerId, mut message: Backward) -> BackwardReply {
-        message.items.truncate(ITEMS_MAX);
+    async fn backward(&self, caller: PeerId, message: Backward) -> BackwardReply {
         let costs: Vec<Cost> = message
             .items
             .iter()
@@ -77,7 +75,7 @@ impl Host {
             };
             results.push(self.tally(result));
         }
-        results
+        BackwardReply { results }
     }
 
     async fn forward_one(
@@ -194,7 +192,7 @@ impl Host {
             let summary = part.summary.lock();
             Some((id, summary.version, summary.deed.clone()?))
         };
-        let deeds = deeds_wanted.iter().take(DEEDS_MAX).filter_map(deed).collect();
+        let deeds = deeds_wanted.iter().filter_map(deed).collect();
         let parts = self.parts.lock();
         let experts = parts.range(..PartId(self.spec.experts()));
         let count = experts.clone().count();

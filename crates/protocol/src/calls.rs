@@ -9,6 +9,8 @@ use hivemesh_model::Packed;
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
+use crate::bounded::at_most;
+
 /// More than this could not cross a fast home link within the deadline.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 pub const ITEMS_MAX: usize = 1024;
@@ -26,8 +28,10 @@ pub struct Forward {
     /// host, had the gate been even. Summed over trainers, it tells a host which experts run hot.
     pub fair_rows: f32,
     /// With no items, the message only asks for a [`Notice`].
+    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
     pub items: Vec<ForwardItem>,
     /// Parts that the caller wants proof of. It asks once an epoch.
+    #[serde(deserialize_with = "at_most::<DEEDS_MAX, _, _>")]
     pub deeds_wanted: Vec<PartId>,
 }
 
@@ -40,6 +44,7 @@ pub struct ForwardItem {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardReply {
+    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
     pub results: Vec<Result<Output, Refusal>>,
     pub notice: Notice,
 }
@@ -57,10 +62,12 @@ pub struct Output {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Notice {
     /// Each expert's selection bias, in [`Notice::BIAS_UNIT`]s.
+    #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
     pub biases: Vec<(PartId, i16)>,
     /// From 0 (idle) to 255 (refusing work).
     pub pressure: u8,
     /// Those of the deeds wanted that it holds, each with a version of its epoch.
+    #[serde(deserialize_with = "at_most::<DEEDS_MAX, _, _>")]
     pub deeds: Vec<(PartId, Version, Deed)>,
 }
 
@@ -70,6 +77,7 @@ impl Notice {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Backward {
+    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
     pub items: Vec<BackwardItem>,
 }
 
@@ -122,7 +130,11 @@ impl Refusal {
     }
 }
 
-pub type BackwardReply = Vec<Result<Accepted, Refusal>>;
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BackwardReply {
+    #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
+    pub results: Vec<Result<Accepted, Refusal>>,
+}
 
 /// A [`Forward`] to shards, which is counted apart from calls to experts.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What callers and hosts say to each other, directly ([`calls`]) and through the DHT ([`listing`]).
 
+mod bounded;
 pub mod calls;
 pub mod listing;
 
