@@ -50,20 +50,14 @@ impl Client {
         let describe =
             |(position, item): (usize, ForwardItem)| ((position, item.part, self.output_len(&item)), item);
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
-        let exchange = async {
-            let (host, deeds_wanted) = match to {
-                Destination::Experts(host) | Destination::Shards(host) => (host, Vec::new()),
-                Destination::Unknown(part) => {
-                    let claim = self.find_owner(part, deadline).await?;
-                    let proven = self.0.knowledge.lock().is_proven(part, claim.host, claim.epoch);
-                    (claim.host, if proven { Vec::new() } else { vec![part] })
-                }
-            };
-            let challenged = !deeds_wanted.is_empty();
-            let request = Forward { first_number, items, deeds_wanted, ..self.greeting() };
-            Ok((host, challenged, self.exchange(host, request, bytes, deadline).await?.into_iter()))
+        let request = Forward { first_number, items, ..self.greeting() };
+        let reply = match to {
+            Destination::Experts(host) | Destination::Shards(host) => {
+                self.exchange(host, request, bytes, deadline).await.map(|results| (host, false, results))
+            }
+            Destination::Unknown(part) => self.exchange_with_claimant(part, request, bytes, deadline).await,
         };
-        let mut reply: Result<_, CallError> = exchange.await;
+        let mut reply = reply.map(|(host, challenged, results)| (host, challenged, results.into_iter()));
 
         // One lock covers checking and recording, so the history's order is the order of the checks.
         let mut knowledge = self.0.knowledge.lock();
@@ -97,6 +91,25 @@ impl Client {
             (position, result)
         };
         (first_number..).zip(calls).map(finish).collect()
+    }
+
+    /// Looks the part up and calls its likeliest owner. Returns that host, whether it was asked for
+    /// its deed, and its results.
+    async fn exchange_with_claimant(
+        &self,
+        part: PartId,
+        mut request: Forward,
+        reply_bytes: usize,
+        deadline: Instant,
+    ) -> Result<(PeerId, bool, Vec<Result<Output, Refusal>>), CallError> {
+        let claim = self.find_owner(part, deadline).await?;
+        let challenged = !self.0.knowledge.lock().is_proven(part, claim.host, claim.epoch);
+        request.deeds_wanted.extend(challenged.then_some(part));
+        let results = self.exchange(claim.host, request, reply_bytes, deadline).await;
+        if !matches!(results, Err(CallError::Congested)) {
+            self.0.knowledge.lock().tried(part, claim, results.is_ok(), self.world().now());
+        }
+        Ok((claim.host, challenged, results?))
     }
 
     /// A message that asks for nothing but the host's notice.

@@ -12,6 +12,26 @@ use crate::CallError;
 use crate::directory::Claim;
 use crate::limits::*;
 
+/// The last few hosts to be marked, each until its own time.
+#[derive(Clone, Default)]
+struct Marks(Vec<(PeerId, Instant)>);
+
+impl Marks {
+    fn mark(&mut self, host: PeerId, now: Instant, time: Duration) {
+        self.0.retain(|&(other, until)| other != host && now < until);
+        self.0.truncate(MARKS_MAX - 1);
+        self.0.insert(0, (host, now + time));
+    }
+
+    fn clear(&mut self, host: PeerId) {
+        self.0.retain(|&(other, _)| other != host);
+    }
+
+    fn has(&self, host: PeerId, now: Instant) -> bool {
+        self.0.iter().any(|&(other, until)| other == host && now < until)
+    }
+}
+
 #[derive(Clone, Default)]
 struct PartFacts {
     /// From the last walk of the tree, newest epoch first.
@@ -20,8 +40,11 @@ struct PartFacts {
     proven: Option<(PeerId, Version)>,
     /// The highest version that this client has shown to its user.
     floor: Version,
-    /// Hosts that didn't serve the part when asked, and until when we leave them be.
-    shunned: Vec<(PeerId, Instant)>,
+    /// Hosts that didn't serve the part when asked, and are left be.
+    shunned: Marks,
+    /// Hosts that last gave no reply, or no deed. They may only be slow, so they are still called
+    /// when nobody else claims the part.
+    doubted: Marks,
     bias: f32,
     visits: u64,
 }
@@ -29,9 +52,7 @@ struct PartFacts {
 impl PartFacts {
     /// Whether calling the claim's host could give an answer that we would accept.
     fn is_usable(&self, claim: &Claim, now: Instant) -> bool {
-        now < claim.expires
-            && claim.epoch >= epoch_of(self.floor)
-            && !self.shunned.iter().any(|&(host, until)| host == claim.host && now < until)
+        now < claim.expires && claim.epoch >= epoch_of(self.floor) && !self.shunned.has(claim.host, now)
     }
 
     fn is_unproven(&self, claim: &Claim) -> bool {
@@ -94,10 +115,22 @@ impl Knowledge {
         facts.is_usable(claim, now).then_some(claim.host)
     }
 
-    /// The claim to try first among those of a fresh lookup.
-    pub fn likeliest(&self, part: PartId, claims: &[Claim], now: Instant) -> Option<Claim> {
+    /// The claim to try first among those of a fresh lookup: the newest, unless it is in doubt and a
+    /// rival that isn't may be alive.
+    pub fn likeliest(
+        &self,
+        part: PartId,
+        claims: &[Claim],
+        now: Instant,
+        is_silent: impl Fn(PeerId) -> bool,
+    ) -> Option<Claim> {
         let facts = self.parts.get(part.0 as usize)?;
-        claims.iter().find(|claim| facts.is_usable(claim, now)).copied()
+        let mut usable = claims.iter().copied().filter(|claim| facts.is_usable(claim, now));
+        let newest = usable.next()?;
+        if !facts.doubted.has(newest.host, now) {
+            return Some(newest);
+        }
+        usable.find(|rival| !facts.doubted.has(rival.host, now) && !is_silent(rival.host)).or(Some(newest))
     }
 
     /// The proven owner's claim, even if it has just refused the part: it may only have lacked a lease.
@@ -127,7 +160,7 @@ impl Knowledge {
             && facts.proven.is_none_or(|(_, epoch)| epoch_of(version) > epoch)
         {
             facts.proven = Some((host, epoch_of(version)));
-            facts.shunned.retain(|&(shunned, _)| shunned != host);
+            facts.shunned.clear(host);
         }
     }
 
@@ -147,10 +180,14 @@ impl Knowledge {
     }
 
     pub fn shun(&mut self, part: PartId, host: PeerId, now: Instant, time: Duration) {
-        let shunned = &mut self.parts[part.0 as usize].shunned;
-        shunned.retain(|&(other, until)| other != host && now < until);
-        shunned.truncate(SHUNNED_MAX - 1);
-        shunned.insert(0, (host, now + time));
+        self.parts[part.0 as usize].shunned.mark(host, now, time);
+    }
+
+    /// Notes what came of calling a claim that a lookup gave.
+    pub fn tried(&mut self, part: PartId, claim: Claim, replied: bool, now: Instant) {
+        let is_good = replied && self.is_proven(part, claim.host, claim.epoch);
+        let doubted = &mut self.parts[part.0 as usize].doubted;
+        if is_good { doubted.clear(claim.host) } else { doubted.mark(claim.host, now, SHUN_IMPOSTOR_FOR) }
     }
 
     /// Counts a trainer's rows, spread over `experts` that the gate could choose.

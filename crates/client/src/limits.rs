@@ -31,7 +31,8 @@ pub const COLD_GREETINGS_MAX: usize = 32;
 pub const SHUN_FOR: Duration = Duration::from_secs(2);
 /// The same for a host that answers for a part and has no deed to it. A deed ends it at once.
 pub const SHUN_IMPOSTOR_FOR: Duration = Duration::from_secs(60);
-pub const SHUNNED_MAX: usize = 8;
+/// Hosts remembered as shunned, or as doubted, for one part. An honest part has two claimants at most.
+pub const MARKS_MAX: usize = 8;
 
 /// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
 pub const PRESSURE_PENALTY: f32 = 3.0;

@@ -33,7 +33,7 @@ impl Client {
             let claims = self.claims(part, skip_cache, deadline).await?;
             let now = self.world().now();
             let knowledge = self.0.knowledge.lock();
-            let likeliest = knowledge.likeliest(part, &claims, now);
+            let likeliest = knowledge.likeliest(part, &claims, now, |host| self.net().is_silent(host));
             last_resort = likeliest.or_else(|| knowledge.proven_among(part, &claims, now));
             drop(knowledge);
             if likeliest.is_some_and(|claim| !self.net().is_silent(claim.host)) {

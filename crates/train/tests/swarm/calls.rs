@@ -3,7 +3,9 @@
 use hivemesh_client::CallError;
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
+use hivemesh_model::{Bits, Packed};
 use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_protocol::calls::*;
 use hivemesh_testbed::Links;
 
 use crate::harness::*;
@@ -87,6 +89,68 @@ fn a_member_that_claims_a_part_without_its_deed_is_never_believed() {
                 (swarm.members[0].client.net().id(), epoch(1, 0))
             );
         }
+    });
+}
+
+#[test]
+fn a_member_that_claims_a_part_and_then_refuses_or_stalls_does_not_hide_its_owner() {
+    for stalls in [false, true] {
+        hivemesh_testbed::run(7, |bed| async move {
+            bed.set_links(Links::steady(200.0));
+            let swarm = Swarm::start(&bed, small_spec(), 5, 1).await;
+            let (liar, newcomer) = (&swarm.members[1], &swarm.members[2]);
+            liar.own_by_word_of(liar.client.net().identity(), EXPERT, epoch(1000, 0), None).await;
+            liar.client.net().serve::<Forward, _, _>(move |_, _| async move {
+                if stalls {
+                    std::future::pending::<()>().await;
+                }
+                ForwardReply { results: vec![Err(Refusal::Busy)], notice: Notice::default() }
+            });
+            bed.sleep(seconds(20)).await;
+
+            assert!(newcomer.run(newcomer.client.forward(EXPERT, &rows(1))).await.is_err());
+            for _ in 0..10 {
+                let answer = newcomer.run(newcomer.client.forward(EXPERT, &rows(1))).await.unwrap();
+                assert_eq!(answer.version, epoch(1, 0));
+                bed.sleep(seconds(1)).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn a_host_outlives_items_that_no_honest_caller_sends() {
+    hivemesh_testbed::run(8, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let spec = small_spec();
+        let swarm = Swarm::start(&bed, spec.clone(), 1, 1).await;
+        let (owner, caller) = (swarm.members[0].client.net().id(), &swarm.members[1]);
+        let (net, no_rows) = (caller.client.net(), Packed::pack(&[], spec.expert_width, Bits::Four));
+        let deadline = || net.world().now() + CALL_DEADLINE;
+
+        let items = [EXPERT, PartId(spec.experts()), PartId(u32::MAX)]
+            .map(|part| ForwardItem { part, input: Some(no_rows.clone()) });
+        let forward = Forward {
+            client: caller.client.id(),
+            first_number: u64::MAX,
+            fair_rows: f32::NAN,
+            items: items.into(),
+            deeds_wanted: vec![PartId(u32::MAX)],
+        };
+        let results = caller.run(net.call(owner, &forward, deadline())).await.unwrap().results;
+        let [Ok(output), Err(Refusal::Invalid), Err(Refusal::Moved)] = &results[..] else {
+            panic!("{results:?}");
+        };
+
+        let Output { version, ticket, .. } = *output;
+        let (gradient, tokens, unused_ms) = (no_rows, u32::MAX, u32::MAX);
+        let items = vec![BackwardItem { part: EXPERT, version, ticket, gradient, tokens, unused_ms }];
+        caller.run(net.call(owner, &Backward { items }, deadline())).await.unwrap();
+        bed.sleep(seconds(5)).await;
+        assert_eq!(
+            caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().weights,
+            output.weights
+        );
     });
 }
 
