@@ -81,8 +81,10 @@ impl Pace {
 
     pub fn learn(&mut self, lesson: &Lesson) {
         let each = lesson.computing / lesson.tokens as u32;
-        self.token_computing =
-            if self.token_computing.is_zero() { each } else { blend(self.token_computing, each) };
+        self.token_computing = match self.token_computing.is_zero() {
+            true => each.min(FIRST_COMPUTING_MAX / lesson.tokens as u32),
+            false => blend(self.token_computing, each),
+        };
         let confidence = match lesson.failed_share > FAILED_SHARE_MAX {
             true => self.confidence * 0.8,
             false => self.confidence + 0.05,
@@ -133,6 +135,13 @@ mod tests {
         let plan = pace.plan(means(50.0, 0.5));
         assert_eq!(plan.sequences, slow.sequences);
         assert!(plan.spacing >= Duration::from_millis(1990));
+    }
+
+    #[test]
+    fn a_machine_that_slept_through_its_first_step_does_not_rest_as_long_again() {
+        let mut pace = Pace::new(&ModelSpec::tiny(), Bits::Eight, None);
+        pace.learn(&Lesson { tokens: 512, computing: Duration::from_secs(8 * 3600), failed_share: 0.0 });
+        assert!(pace.plan(means(20.0, 1.0)).spacing < Duration::from_secs(60));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
 use hivemesh_model::Model;
 use hivemesh_train::{Activity, TrainConfig, Trainer};
@@ -13,14 +14,15 @@ use crate::harness::*;
 const TEXT: &str = include_str!("../../../../LICENSE");
 const HOSTS: usize = 6;
 
+fn start_trainer(member: &Member) -> Trainer {
+    let config = TrainConfig { step_tokens_max: Some(128) };
+    let trainer = Trainer::start(member.client.clone(), Arc::new(Bytes::from(TEXT)), config);
+    trainer.set_running(true);
+    trainer
+}
+
 fn start_trainers(swarm: &Swarm) -> Vec<Trainer> {
-    let start = |member: &Member| {
-        let config = TrainConfig { step_tokens_max: Some(128) };
-        let trainer = Trainer::start(member.client.clone(), Arc::new(Bytes::from(TEXT)), config);
-        trainer.set_running(true);
-        trainer
-    };
-    swarm.members[HOSTS..].iter().map(start).collect()
+    swarm.members[HOSTS..].iter().map(start_trainer).collect()
 }
 
 async fn owners_loss(swarm: &Swarm) -> f64 {
@@ -72,6 +74,22 @@ fn training_goes_on_without_a_crashed_host() {
         let after = trainer.status().steps - before;
         assert!(before >= 8 && after * 10 >= before * 8, "{before} steps before, {after} after");
     });
+}
+
+#[test]
+fn a_trainer_that_owns_shards_trains_them_too() {
+    for hosts in [1, 3] {
+        hivemesh_testbed::run(4, |bed| async move {
+            let swarm = Swarm::start(&bed, small_spec(), hosts, 1).await;
+            let owner = &swarm.members[0];
+            let shard = small_spec().shard_parts().find(|&part| owner.host.version(part).is_some()).unwrap();
+            let before = owner.snapshot(shard).await.weights;
+            let trainer = start_trainer(owner);
+            bed.sleep(seconds(30)).await;
+            assert!(trainer.status().steps >= 5, "{:?}", trainer.status());
+            assert_ne!(owner.snapshot(shard).await.weights, before);
+        });
+    }
 }
 
 #[test]
