@@ -110,7 +110,8 @@ impl Bulletin {
     pub async fn exchange(&self, count: usize) -> usize {
         let mut peers = self.dht.peers();
         peers.shuffle(&mut self.net.world().rng());
-        peers.sort_by_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
+        // Cached, because a sort may panic if a key changes under it, and silence is a matter of time.
+        peers.sort_by_cached_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
         let exchanges = peers.into_iter().take(count).map(|peer| self.exchange_with(peer));
         join_all(exchanges).await.into_iter().flatten().count()
     }
