@@ -48,8 +48,9 @@ impl Client {
     fn remembered_owner(&self, part: PartId) -> Option<Claim> {
         let (key, index) = directory::leaf(self.spec(), part)?;
         let claims = directory::claims(&self.0.dht.cached(key)).remove(&index)?;
-        let claim = self.0.knowledge.lock().likeliest(part, &claims, self.world().now())?;
-        (!self.net().is_silent(claim.host)).then_some(claim)
+        let is_silent = |host| self.net().is_silent(host);
+        let claim = self.0.knowledge.lock().likeliest(part, &claims, self.world().now(), is_silent)?;
+        (!is_silent(claim.host)).then_some(claim)
     }
 
     async fn claims(
