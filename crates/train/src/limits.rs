@@ -33,8 +33,8 @@ pub const LANES_MAX: usize = 3;
 /// No step begins while the link is this far behind, for up to that long: others' calls come first.
 pub const BACKLOG_MAX: Duration = Duration::from_millis(200);
 pub const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
-/// A step that loses more of its rows than this was too much for the swarm.
-pub const FAILED_SHARE_MAX: f32 = 0.25;
+/// A step whose rounds lose more of their rows than this, on average, was too much for the swarm.
+pub const FAILED_SHARE_MAX: f32 = 0.2;
 
 /// What pulling the trunk may take: a fifth of the slowest link, because owners serve as much as
 /// they pull and may have that link.

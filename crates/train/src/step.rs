@@ -134,7 +134,7 @@ impl Step<'_> {
         self.trainer.pace.lock().note_round(round.took);
         self.trainer.client.world().meter().observe("round_s", round.took.as_secs_f64());
         self.trainer.client.world().meter().observe("round_missed_share", round.failed_share.into());
-        self.failed_share = self.failed_share.max(round.failed_share);
+        self.failed_share += round.failed_share / (2 * self.trainer.client.spec().rounds) as f32;
         round.replies
     }
 
