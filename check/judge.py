@@ -7,7 +7,7 @@ from pathlib import Path
 
 import promises
 import record
-from timeline import Timeline
+from timeline import Timeline, grouped
 from verdict import show
 
 #: Without each of these, a clean verdict would say nothing about its promise.
@@ -40,6 +40,9 @@ MUST_BE_SEEN = {
 }
 #: The share of packets that homelinks may deliver late. It is homelinks' own limit.
 LATE_SHARE_MAX = 0.01
+#: The share of saves whose third copy may be taken on trust. Amid faults, some node has nearly always just crashed,
+#: so a swarm that saved with two copies would mostly be excused. Ten sound runs came to 0.15% at most.
+SHORT_SHARE_MAX = 0.01
 
 
 def judge(events, slack_s=0.05):
@@ -52,6 +55,13 @@ def doubts(events, verdicts):
     for name, verdict in verdicts.items():
         yield from (f"never happened: {what}" for what in MUST_BE_SEEN[name] if not verdict.seen[what])
         yield from (what for what in verdict.seen if what.startswith("STARVED"))
+    saves = verdicts["saved"].seen
+    if saves[promises.FIRST_SEEN_SHORT] > SHORT_SHARE_MAX * saves[promises.SAVES_SEEN]:
+        yield f"too many {promises.FIRST_SEEN_SHORT}"
+    for host, faults in grouped(events["fault"], "host").items():
+        kinds = [fault["kind"] for fault in faults]
+        if kinds.count("cut") > kinds.count("mended"):
+            yield f"{host} has a cut that was never mended, which excuses it from then on"
     for e in events["lag"]:
         if e["late_packets"] + e["overrun_packets"] > LATE_SHARE_MAX * e["delivered_packets"]:
             yield f"homelinks fell behind: {e}"

@@ -17,6 +17,8 @@ APPLIED_WITHIN_S = 10
 SAVED_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
+SAVES_SEEN = "saved versions seen"
+FIRST_SEEN_SHORT = "saved versions first seen with under 3 holders"
 
 
 def same(a, b):
@@ -42,13 +44,17 @@ def three_holders(events, timeline, verdict):
     ).items():
         older = [e["t0"] for e in timeline.saves[part] if e["version"] < reads[0]["version"]]
         since_t, named = max(older, default=0), set()
+        verdict.seen[SAVES_SEEN] += 1
         for e in reads:
             hosts = {timeline.host_of.get(name) for name in e["holders"]}
             verdict.require(None not in hosts, "a holder is no node of this swarm", e)
             named |= hosts
-            # If we never saw the full list, we can't tell which of those that were struck were on it.
-            suspects = named if len(named) >= COPIES else timeline.host_of.values()
-            gone = {host for host in suspects if len(hosts) < COPIES and timeline.struck(host, since_t, e["t"])}
+            if len(named) >= COPIES:
+                gone = {host for host in named if timeline.struck(host, since_t, e["t"])}
+            else:
+                # We never saw the full list, so anyone who crashed may have been on it. That excuse is weak.
+                gone = {host for host in timeline.host_of.values() if timeline.struck(host, since_t, e["t"], ("down",))}
+                verdict.seen[FIRST_SEEN_SHORT] += e is reads[0]
             verdict.seen["saves with under 3 holders left"] += len(hosts) < COPIES
             verdict.require(len(hosts | gone) >= COPIES, "a save has fewer than 3 holders", e)
 

@@ -73,6 +73,15 @@ class Planted(unittest.TestCase):
         self.call("saved", 26, version=[0, 1, 5], holders=["A", "B"])
         self.finds("saved: a save has fewer than 3 holders")
 
+    def test_a_list_never_seen_full_is_excused_only_by_a_crash_and_is_no_pass(self):
+        self.call("saved", 40, version=[0, 2, 5], holders=["B", "C"])
+        self.finds()
+        self.assertIn("too many saved versions first seen with under 3 holders", self.doubts())
+        self.events["fault"].append({"t": 30, "host": "a", "kind": "up"})
+        self.add("fault", 41, "d", kind="paused")
+        self.call("saved", 45, version=[0, 2, 6], holders=["B", "C"])
+        self.finds("saved: a save has fewer than 3 holders")
+
     def test_a_save_is_forgotten(self):
         self.call("saved", 40, version=[0, 1, 3], holders=["B", "C", "D"])
         self.finds("saved: the saved version fell")
@@ -162,6 +171,12 @@ class Planted(unittest.TestCase):
         self.finds()
         self.join(81, None)
         self.finds("join: a live expert wasn't reached in 10 s")
+
+    def test_a_cut_that_is_never_mended_is_no_pass(self):
+        for t, kind in [(60, "cut"), (61, "cut"), (80, "mended")]:
+            self.add("fault", t, "b", kind=kind)
+        self.finds()
+        self.assertIn("never mended", self.doubts())
 
     def test_a_dead_host_is_returned(self):
         self.call("lookup", 49.9, hosts=["B", "A"])

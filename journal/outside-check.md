@@ -50,8 +50,8 @@ and other swarms. homelinks delivered at most 60 packets late in a run.
 | 2 | 20, no trainers | not noted | 143 | 16,703 | 2.62 | 334 | 25.2 | unfinished |
 | 3 | 20, training | not noted | 1,039 | 25,320 | 2.76 | 510 | 24.3 | **16 late joins** |
 | 4 | 20, no trainers | not noted | 1,039 | 25,520 | 2.62 | 477 | 24.8 | **20 late joins** |
-| 5 | 20, training, 40% behind NAT | about 9001d8f | 444 | 25,517 | 2.61 | 523 | 24.4 | held |
-| 6 | 8, training | about 9001d8f | 444 | 24,971 | 2.61 | 477 | 25.0 | held |
+| 5 | 20, training, 40% behind NAT | about f53b07e | 444 | 25,517 | 2.61 | 523 | 24.4 | held |
+| 6 | 8, training | about f53b07e | 444 | 24,971 | 2.61 | 477 | 25.0 | held |
 | 7 | 26, training, 1,152 experts | cd8138e | 179 | 29,929 | 2.64 | 561 | 23.9 | held, once the judge was mended |
 | 8 | 12, no trainers, `--all-stale` | cd8138e | 179 | 26,229 | 2.61 | 449 | 24.8 | broke, as it must |
 | 9 | 20, training, 25% behind NAT, dense joins | cd8138e | 66 | 27,178 | 2.61 | 2,211 | 24.6 | **8 late joins** |
@@ -87,6 +87,12 @@ Both raised a false alarm, and each replacement has a test on either side of its
   a copy now. It may now be short only by holders that were struck since the save.
 - *A cut ends at the next `mended`.* In seed 7 a 3 s blackhole overlapped the start of a partition, so an owner on the far
   side looked reachable, and a join "failed". Each cut now needs its own `mended`.
+
+A second reading found the rule for cuts exact, provided that every cut is mended; a record in which one isn't is now no pass. The rule
+for holders was too lax. If a version was never seen with its full list, any fault on any node excused it, and there is nearly always
+one. We cut every list that was read amid the faults of ten real records down to two names, and the rule objected to only 8 to 17%
+of them. Now only a crash is an excuse, and a run is no pass if over 1% of its saved versions need it. The ten records need it for
+at most 0.15%, so their verdicts stand; the cut ones for 62 to 94%.
 
 ## Not covered
 
