@@ -17,6 +17,9 @@ impl Client {
     }
 
     /// Each call succeeds or fails alone. If any input is bad, nothing is sent.
+    ///
+    /// Versions rise in the order in which answers arrive. A batch is held for its slowest call, so
+    /// compare the versions of batches that overlap in time through [`Self::forward_packed`] instead.
     pub async fn forward_many(
         &self,
         calls: &[(PartId, &[f32])],
