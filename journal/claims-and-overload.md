@@ -20,6 +20,10 @@ Options, of which only the last was built:
 `a_member_that_claims_a_part_without_its_deed_is_never_believed` is the test. Someone who has sat on
 a council knows its key, and is not defended against.
 
+That left a hole, found by reading. A caller without a gate tried the highest claim first, and gave up on a claimant only when it
+*answered* without a deed. One that said `busy`, or nothing, hid the real owner for good. Shunning it would also shun an honest new
+owner whose first reply was slow, so it is only doubted: a live rival goes first, and without one it is still called.
+
 ## Overload
 
 A host forecasts how long a message would wait for its processor and its uplink, and refuses it at

@@ -1,0 +1,53 @@
+# Journal
+
+One entry for each key decision: the problem, what was tried with its numbers, and the wrong guesses. A design
+that lost is no longer in the tree; its entry names the commit that has it.
+
+## Learning
+
+- [Optimizer](optimizer.md): how much an asynchronous swarm can learn from one turnaround of a gradient.
+- [Trunk exchange](trunk-exchange.md): pushed gradients, against the top 3% and against local steps.
+- [Pulling the trunk](pulling-the-trunk.md): when a trainer pulls and pushes small shards, and large ones.
+- [Rounds](rounds.md): what it costs for several layers to call their experts together.
+- [Wire precision](wire-precision.md): 4 bits a number against 8.
+- [Step size](step-size.md): how a trainer sizes and spaces its steps without being told its link.
+- [The tail of a round](the-tail-of-a-round.md): how long a trainer waits, and for whom.
+- [Balancing](balancing.md): the bias that keeps experts' loads even.
+- [GPU](gpu.md): the trunk on a graphics card, whose gain is not measured.
+
+## Keeping what was learnt
+
+- [Councils](councils.md): how many Raft groups, on what library, and who talks to whom.
+- [Rejoining](rejoining.md): voters that come back with old or empty disks.
+- [Saves](saves.md): how often parts are saved, and where.
+- [Checkpoint format](checkpoint-format.md): why a version names 8-bit weights.
+- [Placement](placement.md): spreading parts evenly, and then leaving them be.
+- [Claims and overload](claims-and-overload.md): whom a client believes, and whom a host refuses.
+- [Hostile input](hostile-input.md): what a member could do with messages that were within every limit.
+
+## The network
+
+- [Transport](transport.md): one engine over QUIC's state machines, for thousands of idle connections.
+- [Pacer](pacer.md): finding the rate of a link that nobody tells us about.
+- [Tail loss](tail-loss.md): lost packets at a round trip of one second.
+- [NAT](nat.md): getting through home routers with no server.
+- [Finding experts](finding-experts.md): keeping every trainer's view of the DHT fresh, cheaply.
+
+## Volunteers, organisers and researchers
+
+- [Invites and founding](invites-and-founding.md): what an invite names, and founding a run only once.
+- [Corpus sharing](corpus-sharing.md): text for volunteers who bring none.
+- [Pausing and limits](pausing-and-limits.md): why pausing is leaving, and how limits act.
+- [Python](python.md): a thin layer over the Rust client, and its speed on home links.
+
+## Evidence
+
+- [Baseline](baseline.md): the first whole version, and its figures.
+- [Link emulation](link-emulation.md): home links between 1,000 processes, without root.
+- [Lab faults](lab-faults.md): pauses, power loss and bad disks for real processes.
+- [Void runs](void-runs.md): telling a slow lab from a slow swarm.
+- [Witness](witness.md): what is recorded, and how the promises are read from it.
+- [Simulator](simulator.md): the real node code on virtual time.
+- [Bugs from the simulator](bugs-from-the-simulator.md): what its seeds found.
+- [Twenty volunteers](twenty-volunteers.md): a swarm outside the lab, from `init` and `join` alone.
+- [Outside check](outside-check.md): a second judge, written without reading the implementation.
