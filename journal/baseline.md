@@ -24,7 +24,7 @@ report is [docs/results/baseline-home-1.json](../docs/results/baseline-home-1.js
 | memory a node, p50 | 97 MB |
 | unplanned exits, broken promises | 0, 0 |
 
-The design had put the floor at 200 s, so we suspected a leak. An independent scorer, written from
+We had estimated the floor at 200 s, so we suspected a leak. An independent scorer, written from
 `docs/model.md` and predicting each held-out byte from its prefix alone, agreed with the lab's: 2.179
 ± 0.013 against 2.209, on another sample of the same text ([outside-check.md](outside-check.md)). The
 estimate had assumed Adam and a plain embedding; the model's entries show what each change was worth.

@@ -7,7 +7,7 @@ break a decoder. It doesn't find well-formed messages that do harm further in, s
 
 An expert's gradient grows as the cube of the numbers sent, so the largest allowed give 1e18. The filter for outliers follows the
 usual size of gradients, and a few hundred rows are enough to become the usual. The optimizer's squares then overflowed. After five
-messages of 1,000 rows, a `tiny` expert's weights were NaN and its checkpoint would not restore. Custody, which knows nothing of
+batches of 1,000 rows, a `tiny` expert's weights were NaN and its checkpoint would not restore. Custody, which knows nothing of
 tensors, would have saved that checkpoint and dropped the good one.
 
 The lab's `bad_gradients` missed it because it spoils only gradients and sends honest inputs, and the model's own test because its
@@ -18,7 +18,7 @@ step and undoing it, which costs a copy of them and would have left the optimize
 
 ## A message of 4 MB could take far more
 
-A refusal is two bytes on the wire and about a hundred in memory. Hosts cut a list to 1,024 items, but only after reading all of it,
+A refusal is two bytes on the wire and dozens in memory. Hosts cut a list to 1,024 items, but only after reading all of it,
 and clients never did. Lists now stop being read at their limit. The bytes on the wire are the same.
 
 ## Left as it is

@@ -90,7 +90,7 @@ Both raised a false alarm, and each replacement has a test on either side of its
 
 A second reading found the rule for cuts exact, provided that every cut is mended; a record in which one isn't is now no pass. The rule
 for holders was too lax. If a version was never seen with its full list, any fault on any node excused it, and there is nearly always
-one. We cut every list that was read amid the faults of ten real records down to two names, and the rule objected to only 8 to 17%
+one. We cut every list that was read amid the faults of ten real records down to two names, and the rule objected to only 7 to 17%
 of them. Now only a crash is an excuse, and a run is no pass if over 1% of its saved versions need it. The ten records need it for
 at most 0.15%, so their verdicts stand; the cut ones for 62 to 94%.
 

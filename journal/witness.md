@@ -25,7 +25,7 @@ share of the parts each time, and skips other parts' lines without parsing them.
 | 218 MB | 0.97 million | 2.7 s | 130 MB |
 | 1.3 GB (the same, six times under other names) | 5.8 million | 19.7 s | 475 MB |
 
-## Where the contract left a choice
+## Where the promises left a choice
 
 We took the reading that is harder on the swarm, except for the first.
 

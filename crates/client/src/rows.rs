@@ -46,12 +46,12 @@ impl Client {
             Ok(Gradient { ticket: ticket.clone(), rows: self.pack(ticket.part, rows)?, tokens: 0 })
         };
         let gradients = calls.iter().map(pack).collect::<Result<_, CallError>>()?;
-        let unpack =
-            |(result, (ticket, _)): (Result<Receipt<Option<Packed>>, CallError>, &(&Ticket, &[f32]))| {
-                let Receipt { input_gradient, staleness } = result?;
-                Ok(Receipt { input_gradient: self.unpack(input_gradient.as_ref(), ticket)?, staleness })
-            };
-        Ok(self.backward_packed(gradients).all().await.into_iter().zip(calls).map(unpack).collect())
+        let results = self.backward_packed(gradients).all().await.into_iter();
+        let receipts = results.zip(calls).map(|(result, (ticket, _))| {
+            let Receipt { input_gradient, staleness } = result?;
+            Ok(Receipt { input_gradient: self.unpack(input_gradient.as_ref(), ticket)?, staleness })
+        });
+        Ok(receipts.collect())
     }
 
     /// The numbers of an expert's reply to the call that `ticket` belongs to.

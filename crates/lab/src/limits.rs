@@ -46,7 +46,7 @@ pub const FORMING_PULSE: Duration = Duration::from_secs(1);
 /// A council that is settled may only not yet have heard of the last nodes, which takes it about 3 s.
 pub const FORMED_PULSES: u32 = 4;
 
-/// From the contract of `saved_bpb`.
+/// As docs/reports.md defines `saved_bpb`.
 pub const SCORE_EVERY_S: f64 = 20.0;
 /// The scorer takes an eighth of the machine at most.
 pub const CORES_PER_SCORING_THREAD: usize = 8;

@@ -1,6 +1,6 @@
 //! Lists that stop being read once they are too long.
 //!
-//! An item of two bytes on the wire can take a hundred in memory, so a bound on bytes is not enough.
+//! An item of two bytes on the wire can take dozens in memory, so a bound on bytes is not enough.
 
 use std::fmt;
 use std::marker::PhantomData;
