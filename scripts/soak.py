@@ -22,10 +22,9 @@ COLUMNS = ["rss_mb", "handles", "disk_mb", "council_log_kb"]
 
 def processes(lab):
     """Each running child's memory in MB, and its open files."""
-    for task in Path(f"/proc/{lab}/task").iterdir():
-        for child in (task / "children").read_text().split():
-            pages = int(Path(f"/proc/{child}/statm").read_text().split()[1])
-            yield pages * 4096 / 1e6, len(list(Path(f"/proc/{child}/fd").iterdir()))
+    listing = subprocess.run(["ps", "--ppid", str(lab), "-o", "pid=,rss="], capture_output=True, text=True)
+    for child, rss_kib in map(str.split, listing.stdout.splitlines()):
+        yield int(rss_kib) * 1024 / 1e6, len(list(Path(f"/proc/{child}/fd").iterdir()))
 
 
 def folders(out):
