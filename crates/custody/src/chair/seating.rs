@@ -89,6 +89,8 @@ impl Seating {
         }
 
         // A council is safer without a dead voter, unless that leaves it too small to outvote two stale disks.
+        // But while one can be replaced it stays, since it may return just when the others are struck.
+        let replaceable = !learners.is_empty() || !self.invitations(roster, members, Vec::new()).is_empty();
         let mut size = voters.len() + unfit.len();
         for (seat, peer) in unfit {
             let floor = match members.live(peer) {
@@ -98,6 +100,7 @@ impl Seating {
                 }
                 // It remembers and will most likely be back, which is worth more than a smaller quorum.
                 Some(report) if !report.writable => self.voters_wanted,
+                _ if replaceable => self.voters_wanted,
                 _ => VOTERS_SAFE_MIN,
             };
             if size > floor {
