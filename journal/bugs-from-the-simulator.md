@@ -72,3 +72,13 @@ handover writes no such line, so a gap like the one above would still count.
 
 *Seeds 1477 and 1793.* In 1793, three voters left for good during a blackout, which left six of nine where the design asks for seven. The swarm rightly waited for its organiser, and the simulator wrongly demanded progress. It now
 plays the organiser in exactly that case, and then demands progress as before.
+
+## Two of them came back
+
+A later batch of 2,000 found a cousin of two of these.
+
+*Seed 209.* Three voters were down for a while, and the council removed them in the same change that invited their replacements. For a few seconds it had six voters, and in those seconds two lost their disks, and soon one
+died. Keeping only voters with full disks had been too narrow: any voter now keeps its seat while a replacement is on the way.
+
+*Seed 1513.* The owner refused calls while it had no lease, and the call that would have found it serving again spent its deadline looking for a successor, among keepers that were cut off. That search now gets
+1.2 s before the proven owner is asked again.

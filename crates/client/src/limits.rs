@@ -36,3 +36,7 @@ pub const MARKS_MAX: usize = 8;
 
 /// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
 pub const PRESSURE_PENALTY: f32 = 3.0;
+
+/// How long a call looks for a new owner before it asks the one that refused it again: the longest
+/// round trip, and as much left for the call itself.
+pub const REREAD_PATIENCE: Duration = Duration::from_millis(1200);

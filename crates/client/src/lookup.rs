@@ -24,33 +24,38 @@ impl Client {
         Ok(hosts)
     }
 
+    /// Reading a record afresh from a keeper that has just died could take the call's whole deadline,
+    /// so whatever is still in date is used first, and is kept to fall back on.
     pub(crate) async fn find_owner(&self, part: PartId, deadline: Instant) -> Result<Claim, CallError> {
-        if let Some(claim) = self.remembered_owner(part) {
+        let remembered = directory::leaf(self.spec(), part)
+            .and_then(|(key, index)| directory::claims(&self.0.dht.cached(key)).remove(&index));
+        let speaks = |claim: &Claim| !self.net().is_silent(claim.host);
+        let (likeliest, proven) = self.choose(part, &remembered.unwrap_or_default());
+        if let Some(claim) = likeliest.filter(speaks) {
             return Ok(claim);
         }
+        let fallback = proven.filter(speaks);
+        let read_by = fallback.map_or(deadline, |_| deadline.min(self.world().now() + REREAD_PATIENCE));
+
         let mut last_resort = None;
         for skip_cache in [false, true] {
-            let claims = self.claims(part, skip_cache, deadline).await?;
-            let now = self.world().now();
-            let knowledge = self.0.knowledge.lock();
-            let likeliest = knowledge.likeliest(part, &claims, now, |host| self.net().is_silent(host));
-            last_resort = likeliest.or_else(|| knowledge.proven_among(part, &claims, now));
-            drop(knowledge);
-            if likeliest.is_some_and(|claim| !self.net().is_silent(claim.host)) {
+            let (likeliest, proven) = match self.claims(part, skip_cache, read_by).await {
+                Ok(claims) => self.choose(part, &claims),
+                Err(error) => return fallback.ok_or(error),
+            };
+            last_resort = likeliest.or(proven);
+            if likeliest.is_some_and(|claim| speaks(&claim)) {
                 break;
             }
         }
         last_resort.ok_or(CallError::Unavailable)
     }
 
-    /// A claim that is still in date and whose host hasn't failed us. Reading it afresh from a keeper
-    /// that has just died could take the call's whole deadline.
-    fn remembered_owner(&self, part: PartId) -> Option<Claim> {
-        let (key, index) = directory::leaf(self.spec(), part)?;
-        let claims = directory::claims(&self.0.dht.cached(key)).remove(&index)?;
+    /// The claim to try first, and the proven owner's.
+    fn choose(&self, part: PartId, claims: &[Claim]) -> (Option<Claim>, Option<Claim>) {
+        let (knowledge, now) = (self.0.knowledge.lock(), self.world().now());
         let is_silent = |host| self.net().is_silent(host);
-        let claim = self.0.knowledge.lock().likeliest(part, &claims, self.world().now(), is_silent)?;
-        (!is_silent(claim.host)).then_some(claim)
+        (knowledge.likeliest(part, claims, now, is_silent), knowledge.proven_among(part, claims, now))
     }
 
     async fn claims(

@@ -36,13 +36,13 @@ fn a_council_with_blank_voters_gets_a_leader_that_can_commit() {
 }
 
 #[test]
-fn a_council_is_not_ruined_by_a_deaf_leader_and_some_full_disks() {
-    pass([1761]);
+fn a_council_is_not_ruined_by_a_deaf_leader_or_by_shrinking() {
+    pass([209, 1761]);
 }
 
 #[test]
 fn newcomers_get_past_dead_keepers_and_a_lapsed_lease() {
-    pass([288, 715, 1329, 1893, 1937]);
+    pass([288, 715, 1329, 1513, 1893, 1937]);
 }
 
 #[test]
