@@ -64,6 +64,7 @@ pub const RELAY_HEAD_START: Duration = Duration::from_millis(1500);
 pub const RELAY_LIMIT: Duration = seconds(4);
 /// How long a stranger's question may be put off, while this node makes sure that it has not just woken.
 pub const WITNESS_LIMIT: Duration = seconds(2);
+pub const WITNESS_POLL: Duration = Duration::from_millis(20);
 
 // Patience.
 

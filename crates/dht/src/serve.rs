@@ -10,7 +10,7 @@ use crate::Key;
 use crate::announcement::{Announcement, Sealed, Tag};
 use crate::limits::{
     HOPS_MAX, HORIZONS_MAX, LEASE, PAGE_BYTES, PATIENCE_SLACK, RELAY_LIMIT, SETTLED_AFTER, SHORTLIST, TICK,
-    WITNESS_LIMIT,
+    WITNESS_LIMIT, WITNESS_POLL,
 };
 use crate::shared::Shared;
 use crate::table::nearest;
@@ -64,8 +64,24 @@ impl Shared {
         Some(self.listing(key, have, complete))
     }
 
-    /// Greets the nearest witness, unless one has spoken since `time`.
+    /// A keeper hears from some writer several times a second, which is usually sooner than any greeting's reply.
     async fn make_sure_awake_at(&self, time: Instant) {
+        let overheard = async {
+            while !self.state().vigil.covers(time) {
+                self.world.sleep(WITNESS_POLL).await;
+            }
+        };
+        let mut overheard = std::pin::pin!(overheard);
+        if self.world.within(PATIENCE_SLACK, &mut overheard).await.is_none() {
+            tokio::select! {
+                biased;
+                () = overheard => {}
+                () = self.call_witnesses(time) => {}
+            }
+        }
+    }
+
+    async fn call_witnesses(&self, time: Instant) {
         while !self.state().vigil.covers(time) {
             let witnesses: Vec<_> = {
                 let state = self.state();
