@@ -40,7 +40,31 @@ Reasoned about and not built:
 virtual time and home links, all joining through one founder within 30 s. One seed each. Caches are sampled on 10
 watchers, twice a second. Bytes include QUIC, IP and UDP.
 
-TABLE
+| | 300 nodes | the same, reading every key every 4 s | the same, newcomers walk | 1,000 nodes | 1,000, every round trip 1 s |
+| --- | --- | --- | --- | --- | --- |
+| watchers, keys | 30, 132 | 30, 132 | 30, 132 | 100, 272 | 10, 272 |
+| from the last join until watchers know every record | 8.0 s | 6.2 s | 8.0 s | 8.5 s | 11.2 s |
+| cores for the idle swarm, simulator included (a busy machine) | 0.38 | 0.67 | 0.41 | 1.9 | 1.1 |
+| KB/s sent, p50 and max: not watching | 1.4, 3.4 | 1.4, 4.4 | 1.4, 3.4 | 1.1, 8.8 | 1.0, 4.9 |
+| KB/s sent, p50: watching | 6.5 | 8.3 | 6.5 | 11.1 | 14.2 |
+| connections, p50 and max: not watching | 55, 171 | 70, 171 | 55, 171 | 48, 380 | 46, 313 |
+| connections, p50: watching | 154 | 233 | 154 | 252 | 282 |
+| a change reaches a watcher, p50 and p99 | 1.5, 3.5 s | 1.5, 2.5 s | 1.8, 3.8 s | 2.0, 4.0 s | 2.8, 5.0 s |
+| a newcomer's lookup, p50 and p99 of 320 | 1.2, 2.3 s | 1.1, 2.3 s | 1.9, 4.5 s | 1.3, 3.1 s | 3.1, 7.6 s |
+| the same just after a tenth crash; failed or partial | 1.2, 2.7 s; 1 | 1.1, 2.9 s; 0 | 2.1, 4.6 s; 0 | 1.3, 3.4 s; 0 | 3.1, 7.8 s; 0 |
+| the crashed are gone from caches after | 26.0 s | 25.8 s | 25.8 s | 26.0 s | 25.0 s |
+| live records missed in the crash; with a third cut off for 45 s | 0; 0 | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| both sides merged after healing | 10.2 s | 6.2 s | 9.8 s | 10.8 s | 16.8 s |
+
+The two alternatives were edits of a line or two, not commits: `LEADING_KEYS` and `READS_IN_FLIGHT_MAX` raised past the
+number of keys, and no guides in `read_cold`. Reading everything buys a second at the tail, for three quarters more CPU
+with only 132 keys and a tenth of the nodes watching, so we kept the leading keys. Passing questions on halves a newcomer's
+tail. The 1,000-node column is from before the last fixes below; a repeat after them, stopped before its crash, gave
+2.2 cores, 12.5 KB/s a watcher, and newcomers' lookups of 1.3 and 2.6 s.
+
+Two aims were missed. We wanted a newcomer's lookups within 4 s even when every round trip is 1 s; half are, but the
+slowest take 8, which would break promise 5 in such a swarm. And the 48 keepers of the first-axis keys each hold a
+connection to some 230 writers, above the 150 that we wanted for a node that doesn't train.
 
 ## What went wrong
 
@@ -55,6 +79,14 @@ TABLE
   failed to keep packets out of the sleeper's socket. Once it did, it failed with the defence on as well: the chain of
   witnesses never started. Now a keeper answers a stranger only after hearing from an acquaintance (`vigil.rs`), and the
   test fails without that.
+- **That defence then made live keepers look dead.** It greeted an acquaintance and waited for the reply, which at 1 s
+  round trips made every first read overdue. Now any acquaintance that speaks will do. With it we fixed two more delays:
+  the upkeep task dialled an address that `join` was still dialling, so that the new connection was replaced and its
+  calls sent again; and questions crept along open connections where one handshake would have reached the keeper.
+  Together, at 1,000 nodes and 1 s, newcomers' lookups went from 4.0 and 9.1 s with 13 of 640 failing to 3.1 and 7.6 s
+  with none, and a watcher's traffic from 28.6 to 14.2 KB/s.
+- **A cold read died with its caller's deadline,** so a client that asked again after 2.6 s started from nothing. It now
+  runs on, and the next call joins it.
 - **A calendar that jumps forward looks like a suspend,** and empties that node's cache until its next reads. Our crash
   test first set its wrong clocks at the moment of the crash, and counted that as flicker. It now sets them when the
   swarm forms; the cost of the jump is real, and we accept it.

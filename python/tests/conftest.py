@@ -43,7 +43,7 @@ def layer(untouched_layers):
 def binary():
     path = Path(os.environ.get("HIVEMESH_BINARY", ROOT / "target/debug/hivemesh"))
     assert path.exists(), "build the hivemesh binary first, or run scripts/test-python"
-    return path
+    return path.resolve()
 
 
 def eventually(attempt, timeout_s=120, pause_s=0.05):

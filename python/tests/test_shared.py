@@ -32,7 +32,7 @@ def test_two_trainers_each_teach_half_and_a_latecomer_knows_both(local):
         def step():
             for half, (model, shared) in enumerate(trainers):
                 losses(model)[half].backward()
-                shared.step(tokens=50)
+                shared.step(tokens=50 * 25)
             return max(losses(trainers[0][0])) < 0.1
 
         eventually(step)

@@ -49,8 +49,9 @@ class SharedParameters:
     def step(self, tokens: int) -> None:
         """Sends the gradients, clears them, and loads the swarm's newest parameters.
 
-        `tokens` is how many the loss was the mean of; it weighs this batch against other trainers'.
-        Takes one round trip. Raises a `CallError` only if no shard answers.
+        `tokens` is how many the loss was the mean of; it weighs this batch against other trainers', and
+        the swarm takes smaller steps while all bring fewer than a few thousand. Takes one round trip.
+        Raises a `CallError` only if no shard answers.
         """
         if tokens < 1:
             raise ValueError(f"tokens must be at least 1, not {tokens}")

@@ -1,0 +1,62 @@
+# The Python package
+
+## Choices
+
+- **The native half moves arrays and errors, and nothing else.** Routing, packing, deadlines and tickets are the
+  client's. The softmax over the chosen experts is left to PyTorch, so autograd gives the gate's gradient and there is
+  no second formula for it.
+- **Sending and receiving are two nodes of the autograd graph.** With one node, `backward` would wait out each batch's
+  round trip in turn. With two, the gradients of all batches in flight are sent before any is awaited, on one thread.
+- **Shared parameters are offsets.** The swarm's shards start at zero and know nothing of the researcher's model, so
+  they hold what was learned, and each trainer adds its own initial weights. Uploading the first trainer's weights was
+  only reasoned about: it needs a second way to write a shard, and a rule for who is first. The price is that trainers
+  must agree on a seed, which nothing checks.
+- **The exported model is plain PyTorch,** beam search included, so that it runs on any device without the package's
+  native half. That is a second implementation of the forward pass; a test trains a model with real processes and
+  holds its loss to `hivemesh eval`'s.
+- **The crate is empty without its `extension` feature,** so the workspace builds on a machine with no Python.
+
+## The benchmark
+
+`python/benchmarks/home_links.py HOMELINKS HIVEMESH`, in the set-up where hivemind's best was 788 tokens/s a trainer and
+about 2,700 bytes a visit: 64 hosts with one expert each (131,072 parameters, width 128), 4 PyTorch trainers, top-2,
+routed by token, 8 bits, 10 to 50 Mbps, 100 to 1,000 ms, 0.5% loss, link seed 102. A token counts by the share of its
+visits whose gradient was taken. Bytes are all that anybody sent, saves and headers included. The targets were 3,200
+tokens/s, 800 bytes, and 85% of the rate in the 30 s after 6 hosts vanish.
+
+With 8 batches of 2,048 tokens in flight, which is the script's default. The seed picks the hosts that vanish.
+
+| seed | first 100 s: tokens/s, bytes | next 60 s | 6 hosts gone | kept |
+| --- | --- | --- | --- | --- |
+| 1 | 4,240, 827 | **4,394, 771** | 4,286, 753 | 98% |
+| 2 | 4,253, 822 | **4,460, 754** | 4,232, 756 | 95% |
+| 3 | 4,261, 823 | **4,471, 757** | 4,225, 761 | 95% |
+
+The rate is met throughout. **The bytes are met only after the first 100 s.** Trainers send 330 bytes a visit in every
+window, of which 264 are numbers, so the difference is the hosts'; we put it down to the frequent saves of young
+experts. The four trainers made about 5,700, 2,900, 2,400 and 6,800 tokens/s, on links whose slower direction has 33,
+15, 16 and 39 Mbps. About 1% of calls timed out, and 4 to 6% of visits were not learned from, even in calm; we didn't
+find out why. The emulator delivered at most 336 of 4 million packets more than 10 ms late.
+
+Every earlier run, on an earlier commit. These measured seconds 20 to 80, and the machine was shared with other work:
+
+| batches in flight | load average, 32 cores | calm: tokens/s, bytes | 6 hosts gone | kept |
+| --- | --- | --- | --- | --- |
+| 12 of 1,024 | 81 | 3,731, 943 | 3,561, 849 | 95% |
+| 8 of 2,048 | 164 | 2,527, 1,061 | 1,549, 1,172 | 61% |
+| 5 of 4,096 | 100 | 4,067, 885 | 4,323, 713 | 106% |
+
+All three missed the bytes, and the second missed everything; we blame the load, since the same settings are those of
+the first table (load 18 to 54), but didn't prove it. That bytes were higher before the crash than after it, in two of
+them, is what made us measure the young swarm apart. We expect 4 bits to save about a third of the bytes, and didn't
+measure it.
+
+## Wrong guesses, and what is untested
+
+- We guessed that 4 bits would keep every gradient within 40%. The gate's was off by 53%: a layer's experts start as
+  twins, and its gradient is the difference of their outputs. The test checks it at 8 and 32 bits only.
+- The test of two trainers stopped converging in time when the optimizer began to shrink its steps for small batches: it
+  declared 50 tokens for a loss that was the mean of 1,250 numbers. It now declares those, and the docs say that `tokens`
+  affects the step.
+- CUDA tensors take the same path as any others, through `Tensor.to`, and the shape tests use a GPU if there is one.
+  None was to be had, so that has never been run. Nor has the package been built on Windows or macOS.
