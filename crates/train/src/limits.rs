@@ -18,11 +18,11 @@ pub const STEP_COMPUTING: Duration = Duration::from_millis(150);
 pub const FIRST_COMPUTING_MAX: Duration = Duration::from_secs(20);
 /// Half of this cost 0.13 bits in the first 20 s of `home` (journal/step-size.md).
 pub const STEP_TOKENS_MIN: usize = 512;
-pub const STEP_TOKENS_MAX: usize = 2048;
+pub const STEP_TOKENS_MAX: usize = 3072;
 
 /// Among many hosts, what costs is messages and not rows. So a step grows until its messages have this
 /// many rows each, and steps are spaced to keep within this rate: about 5% of a core at each end.
-pub const ROWS_PER_MESSAGE: usize = 12;
+pub const ROWS_PER_MESSAGE: usize = 24;
 pub const MESSAGES_PER_S: f64 = 200.0;
 
 /// The share of the link that a trainer's own calls may fill. Its hosting takes as much again, on
