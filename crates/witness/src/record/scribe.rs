@@ -175,7 +175,9 @@ impl Recorder for Scribe {
         if let Event::Call { part, op, outcome, .. } = event
             && !self.witness.setup().spec.is_expert(part)
         {
-            self.note_trunk_exchange(part, op == history::Op::Backward && outcome == "ok");
+            // A resend that is refused as a duplicate shows that the first, which timed out, was taken.
+            let taken = op == history::Op::Backward && matches!(outcome, "ok" | "duplicate");
+            self.note_trunk_exchange(part, taken);
         }
         match event {
             Event::Ask { part, .. } | Event::Call { part, .. } if !self.witness.is_recorded(part) => {}

@@ -1,0 +1,54 @@
+#!/usr/bin/env python3
+"""Draws docs/performance.md's plots from the reports in docs/results/. Needs matplotlib."""
+
+import json
+from pathlib import Path
+
+import matplotlib.pyplot as plt
+
+DOCS = Path(__file__).parent.parent / "docs"
+CURVES = {
+    "home-*": "home: 64 trainers",
+    "one-round-a-layer-*": "home, one round a layer",
+    "solo-home-*": "one core, no network",
+    "thousand-*": "thousand: 100 trainers",
+    "many-1000-*": "thousand: 1,000 trainers",
+}
+
+
+def reports(pattern):
+    return [json.loads(path.read_text()) for path in sorted((DOCS / "results").glob(f"{pattern}.json"))]
+
+
+def finish(axes, name):
+    axes.grid(alpha=0.25)
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.legend(frameon=False)
+    axes.figure.savefig(DOCS / "images" / name, dpi=100, bbox_inches="tight")
+
+
+def loss_against_time():
+    _, axes = plt.subplots(figsize=(8, 4.2))
+    for index, (pattern, label) in enumerate(CURVES.items()):
+        for run, report in enumerate(reports(pattern)):
+            seconds, bits = zip(*report["saved_bpb"][1:])
+            axes.plot(seconds, bits, ".-", color=f"C{index}", lw=1, ms=3, label=None if run else label)
+    axes.axhline(2.75, color="grey", ls="--", lw=1, label="target")
+    axes.set(xlabel="seconds", ylabel="saved model, held-out bits per byte", xlim=(0, None), ylim=(1.6, 3.6))
+    finish(axes, "loss.png")
+
+
+def throughput_against_nodes():
+    _, axes = plt.subplots(figsize=(8, 4.2))
+    points = sorted((report["nodes"], report["useful_tokens_per_s"]) for report in reports("many-*"))
+    nodes, rates = zip(*points)
+    axes.loglog(nodes, rates, "o", label="measured, every node training")
+    axes.loglog(nodes, [rates[0] / nodes[0] * count for count in nodes], "--", color="grey", label="linear")
+    axes.set(xlabel="nodes", ylabel="useful tokens a second")
+    axes.set_xticks(sorted(set(nodes)), [f"{count:,}" for count in sorted(set(nodes))])
+    finish(axes, "throughput.png")
+
+
+if __name__ == "__main__":
+    loss_against_time()
+    throughput_against_nodes()
