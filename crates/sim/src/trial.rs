@@ -62,6 +62,7 @@ impl Trial {
             }
             bed.sleep_until(zero + look).await;
             bound.review(swarm);
+            tracing::trace!("\n{}", swarm.describe());
             let every = |period: Duration| {
                 look.as_secs().is_multiple_of(period.as_secs()) || look + LOOK_EVERY > length
             };
