@@ -59,3 +59,8 @@ fn a_deposed_owner_is_not_expected_to_answer() {
 fn a_newcomer_reaches_an_owner_whose_relay_sleeps() {
     pass([1591]);
 }
+
+#[test]
+fn an_idle_council_remembers_its_last_change_of_roster_through_a_blackout() {
+    pass([3056]);
+}

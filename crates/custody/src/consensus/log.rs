@@ -68,6 +68,10 @@ impl<M: Machine> Log<M> {
         }
     }
 
+    pub fn is_due_afresh(&self) -> bool {
+        self.file_room_bytes == 0
+    }
+
     /// What brings the file up to date, if `added` and the hard state are all that is new.
     pub fn write(&mut self, added: &[RaftEntry]) -> Write {
         let addition = frame(&self.tail(added.first().map_or(0, |entry| entry.index), added.iter()));

@@ -40,7 +40,8 @@ impl<M: Machine> Replica<M> {
 
     fn take_ready(&mut self) {
         let mut ready = self.node.ready();
-        let (number, must_sync) = (ready.number(), ready.must_sync());
+        // Raft doesn't ask to sync a commit, so an idle council would wake from a blackout in mid-change.
+        let (number, must_sync) = (ready.number(), ready.must_sync() || self.node.store().is_due_afresh());
         let at_once = self.address(ready.take_messages());
         let mut once_synced = self.address(ready.take_persisted_messages());
         self.output.messages.extend(at_once);
