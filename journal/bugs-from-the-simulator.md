@@ -82,3 +82,16 @@ died. Keeping only voters with full disks had been too narrow: any voter now kee
 
 *Seed 1513.* The owner refused calls while it had no lease, and the call that would have found it serving again spent its deadline looking for a successor, among keepers that were cut off. That search now gets
 1.2 s before the proven owner is asked again.
+
+## An idle council forgot that a change of roster was over
+
+*Seed 3056.* Raft syncs entries, but not the news that they are committed. A council that had just grown from six voters to nine, and had saved nothing since, woke from a blackout in the middle of that change. It needed
+all of the old six, and one was gone for good. A voter now syncs as soon as it has applied a change of roster.
+
+## One that we didn't fix
+
+*Seeds 288 and 1388, like 1893 before them.* When an owner's calendar jumps forward, the node can't tell that from a sleep, and rightly distrusts its lease. It refuses calls for 3 to 4 s, until its leader has renewed it, and these
+two joins missed by 0.2 s and 0.1 s. The client's fix for seed 1893 had only shortened the delay. Serving again before the renewal would end it, but would let an owner that really had slept, and been deposed, answer too; we kept the refusal.
+
+The contract excuses a miss while any fault acts on the owner. Our checker had been stricter, and let no clock fault count. It now excuses a clock that jumps during the join, and still not one that is steadily wrong. That is a
+check loosened after it failed, though not beyond the contract.

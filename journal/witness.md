@@ -34,7 +34,7 @@ We took the reading that is harder on the swarm, except for the first.
 - **Unsaved age** is that of the oldest update in each save, not the mean update's.
 - **What hasn't recovered by the end** counts with the time waited so far. Leaving it out would reward never recovering.
 - **A loss** needs both the excuse and the swarm's own report of it.
-- **Joins** aren't excused by a wrong clock or a bad disk, though those are faults "acting on" the node.
+- **Joins** aren't excused by a steadily wrong clock or a bad disk, though those are faults "acting on" the node. A clock that jumps during the join was added to the excuses later; see [the simulator's bugs](bugs-from-the-simulator.md).
 - **A void run** still fails if it gave a wrong answer. A slow lab can make calls late, but it can't lose a save.
 
 ## A mistake

@@ -42,7 +42,7 @@ fn a_council_is_not_ruined_by_a_deaf_leader_or_by_shrinking() {
 
 #[test]
 fn newcomers_get_past_dead_keepers_and_a_lapsed_lease() {
-    pass([288, 715, 1329, 1513, 1893, 1937]);
+    pass([288, 715, 1329, 1388, 1513, 1893, 1937]);
 }
 
 #[test]

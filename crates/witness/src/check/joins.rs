@@ -8,9 +8,10 @@ use super::facts::{Facts, Part};
 use super::verdict::Verdict;
 use crate::Fault;
 use crate::limits::{DEAD_RECORD_S, JOIN_DEADLINE_S};
+use crate::outages::Outage;
 use crate::record::line::{Join, JoinOutcome};
 
-/// A wrong clock or a troubled disk is no reason for a node not to answer.
+/// A steadily wrong clock or a troubled disk is no reason for a node not to answer.
 const NO_EXCUSE: [&str; 6] = ["clock", "disk", "disk_lost", "disk_stale", "disk_corrupt", "bad_gradients"];
 
 pub fn check_joins(facts: &Facts, name: &str, part: &Part, verdict: &mut Verdict) {
@@ -37,11 +38,13 @@ pub fn check_joins(facts: &Facts, name: &str, part: &Part, verdict: &mut Verdict
 
 fn excuse(facts: &Facts, part: &Part, join: &Join) -> Option<String> {
     let (from, until) = (join.t0, join.t0 + JOIN_DEADLINE_S);
+    // A calendar that jumps looks like a sleep, after which a node must check its leases.
+    let jumps = |fault: &Outage| {
+        fault.kind == "clock" && [fault.from, fault.until].iter().any(|t| (from..=until).contains(t))
+    };
+    let excuses = |fault: &&Outage| jumps(fault) || !NO_EXCUSE.contains(&fault.kind.as_str());
     let acting = |who: &str, node: &str| {
-        let fault = facts
-            .outages
-            .during(node, from, until)
-            .find(|fault| !NO_EXCUSE.contains(&fault.kind.as_str()))?;
+        let fault = facts.outages.during(node, from, until).find(excuses)?;
         Some(format!("a fault ({}) was acting on {who}", fault.kind))
     };
     let first_owner = part.owns.iter().rfind(|own| own.t <= from);

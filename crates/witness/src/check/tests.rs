@@ -244,6 +244,7 @@ fn a_join_takes_ten_seconds_unless_a_fault_stood_in_its_way() {
     missed.breaks("join");
     missed.clone().fault(55.0, &["z"], "down").fault(61.0, &["a"], "down").breaks("join");
     missed.clone().fault(0.0, &["a"], "clock").but("until", 100).breaks("join");
+    missed.clone().fault(55.0, &["a"], "clock").but("until", 100).holds();
     missed.clone().fault(30.0, &["b"], "partition").but("until", 49).breaks("join");
     missed.clone().fault(30.0, &["b"], "partition").but("until", 51).holds();
     missed.clone().fault(55.0, &["a"], "paused").holds();
