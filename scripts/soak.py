@@ -31,7 +31,9 @@ def folders(out):
     """Each node's folder in MB, and its councils' logs in KB."""
     for folder in (out / "nodes").iterdir():
         sizes = {file.name: file.stat().st_size for file in folder.iterdir()}
-        yield sum(sizes.values()) / 1e6, sum(size for name, size in sizes.items() if "council" in name) / 1e3
+        logs = sum(size for name, size in sizes.items() if "council" in name)
+        if sizes:  # probes keep nothing
+            yield sum(sizes.values()) / 1e6, logs / 1e3
 
 
 def sample(lab, out):
