@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{CallError, Client, Gradient};
+use hivemesh_client::{Client, Gradient};
 use hivemesh_ids::{CallId, PartId};
 use hivemesh_model::{Batch, Feedback, Pass, Trunk};
 use parking_lot::Mutex;
@@ -11,6 +11,7 @@ use rand::Rng;
 
 use crate::Sabotage;
 use crate::limits::*;
+use crate::outbox::Outbox;
 use crate::shard::{Complete, Shard};
 
 pub struct Exchange {
@@ -22,6 +23,7 @@ pub struct Exchange {
     /// Held while shards are loaded, so that steps load them in the order in which they began.
     trunk: Arc<tokio::sync::Mutex<Trunk>>,
     feedback: Mutex<Vec<Feedback>>,
+    outbox: Outbox,
     sabotage: Sabotage,
 }
 
@@ -45,6 +47,7 @@ impl Exchange {
             books: Mutex::new(Books { shards, next_step: None }),
             trunk: Arc::new(trunk.into()),
             feedback: Mutex::new(parts.iter().map(|_| Feedback::default()).collect()),
+            outbox: Outbox::start(client.clone(), parts.len()),
             parts,
             sizes,
             client,
@@ -114,7 +117,7 @@ impl Exchange {
         };
         let (large, small) = gradients.into_iter().partition(is_large);
         drop(self.client.backward_packed(small));
-        self.client.world().spawn(push_until_taken(self.client.clone(), large));
+        self.outbox.post(large);
     }
 
     pub async fn keep_pulling(self: Arc<Self>) {
@@ -184,19 +187,5 @@ impl Exchange {
         let bytes = self.sizes[index] * self.parts.len();
         let link = self.client.net().downlink_bytes_per_s() as f64;
         Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * LINK_SHARE))
-    }
-}
-
-/// Resending is safe, since a ticket is spent once.
-async fn push_until_taken(client: Client, mut gradients: Vec<Gradient>) {
-    for _ in 0..PUSH_ATTEMPTS {
-        let mut results = client.backward_packed(gradients.clone()).all().await.into_iter();
-        gradients.retain(|_| {
-            matches!(results.next(), Some(Err(CallError::Busy | CallError::Congested | CallError::Timeout)))
-        });
-        if gradients.is_empty() {
-            return;
-        }
-        client.world().sleep(RETRY_PAUSE).await;
     }
 }

@@ -4,6 +4,7 @@
 
 mod exchange;
 mod limits;
+mod outbox;
 mod pace;
 mod round;
 mod sabotage;

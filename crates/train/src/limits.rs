@@ -52,6 +52,9 @@ pub const UNUSED_MAX: Duration = Duration::from_secs(10);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// A large shard's gradient sums most of a minute's work, so it is worth some 20 s of trying.
 pub const PUSH_ATTEMPTS: usize = 8;
+pub const PUSH_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// Large pushes in flight: 0.4 s of the slowest link, and three times the pace at which they are made.
+pub const PUSHES_MAX: usize = 7;
 pub const EXCHANGE_TICK: Duration = Duration::from_millis(50);
 
 /// A trainer waits for this share of the experts, since its gate would learn to shun the rest...
