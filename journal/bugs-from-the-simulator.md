@@ -18,7 +18,8 @@ The options, of which only the last was built:
 
 **The price:** an owner can't tell a dead majority from one on the far side of a partition. So one that is cut off *together with other nodes* goes on serving that
 side after it has been replaced, for up to 10 minutes and not 30 s, and what it learns there is thrown away. No promise rests on its stopping. Two of custody's stories had
-asserted the 30 s, and now assert that such an owner saves nothing and stops within the 10 minutes.
+asserted the 30 s, and now assert that such an owner saves nothing and stops within the 10 minutes. A second reader found both
+as strict as the new rule allows: they check the saved versions, which the old ones didn't, and that the caretakers do stop.
 
 Our first version was wrong: an owner that could hear but not be heard also made itself caretaker. One of custody's stories caught it, and a caretaker must now be
 answered too.
@@ -71,7 +72,7 @@ one that was in date. A client now calls a remembered owner at once, and the cal
 handover writes no such line, so a gap like the one above would still count.
 
 *Seeds 1477 and 1793.* In 1793, three voters left for good during a blackout, which left six of nine where the design asks for seven. The swarm rightly waited for its organiser, and the simulator wrongly demanded progress. It now
-plays the organiser in exactly that case, and then demands progress as before.
+plays the organiser in exactly that case, and then demands progress as before. A second reader had it also require that no majority can vote, so that it can't mask a broken election.
 
 ## Two of them came back
 
@@ -94,4 +95,5 @@ all of the old six, and one was gone for good. A voter now syncs as soon as it h
 two joins missed by 0.2 s and 0.1 s. The client's fix for seed 1893 had only shortened the delay. Serving again before the renewal would end it, but would let an owner that really had slept, and been deposed, answer too; we kept the refusal.
 
 The contract excuses a miss while any fault acts on the owner. Our checker had been stricter, and let no clock fault count. It now excuses a clock that jumps during the join, and still not one that is steadily wrong. That is a
-check loosened after it failed, though not beyond the contract.
+check loosened after it failed, though not beyond the contract. A second reader agrees: it excuses only a jump on the owner, the bootstrap node or the probe, and so not
+[one on a record's keepers](finding-experts.md#what-went-wrong).

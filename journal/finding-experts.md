@@ -89,7 +89,14 @@ connection to some 230 writers, above the 150 that we wanted for a node that doe
   runs on, and the next call joins it.
 - **A calendar that jumps forward looks like a suspend,** and empties that node's cache until its next reads. Our crash
   test first set its wrong clocks at the moment of the crash, and counted that as flicker. It now sets them when the
-  swarm forms; the cost of the jump is real, and we accept it.
+  swarm forms; the cost of the jump is real, and we accept it. A second reader judged that test weaker, since nothing
+  here then tried a jump, and brought the old fault back as a test of its own: the dead still go within 30 s, and
+  watchers must be whole again within 10 s (they took 2 to 6.5).
+- **The jump can also break promise 5,** as that reader found. A key whose keepers all jump is empty until its writers
+  renew, every 7 s. With 120 nodes, a tenth crashing and 72 newcomers starting at that instant, the slowest newcomer had
+  every live writer of its key after 10.8, 8.9 and 9.4 s when every calendar jumped (seeds 11 to 13), and after 3.2,
+  4.6 and 9.2 s when a quarter did; the call to the owner comes on top. Without a jump it took 2.8 s (seed 11). No answer
+  is wrong. This is not mended, and no test covers it: a keeper that wakes should ask its writers to renew at once.
 
 ## What is not defended
 

@@ -27,4 +27,5 @@ it is asked, so that every machine of a sliced run gives the same orders.
 **A lost machine's record.** If the first machine lacks a lost machine's last `stored` line, but has the `saved` line that it
 led to elsewhere, the checker reports a violation that never happened. So slices forward their record every 20 ms, which is
 less than any home link's delay: the cause reaches the first machine before its effect can happen. With links much shorter
-than that, this no longer holds.
+than that, this no longer holds. The test of a lost machine was therefore given 300 ms round trips, and 15 s to form where it had
+10; a second reader found its assertions unchanged, and the race to be the recorder's and not the swarm's.

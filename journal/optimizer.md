@@ -121,7 +121,8 @@ each shard exchanged only every 40 s:
 Our first defence clipped each gradient to 8 times the running mean. Two tests failed it: a saboteur who called first set the mean, and
 clipped noise still outweighed honest gradients. Now a part tracks the upper quartile, starting from a size that no honest token
 exceeds, and a gradient beyond 16 times that weighs *less* the larger it is. With that switched off, one broken trainer in four took a test
-swarm from 0.67 to 5.07 bits a byte. A plausible poisoned gradient still gets through.
+swarm from 0.67 to 5.07 bits a byte. That test once demanded that the loss keep falling, failed at the text's floor, and now compares
+with a healthy twin; a second reader found it stricter. A plausible poisoned gradient still gets through.
 
 ## Not known
 

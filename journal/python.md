@@ -54,9 +54,12 @@ measure it.
 ## Wrong guesses, and what is untested
 
 - We guessed that 4 bits would keep every gradient within 40%. The gate's was off by 53%: a layer's experts start as
-  twins, and its gradient is the difference of their outputs. The test checks it at 8 and 32 bits only.
+  twins, and its gradient is the difference of their outputs. So the test at first checked it at 8 and 32
+  bits only. A second reader measured it again on the final code, found 11 to 12% in three layers, and put the check
+  back, within 25%. It depends on how far apart one step has moved the twins.
 - The test of two trainers stopped converging in time when the optimizer began to shrink its steps for small batches: it
   declared 50 tokens for a loss that was the mean of 1,250 numbers. It now declares those, and the docs say that `tokens`
-  affects the step.
+  affects the step. A second reader found that this eases the workload, since the batch has 50 rows, but hides no bug: the
+  losses demanded are the same, and are reached in 17 s with 1,250 and in 120 s with 50, the test's whole allowance.
 - CUDA tensors take the same path as any others, through `Tensor.to`, and the shape tests use a GPU if there is one.
   None was to be had, so that has never been run. Nor has the package been built on Windows or macOS.

@@ -45,8 +45,7 @@ def test_outputs_and_gradients_match_local_experts(local, layer, bits, tolerance
         for output in (pending.result(), local_mixture(moe, experts, x, pending.experts())):
             results.append((output, *torch.autograd.grad(output, (x, moe.gate.weight), upstream)))
         assert moe.visits == Visits(asked=120, answered=120, learned=120)
-        # The gate's gradient is a difference of young experts' outputs, smaller than 4 bits can resolve.
-        for found, expected in list(zip(*results, strict=True))[: 2 if bits == 4 else 3]:
+        for found, expected in zip(*results, strict=True):
             assert found.shape == expected.shape and error(found, expected) < tolerance
 
 

@@ -7,13 +7,17 @@ use rand::seq::IndexedRandom;
 
 use crate::harness::{Node, Swarm, knows_all, seconds, writers};
 
-/// No two of its clocks agree. Its last `watchers` nodes watch every key, and have found every record.
-async fn watched_swarm(bed: &Testbed, nodes: usize, watchers: usize) -> (Swarm, Vec<Node>) {
-    let swarm = Swarm::found(bed, nodes, seconds(10)).await;
-    let mut rng = bed.rng();
+fn set_wrong_clocks(swarm: &Swarm) {
+    let mut rng = swarm.bed.rng();
     for node in &swarm.nodes {
         node.machine.set_clock(rng.random_range(-900.0..900.0), rng.random_range(-200.0..200.0));
     }
+}
+
+/// No two of its clocks agree. Its last `watchers` nodes watch every key, and have found every record.
+async fn watched_swarm(bed: &Testbed, nodes: usize, watchers: usize) -> (Swarm, Vec<Node>) {
+    let swarm = Swarm::found(bed, nodes, seconds(10)).await;
+    set_wrong_clocks(&swarm);
     let watchers = swarm.nodes[nodes - watchers..].to_vec();
     swarm.watch_all(&watchers);
     bed.sleep(seconds(40)).await;
@@ -36,6 +40,23 @@ fn when_a_tenth_crash_they_are_gone_in_thirty_seconds_and_the_rest_never_flicker
         let (_, flickers) =
             futures::future::join(join_all(lookups), swarm.flickers(seconds(30), &watchers, living)).await;
         assert_eq!(flickers, 0);
+    });
+}
+
+/// A calendar that jumps forward looks like a suspend, so its node forgets every record for a moment.
+#[test]
+fn when_every_calendar_jumps_as_they_crash_the_dead_still_go_and_the_rest_are_soon_back() {
+    run(11, |bed| async move {
+        let (swarm, watchers) = watched_swarm(&bed, 120, 12).await;
+        set_wrong_clocks(&swarm);
+        let (dead, living) = swarm.nodes.split_at(12);
+        dead.iter().for_each(|node| node.machine.kill());
+        assert!(!knows_all(&watchers, living), "no watcher took the jump for a sleep");
+
+        let gap = swarm.time_until(seconds(10), || knows_all(&watchers, living)).await.unwrap();
+        assert_eq!(swarm.flickers(seconds(30) - gap, &watchers, living).await, 0);
+        assert!(living.iter().all(|node| node.cached_of(dead).0 == 0));
+        assert_eq!(swarm.flickers(seconds(30), &watchers, living).await, 0);
     });
 }
 
