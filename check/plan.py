@@ -15,6 +15,9 @@ import record
 REST_S = 12
 #: Every act at its longest, and a minute to recover from the last.
 LENGTH_S = 330
+#: Long enough for a node behind a router to give up on its relays and find others.
+RELAYS_AWAY_S = 14
+RELAY_ROUND_S = RELAYS_AWAY_S + 6
 
 
 @contextmanager
@@ -102,6 +105,15 @@ class Plan:
         for index in small:
             self.log.write("fault", host=f"host{index}", kind="mended")
 
+    def relays_vanish(self):
+        """Nodes lodge with their two nearest open peers, and when those die, with the next two. So the pairs take turns."""
+        table = self.links.control("links")["hosts"]
+        open_nodes = [node for node in self.nodes if not table[node.index]["nat"]]
+        nearest = sorted(open_nodes, key=lambda node: table[node.index]["access_ms"])
+        for turn in range(self.options.relay_rounds):
+            self.crash(nearest[2:4] if turn % 2 else nearest[:2], (RELAYS_AWAY_S, RELAYS_AWAY_S))
+            time.sleep(RELAY_ROUND_S - RELAYS_AWAY_S)
+
     def blackout(self):
         disks = ["stale"] * len(self.nodes) if self.options.all_stale else ["stale", "empty"]
         self.crash(self.voters(), (3, 15), disks)
@@ -136,6 +148,8 @@ class Plan:
             self.owner_and_all_holders_vanish,
             self.partition,
         ]
+        if self.options.relay_rounds:
+            self.act(self.relays_vanish)
         mishaps = threading.Thread(target=self.mishaps, daemon=True)
         mishaps.start()
         for act in self.random.sample(acts, len(acts)):

@@ -15,6 +15,8 @@ THREAD_LAG_S = 0.1
 APPLIED_WITHIN_S = 10
 #: Once the faults are over, work is saved within this time.
 SAVED_WITHIN_S = 60
+#: Once the faults are over, no trainer goes this long without a step.
+TRAINS_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
 SAVES_SEEN = "saved versions seen"
@@ -248,6 +250,11 @@ def progress(events, timeline):
             status["troubles"],
         )
     end_t = max((status["t"] for status in events["status"]), default=0)
+    calm = [status for status in events["status"] if status["trains"] and status["t"] > calm_t]
+    for host, statuses in grouped(calm, "host").items():
+        last = statuses[-1]
+        if earlier := [status for status in statuses if status["t"] < last["t"] - TRAINS_WITHIN_S]:
+            verdict.require(last["tokens"] > earlier[-1]["tokens"], "training didn't resume", host, last["tokens"])
     for export in events["export"]:
         for part, claims in timeline.claims.items():
             version = export["versions"].get(part, [0, 0, 0])

@@ -34,6 +34,7 @@ def parse():
     parser.add_argument("--grid", default="[4,4,3]")
     parser.add_argument("--join-every-s", default="4", help="rare misses need 0.7 or so")
     parser.add_argument("--nat-pct", default="0")
+    parser.add_argument("--relay-rounds", type=int, default=0, help="first kills the likeliest relays this many times")
     parser.add_argument(
         "--all-stale", action="store_true", help="ends beyond what is promised, so the judge must object"
     )
@@ -42,6 +43,9 @@ def parse():
     options = parser.parse_args()
     options.hosts = options.nodes + options.clients + 1
     options.trainers *= bool(options.data)
+    options.length_s = plan.LENGTH_S
+    if options.relay_rounds:
+        options.length_s += options.relay_rounds * plan.RELAY_ROUND_S + plan.REST_S
     return options
 
 
@@ -80,7 +84,7 @@ def check(options, links, nodes, helpers, log):
     found(nodes, options)
 
     def start(index, script, *arguments):
-        common = ["--out", options.out / "record", "--host", f"host{index}", "--seconds", str(plan.LENGTH_S)]
+        common = ["--out", options.out / "record", "--host", f"host{index}", "--seconds", str(options.length_s)]
         environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
         command = [*links.inside(index), sys.executable, HERE / script, *arguments, *common]
         helpers.append(subprocess.Popen(command, env=environment))

@@ -190,6 +190,13 @@ class Planted(unittest.TestCase):
         self.add("export", 201, versions={PART: [0, 2, 5]})
         self.finds("progress: saving didn't resume")
 
+    def test_training_never_resumes(self):
+        for t in (121, 200):
+            last = self.add("status", t, "c", id="C", parts=[], trains=True, tokens=t, troubles=[])
+        self.finds()
+        last["tokens"] = 121
+        self.finds("progress: training didn't resume")
+
     def test_a_swarm_that_stays_silent(self):
         self.roll_call["silent"] = [PART]
         self.add("exit", 60, "c", code=101)

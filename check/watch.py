@@ -33,6 +33,8 @@ def status(hivemesh, folder):
         "leads": [seat["council"] for seat in seats if seat["leads"]],
         "votes": [seat["council"] for seat in seats if seat["votes"]],
         "trains": node["train"] is not None,
+        "tokens": node["train"] and node["train"]["tokens"],
+        "reachability": node.get("reachability"),
         "load": os.getloadavg()[0],
     }
 
