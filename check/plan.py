@@ -106,7 +106,7 @@ class Plan:
             self.log.write("fault", host=f"host{index}", kind="mended")
 
     def relays_vanish(self):
-        """Nodes lodge with their two nearest open peers, and when those die, with the next two. So the pairs take turns."""
+        """Nodes lodge with their two nearest open peers, or failing those the next two. So the pairs take turns."""
         table = self.links.control("links")["hosts"]
         open_nodes = [node for node in self.nodes if not table[node.index]["nat"]]
         nearest = sorted(open_nodes, key=lambda node: table[node.index]["access_ms"])

@@ -42,7 +42,7 @@ a gradient so that it shows in the weights was only reasoned about: Adam and the
 the check has a second form with no trainers, where each change of weights must be paid for by a ticket that was taken.
 
 Every run has 4 clients and a joiner, round trips of 100 to 1,000 ms, and 0.5% loss. The machine's 32 cores were shared with builds
-and other swarms. homelinks delivered at most 60 packets late in a run.
+and other swarms. homelinks delivered at most 157 packets late in a run.
 
 | seed | swarm | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -57,6 +57,9 @@ and other swarms. homelinks delivered at most 60 packets late in a run.
 | 9 | 20, training, 25% behind NAT, dense joins | cd8138e | 66 | 27,178 | 2.61 | 2,211 | 24.6 | **8 late joins** |
 | 10 | 20, training | c5f8941 | 66 | 27,085 | 2.61 | 558 | 24.7 | held |
 | 9 | as seed 9 above | c5f8941 | 50 | 26,913 | 2.61 | 3,470 | 23.7 | held |
+| 11 | 20, training, 25% behind NAT, dense joins | 14c040a | 45 | 26,607 | 2.61 | 3,142 | 24.6 | held |
+| 12 | 20, no trainers | 14c040a | 45 | 27,270 | 2.61 | 535 | 24.7 | held |
+| 13 | 20, training, 40% behind NAT, dense joins, relays killed | 14c040a | 41 | 41,391 | 2.67 | 4,994 | 24.9 | held |
 
 "Held" includes that every promise was put at risk. Seed 5, for one, had 148 saves followed by a new owner, 57 restored weights
 compared with the saved ones, 1,544 gradients sent again (172 across a failover), and 557 sent over 32 versions stale. After the
@@ -78,6 +81,9 @@ blackout, the first answer came 2 to 10 s after the last node had been started.
   53d3266 (lost handshake flights) and eef8244 (cold reads). With them, on the same links, joins to healthy owners went from a p99 of 8.5 s
   and a worst of 16.8 s to 6.1 s and 8.7 s. **That is one run, and other nodes crashed in it**, since victims are chosen by their roles: it
   doesn't prove that the case of a dead relay is mended.
+- **Seed 13 was aimed at that case.** Eight times it killed two of the four open nodes with the shortest links. In seven of those rounds
+  some of the 6 nodes behind NAT then reported fewer than two relays. 416 joins to those 6 began from 5 s before a kill to 10 s after it,
+  and the slowest took 7.0 s. (The percentage is each node's chance: seed 11 drew only 3 nodes behind NAT.)
 
 ### Two rules of the judge that were wrong
 
@@ -94,10 +100,34 @@ one. We cut every list that was read amid the faults of ten real records down to
 of them. Now only a crash is an excuse, and a run is no pass if over 1% of its saved versions need it. The ten records need it for
 at most 0.15%, so their verdicts stand; the cut ones for 62 to 94%.
 
+## On real machines
+
+Nine virtual machines with one core each, 200 ms apart, with 0.5% loss. Seven ran two nodes each, of which one trained. The other two ran 3 clients
+and a joiner. Their network took packets of any size, and had no routers and no cap on its rate.
+
+In order: an owner was killed, and returned 42 s later with an empty disk; an owner and the leader were paused; the leader and an owner returned
+stale; three machines and two clients were cut off for 32 s; one machine lost power for 36 s; all seven lost power at once, and again 55 s
+later; and the founder's machine was destroyed. Two minutes of calm followed. A file that was never synced came back empty from all 15 power cuts, so they
+did bite.
+
+| run | commit | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 14c040a | 30,372 | 2.61 | 1,635 | 25.4 | **training never resumed, and `export` failed** |
+
+No client saw a promise broken. 184 saves were followed by a new owner, 101 restored weights were compared with the saved ones, and the first
+answer came 7 s after each blackout's end. With no export, the judge called it inconclusive.
+
+**Found: the corpus wasn't synced.** After the first blackout, nearly all the pieces of text on the nodes' disks had a length of 0. Every trainer said
+"Fetching text to train on" from then on, the founder too, and `doctor` found nothing wrong. `export` gave up after 122 s with "no member has the
+run's tokenizer", in a run that has none, so the saved model couldn't be taken out. That contradicts the volunteers' guide, which says that pulling
+the plug loses only what wasn't saved. These machines wrote nothing back by themselves in 270 s; with the usual 30 s, it would take a blackout just after the text had spread.
+
+**The judge missed the first half of that**, which showed in `status` by chance. It asked that saving resumes, and the clients' own gradients were enough for that. It now also
+requires that every trainer's count of tokens rises in the last minute. Seeds 1 to 13 and run 1 were judged without that rule; in seeds 11 and 13 all ten trainers'
+logs end with "Training".
+
 ## Not covered
 
-- Several real machines, and so real power loss: a kill leaves the page cache. The pieces were run separately on one machine, with
-  faults given as a file, and no more.
-- The form without trainers was last run within the bounds on seed 4, an early build.
+- Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
 - Overload, hostile members, and `order recover`.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
