@@ -25,10 +25,25 @@ pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        // Windows can't open a directory, and journals names by itself.
-        path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |folder| File::open(folder)?.sync_all())
+        sync_name(path)
     };
     write().map_err(|error| unwritable(path, error))
+}
+
+/// A new file that anyone may read, and that survives a power cut once this returns.
+pub fn create(path: &Path, bytes: &[u8]) -> Result<()> {
+    let write = || {
+        let mut file = File::create(path)?;
+        file.write_all(bytes)?;
+        file.sync_all()?;
+        sync_name(path)
+    };
+    write().map_err(|error| unwritable(path, error))
+}
+
+/// Windows can't open a directory, and journals names by itself.
+fn sync_name(path: &Path) -> io::Result<()> {
+    path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {

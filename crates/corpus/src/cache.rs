@@ -10,7 +10,8 @@ use parking_lot::Mutex;
 use crate::Digest;
 use crate::manifest::FILE_PREFIX;
 
-/// Nothing here is synced: every read is checked against its name, and a bad piece is fetched again.
+/// Every read is checked against its name, and a bad piece is fetched again. A piece counts as held only
+/// once it is synced: after the organiser has gone, these may be the only copies there are.
 pub(crate) struct Cache {
     world: World,
     originals: Option<Arc<dyn Disk>>,
@@ -73,7 +74,11 @@ impl Cache {
 
     /// Whether the piece is now on disk.
     pub async fn write(&self, digest: Digest, piece: Bytes) -> bool {
-        let written = self.world.disk().write(&digest.file_name(), piece).await.is_ok();
+        if self.has_cached(digest) {
+            return true;
+        }
+        let (disk, name) = (self.world.disk(), digest.file_name());
+        let written = disk.write(&name, piece).await.is_ok() && disk.sync(&name).await.is_ok();
         if written {
             self.held.lock().cached.insert(digest);
         } else {

@@ -120,6 +120,26 @@ fn a_corrupt_cache_is_fetched_again() {
     });
 }
 
+#[test]
+fn the_corpus_survives_a_power_cut_everywhere_after_its_founder_has_gone() {
+    hivemesh_testbed::run(4, |bed| async move {
+        let cut = corpus(&bed);
+        let founder = founder(&bed, &cut).await;
+        let volunteer = member(&bed, bed.machine(), Some(&founder.machine), config(&cut, PLENTY)).await;
+        bed.sleep(Duration::from_secs(90)).await;
+        assert_eq!(volunteer.library.status().held, SHARDS + 1);
+        founder.machine.kill();
+        volunteer.machine.power_loss();
+
+        let alone = member(&bed, volunteer.machine, None, config(&cut, PLENTY)).await;
+        for _ in 0..120 {
+            alone.library.draw(&mut bed.rng(), 64, 1024);
+            bed.sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(alone.library.status().in_memory, SHARDS);
+    });
+}
+
 struct Website(BTreeMap<String, Bytes>);
 
 #[async_trait]

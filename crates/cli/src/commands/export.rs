@@ -13,7 +13,7 @@ use indicatif::ProgressBar;
 
 use crate::guest::{self, Target};
 use crate::limits::{EXPORT_BYTES_AT_ONCE, EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
-use crate::tokens::TOKENIZER_FILE;
+use crate::tokens::{TOKENIZER_FILE, Tokenizer};
 use crate::{files, mirror};
 
 #[derive(clap::Args)]
@@ -69,8 +69,8 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
         progress.inc(1);
     }
     progress.finish_and_clear();
-    save_tokenizer(guest, &args.out).await?;
     model_files::save(&args.out, &model, &versions)?;
+    save_tokenizer(guest, &args.out).await?;
 
     let (saved, parts) = (versions.len(), spec.parts());
     if args.json {
@@ -102,8 +102,9 @@ async fn save_tokenizer(guest: &Guest, out: &Path) -> Result<()> {
     let Some(data) = &guest.run.data else { return Ok(()) };
     let mirror = mirror::on_the_web(&data.urls);
     let fetch = hivemesh_corpus::fetch_tokenizer(&guest.net, &guest.dht, Some(&*mirror), data.manifest);
-    let fetched = tokio::time::timeout(TOKENIZER_TIMEOUT, fetch).await;
-    match fetched.ok().context("no member has the run's tokenizer; try later")? {
+    let on_bytes = data.vocab == Tokenizer::Bytes.vocab();
+    let fetched = if on_bytes { Ok(None) } else { tokio::time::timeout(TOKENIZER_TIMEOUT, fetch).await };
+    match fetched.ok().context("the weights are written, but no member has the run's tokenizer; try later")? {
         Some(json) => std::fs::write(&path, json),
         // One from an earlier export would be taken for this model's.
         None if path.exists() => std::fs::remove_file(&path),

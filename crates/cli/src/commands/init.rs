@@ -113,6 +113,10 @@ fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Cut> {
         args.tokenizer.as_deref().map_or(Ok((Tokenizer::Bytes, Vec::new())), Tokenizer::read)?;
     let text = Text::load(data, args.held_out.as_deref())?;
     let vocab = tokenizer.vocab();
+    ensure!(
+        json.is_empty() || vocab != Tokenizer::Bytes.vocab(),
+        "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
+    );
     let token_bytes = [1, 2].into_iter().find(|bytes| vocab <= 1 << (8 * bytes)).unwrap_or(4);
     let mut tokens = Vec::new();
     tokenizer.encode_into(&text.train, |token| tokens.extend(&token.to_le_bytes()[..token_bytes]))?;
@@ -137,17 +141,14 @@ fn write(
     corpus: Option<Cut>,
 ) -> Result<()> {
     let make = |folder: &Path| fs::create_dir_all(folder).map_err(|error| files::unwritable(folder, error));
-    let public = |path: PathBuf, bytes: &[u8]| {
-        fs::write(&path, bytes).map_err(|error| files::unwritable(&path, error))
-    };
     make(dir)?;
     if let Some(corpus) = corpus {
         make(&dir.join(CORPUS))?;
         for (digest, piece) in corpus.files {
-            public(dir.join(CORPUS).join(digest.file_name()), &piece)?;
+            files::create(&dir.join(CORPUS).join(digest.file_name()), &piece)?;
         }
     }
-    public(dir.join(RUN_FILE), run_text.as_bytes())?;
+    files::create(&dir.join(RUN_FILE), run_text.as_bytes())?;
     files::replace(&dir.join(INVITE), format!("{invite}\n").as_bytes())?;
     files::write_json(&dir.join(KEY), &KeyFile::new(organiser))
 }
