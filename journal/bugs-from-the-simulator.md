@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
 The first 64 seeds ran minutes after the whole node first worked, and 10 failed. None lost a save, showed a version falling or applied a gradient twice, and no
-later seed has. Every failure was of availability, in a place where each crate was doing just what it was meant to do.
+later seed has, though one (4569, below) broke the first promise's wording. The rest were failures of availability, each in a place where each crate was doing just what it was meant to do.
 
 ## A running owner stopped answering when its council had no leader
 
@@ -97,3 +97,37 @@ two joins missed by 0.2 s and 0.1 s. The client's fix for seed 1893 had only sho
 The contract excuses a miss while any fault acts on the owner. Our checker had been stricter, and let no clock fault count. It now excuses a clock that jumps during the join, and still not one that is steadily wrong. That is a
 check loosened after it failed, though not beyond the contract. A second reader agrees: it excuses only a jump on the owner, the bootstrap node or the probe, and so not
 [one on a record's keepers](finding-experts.md#what-went-wrong).
+
+## A caretaker served a part that it had never been confirmed in
+
+*Seed 4569.* A node was paused as it started a part. The council gave the part to another, which saved it, and then lost its majority. The sleeper woke, finished starting, found no leader, and answered a newcomer as a caretaker. Nothing
+saved was lost, but an owner had begun after a save without descending from it, which the first promise forbids. The caretaker had opened this hole. A part whose start may have spanned a sleep is now served only once a leader has answered the node again. Our first fix
+asked that of every part, and seed 55, kept from the first bug, failed at once.
+
+## Still open
+
+None gives a wrong answer, but the two joins break the fifth promise. They are not among the tests, because all three still fail.
+
+*Seed 4295.* Three of nine nodes were paused, and with nobody to replace them the council shrank to six. One of the six died for good, and 11 s later everything lost power. A council of six needs all six to start after a blackout, so it
+waits for the organiser's key, though eight nodes are running. That is the design's rule, but a council that didn't shrink would have survived. Small swarms are the ones exposed.
+
+*Seed 1411.* Most of the ten nodes had just woken from two overlapping pauses, and a part changed owner twice in 4 s while a newcomer was calling it. The join missed its 10 s.
+
+*Seed 1723.* In a swarm with routers, soon after two nodes had left and the part had changed owner, a newcomer's first three calls timed out, and it was answered at 10.4 s. We haven't found out why.
+
+## The tally
+
+Any change to the node reshuffles every seed, so a batch that passes once says less than the rate over all batches, which is about one failure in a thousand.
+
+| code | seeds | failed |
+| --- | --- | --- |
+| the first whole node | 0 to 63 | 10 |
+| c5f8941 | 0 to 1,999 | 8 |
+| d772998 | 0 to 1,999 | 2: 209, 1513 |
+| dbfedce | 0 to 1,999 | 0 |
+| dbfedce | 2,000 to 3,999, new | 1: 3056 |
+| 14c040a | part of 0 to 1,999, stopped early | 2: 288, 1388 |
+| bc828e8 | 4,000 to 5,999, new | 2: 4295, 4569 |
+| bc828e8 | 0 to 1,999 | 2: 1411, 1723 |
+
+The fix for seed 4569 came after the last batch, and has been through the tests only. The batches of d772998 and dbfedce were built from those changes before a rebase, so not from exactly those commits.

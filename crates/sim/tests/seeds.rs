@@ -64,3 +64,8 @@ fn a_newcomer_reaches_an_owner_whose_relay_sleeps() {
 fn an_idle_council_remembers_its_last_change_of_roster_through_a_blackout() {
     pass([3056]);
 }
+
+#[test]
+fn an_owner_that_slept_through_its_own_start_never_serves() {
+    pass([4569]);
+}

@@ -29,6 +29,12 @@ impl Lease {
         self.granted = self.granted.max(Some(reported));
     }
 
+    /// For a part that this node may have slept through starting, and that may have gone to another meanwhile.
+    /// A caretaker serves it only if it was running when a leader last answered a report.
+    pub fn covers(&self, began: Instant) -> bool {
+        self.granted >= Some(began) || self.caretaking < Some(began)
+    }
+
     pub fn until(&mut self, circumstances: &Circumstances) -> Option<Instant> {
         let &Circumstances { now, in_touch_since, polled, answered, alone } = circumstances;
         let is_within = |then: Option<Instant>, limit| then.is_some_and(|then| now < then + limit);

@@ -28,6 +28,9 @@ pub(super) struct Owned {
     pub unsaved_since: Option<Instant>,
     /// Its turn to be saved has come.
     pub is_due: bool,
+    /// When this node was told to start it, and when it had.
+    given: Instant,
+    began: Option<Instant>,
     leased_until: Option<Instant>,
 }
 
@@ -43,7 +46,12 @@ pub(super) enum Phase {
 }
 
 impl Owned {
-    fn starting(Version { generation, epoch, .. }: Version, task: Task, start: hivemesh_world::Task) -> Self {
+    fn starting(
+        Version { generation, epoch, .. }: Version,
+        task: Task,
+        start: hivemesh_world::Task,
+        given: Instant,
+    ) -> Self {
         let phase = Phase::Starting { _task: start };
         Self {
             generation,
@@ -55,6 +63,8 @@ impl Owned {
             serial: 0,
             unsaved_since: None,
             is_due: false,
+            given,
+            began: None,
             leased_until: None,
         }
     }
@@ -95,6 +105,7 @@ impl Member {
                         version,
                         task,
                         self.world().spawn_owned(self.clone().start(part, version, deed)),
+                        self.world().now(),
                     ),
                 );
             }
@@ -136,7 +147,9 @@ impl Member {
             return tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");
         }
         self.tenant.entitle(part, deed);
-        self.with_owned(part, epoch, |owned| (owned.saved, owned.phase) = (saved, Phase::Running));
+        self.with_owned(part, epoch, |owned| {
+            (owned.saved, owned.phase, owned.began) = (saved, Phase::Running, Some(self.world().now()));
+        });
         self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
     }
 
@@ -152,7 +165,9 @@ impl Member {
         let lease =
             state.lease.until(&Circumstances { now, in_touch_since, polled: state.polled, answered, alone });
         for (&part, owned) in state.parts.iter_mut().filter(|(_, owned)| owned.is_running()) {
-            let until = lease.filter(|_| owned.generation == generation);
+            let covered = in_touch_since.is_some_and(|since| since <= owned.given)
+                || owned.began.is_some_and(|began| state.lease.covers(began));
+            let until = lease.filter(|_| covered && owned.generation == generation);
             if until != std::mem::replace(&mut owned.leased_until, until) {
                 self.tenant.lease(part, until.unwrap_or(now));
             }
