@@ -16,6 +16,10 @@ pub const DEAD_RECORD_S: f64 = 30.0;
 /// A stale disk is a copy from this long before the crash.
 pub const STALE_DISK_AGE_S: f64 = 60.0;
 
+/// How far the streamed record of a machine may have been behind when the machine was lost, and how long
+/// the machine may have outlived it. New files are found twice a second; the rest is a guess for a busy machine.
+pub const RECORD_LAG_S: f64 = 10.0;
+
 /// Every trainer calls every trunk shard, which at 1,000 trainers would be gigabytes of history.
 /// Beyond this many such pairs, only a seeded share of the shards has a full history. An estimate.
 pub const TRUNK_PAIRS_RECORDED_MAX: usize = 8192;

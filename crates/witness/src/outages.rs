@@ -1,9 +1,10 @@
 //! What was done to each node, and when: the `fault` lines as stretches of time.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use crate::Fault;
-use crate::limits::STALE_DISK_AGE_S;
+use crate::limits::{RECORD_LAG_S, STALE_DISK_AGE_S};
 
 #[derive(Clone, Debug)]
 pub struct Outage {
@@ -70,16 +71,25 @@ impl Outages {
         self.during(node, t, t).any(|outage| outage.is(Fault::Down) && outage.until > t)
     }
 
+    /// If the node's machine was lost: the stretch of time for which its lines may be missing.
+    pub fn unrecorded(&self, node: &str) -> Option<RangeInclusive<f64>> {
+        let lost = self.of(node).iter().find(|outage| outage.is(Fault::RecordLost))?;
+        Some(lost.from - RECORD_LAG_S..=lost.from + RECORD_LAG_S)
+    }
+
     /// Whether a file that `node` synced at `stored_t` had been taken from it by `t`.
     pub fn lost_file(&self, node: &str, stored_t: f64, t: f64) -> bool {
         let crashed_before = |t| {
             let crashes = self.of(node).iter().filter(|outage| outage.is(Fault::Down) && outage.from <= t);
             crashes.map(|crash| crash.from).next_back().unwrap_or(t)
         };
-        self.during(node, stored_t, t).any(|outage| {
-            outage.is(Fault::DiskLost)
-                || outage.is(Fault::DiskCorrupt)
-                || outage.is(Fault::DiskStale) && stored_t >= crashed_before(outage.from) - STALE_DISK_AGE_S
-        })
+        let machine_lost = |outage: &Outage| outage.is(Fault::RecordLost) && outage.from <= t;
+        self.of(node).iter().any(machine_lost)
+            || self.during(node, stored_t, t).any(|outage| {
+                outage.is(Fault::DiskLost)
+                    || outage.is(Fault::DiskCorrupt)
+                    || outage.is(Fault::DiskStale)
+                        && stored_t >= crashed_before(outage.from) - STALE_DISK_AGE_S
+            })
     }
 }

@@ -23,6 +23,8 @@ pub fn check(facts: &Facts, name: &str, part: &Part, tally: &mut Tally) {
     }
     for ask in unanswered.into_values().flatten() {
         let lost = || format!("{:?} call {} never returned", ask.call.1, facts.text(ask.call.0));
-        tally.judge(ask.t, name, (!excused(ask.node, ask.t)).then(lost));
+        let gap = facts.outages.unrecorded(facts.text(ask.node));
+        let unrecorded = gap.is_some_and(|gap| ask.t + CALL_DEADLINE_S >= *gap.start());
+        tally.judge(ask.t, name, (!unrecorded && !excused(ask.node, ask.t)).then(lost));
     }
 }

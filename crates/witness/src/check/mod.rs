@@ -70,7 +70,7 @@ fn judge_in_groups(volumes: &[Volume], count: u64, threads: usize) -> Result<Ver
 fn judge_facts(facts: &Facts) -> Verdict {
     let mut verdict = Verdict::default();
     for (name, part) in &facts.parts {
-        let ancestry = Ancestry::of(part);
+        let ancestry = Ancestry::of(facts, part);
         saved::check(facts, name, part, &ancestry, &mut verdict);
         versions::check(facts, name, part, &mut verdict.promises.versions);
         deadline::check(facts, name, part, &mut verdict.promises.deadline);

@@ -49,7 +49,19 @@ pub fn check(facts: &Facts, name: &str, part: &Part, ancestry: &Ancestry, verdic
 
 fn unsynced(facts: &Facts, part: &Part, save: &Saved, first_report: bool) -> Option<String> {
     let stored = part.stored.get(&(save.version, save.weights)).into_iter().flatten();
-    let synced: BTreeSet<Name> = stored.filter(|(_, t)| *t <= save.t).map(|(node, _)| *node).collect();
+    let mut synced: BTreeSet<Name> =
+        stored.clone().filter(|(_, t)| *t <= save.t).map(|(node, _)| *node).collect();
+    // A holder whose machine was lost gets the benefit of the doubt, if it could have synced the version
+    // just then: the version existed by the end of that gap, and this report came after its start.
+    let births = || part.steps.iter().chain(&part.owns).filter(|birth| birth.version == save.version);
+    let in_doubt = |&&holder: &&Name| {
+        facts.outages.unrecorded(facts.text(holder)).is_some_and(|gap| {
+            save.t >= *gap.start()
+                && births().all(|birth| birth.t <= *gap.end())
+                && stored.clone().all(|(node, _)| *node != holder)
+        })
+    };
+    synced.extend(save.holders.iter().filter(in_doubt));
     let named = save.holders.iter().collect::<BTreeSet<_>>().len();
     let version = save.version;
     if synced.len() < COPIES_MIN {

@@ -179,6 +179,37 @@ fn a_stale_disk_excuses_only_what_it_could_have_lost() {
 }
 
 #[test]
+fn a_lost_machine_excuses_only_lines_that_it_could_have_taken_with_it() {
+    let lose = |history: History, node, t| history.fault(t, &[node], "down").fault(t, &[node], "record_lost");
+    let unproven =
+        History::trained().stored(31.0, &["a", "b"], (1, 30)).saved(32.0, &["a", "b", "c"], (1, 30));
+    lose(unproven.clone(), "c", 31.5).holds();
+    unproven.clone().fault(31.5, &["c"], "down").breaks("saved");
+    lose(unproven.clone(), "z", 31.5).breaks("saved");
+    lose(unproven.clone(), "c", 43.0).breaks("saved");
+    lose(unproven.clone(), "c", 19.0).breaks("saved");
+    lose(unproven.stored(33.0, &["c"], (1, 30)), "c", 34.0).breaks("saved");
+
+    lose(History::trained().ask(20.0, "x"), "p", 25.0).holds();
+    lose(History::trained().ask(20.0, "x"), "p", 34.0).breaks("deadline");
+}
+
+#[test]
+fn an_owner_may_descend_through_steps_that_a_lost_machine_never_streamed() {
+    let holders = ["b", "c", "d"];
+    // The record has the owner's steps up to 40, and nothing at all of epoch 2's owner.
+    for (unseen, lost) in [((1, 43), "a"), ((2, 12), "z")] {
+        let saved = History::saved_once().stored(44.0, &holders, unseen).saved(45.0, &holders, unseen);
+        let heir = |history: History| history.own(60.0, "b", Some(unseen), (3, unseen.1));
+        heir(saved.clone()).breaks("saved");
+        heir(saved.clone().fault(20.0, &[lost], "record_lost")).breaks("saved");
+        let saved = saved.fault(43.0, &[lost], "record_lost");
+        heir(saved.clone()).holds();
+        saved.own(60.0, "b", Some((1, 10)), (3, 10)).breaks("saved");
+    }
+}
+
+#[test]
 fn versions_never_fall_in_the_order_in_which_one_clients_calls_return() {
     let first = History::trained().call(20.0, 22.0, "x", (1, 21));
     first.clone().call(20.5, 21.0, "y", (1, 20)).holds();

@@ -23,6 +23,8 @@ pub enum Fault {
     DiskCorrupt,
     /// Written beside `Down`.
     PowerLoss,
+    /// The node's machine is gone, and with it any lines that had not yet been streamed.
+    RecordLost,
 }
 
 impl Fault {
@@ -36,6 +38,7 @@ impl Fault {
             Self::DiskStale => "disk_stale",
             Self::DiskCorrupt => "disk_corrupt",
             Self::PowerLoss => "power_loss",
+            Self::RecordLost => "record_lost",
         }
     }
 }
@@ -75,7 +78,9 @@ impl Log {
     /// The node's machine, whose own log ends at the run's time `t`, has turned out to be gone.
     pub fn lost(&self, node: PeerId, t: f64) {
         let t = t + self.pen.lock().zero_s().unwrap_or_default();
-        [Fault::Down, Fault::DiskLost].iter().for_each(|fault| self.write_fault(node, fault.name(), t, None));
+        [Fault::Down, Fault::DiskLost, Fault::RecordLost]
+            .iter()
+            .for_each(|fault| self.write_fault(node, fault.name(), t, None));
     }
 
     fn write_fault(&self, node: PeerId, kind: &str, t: f64, until: Option<f64>) {
