@@ -104,16 +104,17 @@ check loosened after it failed, though not beyond the contract. A second reader 
 saved was lost, but an owner had begun after a save without descending from it, which the first promise forbids. The caretaker had opened this hole. A part whose start may have spanned a sleep is now served only once a leader has answered the node again. Our first fix
 asked that of every part, and seed 55, kept from the first bug, failed at once.
 
+## Calls wasted on dead predecessors
+
+*Seeds 1411 and 1723.* So that an impostor can't hide an owner by stalling, a client that has had no answer from the newest claimant tries a rival. But a rival's claim is nearly always the record of an earlier owner. In 1723 the first, cold
+call timed out, and the next two spent 2.6 s each on nodes that had left. A rival now gets a handshake in the background, and a call only once it has answered that.
+
 ## Still open
 
-None gives a wrong answer, but the two joins break the fifth promise. They are not among the tests, because all three still fail.
+This one gives no wrong answer. It isn't among the tests, because it still fails.
 
 *Seed 4295.* Three of nine nodes were paused, and with nobody to replace them the council shrank to six. One of the six died for good, and 11 s later everything lost power. A council of six needs all six to start after a blackout, so it
 waits for the organiser's key, though eight nodes are running. That is the design's rule, but a council that didn't shrink would have survived. Small swarms are the ones exposed.
-
-*Seed 1411.* Most of the ten nodes had just woken from two overlapping pauses, and a part changed owner twice in 4 s while a newcomer was calling it. The join missed its 10 s.
-
-*Seed 1723.* In a swarm with routers, soon after two nodes had left and the part had changed owner, a newcomer's first three calls timed out, and it was answered at 10.4 s. We haven't found out why.
 
 ## The tally
 

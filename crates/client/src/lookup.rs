@@ -54,7 +54,11 @@ impl Client {
     /// The claim to try first, and the proven owner's.
     fn choose(&self, part: PartId, claims: &[Claim]) -> (Option<Claim>, Option<Claim>) {
         let (knowledge, now) = (self.0.knowledge.lock(), self.world().now());
-        let is_silent = |host| self.net().is_silent(host);
+        // A rival's claim is most often a dead predecessor's, so it gets a handshake before it gets a call.
+        let is_silent = |rival| {
+            self.net().warm(rival);
+            self.net().is_silent(rival) || !self.net().is_connected(rival)
+        };
         (knowledge.likeliest(part, claims, now, is_silent), knowledge.proven_among(part, claims, now))
     }
 

@@ -69,3 +69,8 @@ fn an_idle_council_remembers_its_last_change_of_roster_through_a_blackout() {
 fn an_owner_that_slept_through_its_own_start_never_serves() {
     pass([4569]);
 }
+
+#[test]
+fn a_newcomer_wastes_no_call_on_an_earlier_owner() {
+    pass([1411, 1723]);
+}
