@@ -62,7 +62,7 @@ together hold it many times over, but nothing guarantees it. Such a run should l
 ## A cache that was not a cache
 
 Pieces were at first never synced, since a bad one is noticed and fetched again. That holds only while somebody has a good one.
-The outside check cut the power to all of nine machines at once: every copy came back empty, the organiser's too, training never
+The outside check cut the power to all seven of a swarm's machines at once: most copies came back empty, no node had the manifest, training never
 resumed, and `export` refused to write the saved model for want of a manifest. The five promises held throughout, so neither the
 simulator nor the lab, which hand each node its text, could have seen it. Now `init` syncs what it writes, a piece counts as held
 only once it is synced, and `export` writes the weights first and needs no manifest for a model of bytes.

@@ -113,11 +113,12 @@ did bite.
 | run | commit | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 14c040a | 30,372 | 2.61 | 1,635 | 25.4 | **training never resumed, and `export` failed** |
+| 2 | c2b9fca | 29,988 | 2.65 | 1,702 | 25.3 | held |
 
-No client saw a promise broken. 184 saves were followed by a new owner, 101 restored weights were compared with the saved ones, and the first
+In run 1 no client saw a promise broken. 184 saves were followed by a new owner, 101 restored weights were compared with the saved ones, and the first
 answer came 7 s after each blackout's end. With no export, the judge called it inconclusive.
 
-**Found: the corpus wasn't synced.** After the first blackout, nearly all the pieces of text on the nodes' disks had a length of 0. Every trainer said
+**Found: the corpus wasn't synced.** After the first blackout, most of the pieces of text on the nodes' disks had a length of 0. Every trainer said
 "Fetching text to train on" from then on, the founder too, and `doctor` found nothing wrong. `export` gave up after 122 s with "no member has the
 run's tokenizer", in a run that has none, so the saved model couldn't be taken out. That contradicts the volunteers' guide, which says that pulling
 the plug loses only what wasn't saved. These machines wrote nothing back by themselves in 270 s; with the usual 30 s, it would take a blackout just after the text had spread.
@@ -126,8 +127,14 @@ the plug loses only what wasn't saved. These machines wrote nothing back by them
 requires that every trainer's count of tokens rises in the last minute. Seeds 1 to 13 and run 1 were judged without that rule; in seeds 11 and 13 all ten trainers'
 logs end with "Training".
 
+**After [the fix](corpus-sharing.md#a-cache-that-was-not-a-cache)**, the new `export` took all 77 parts out of run 1's damaged swarm in 2 s, none older than a save
+that a client had seen. Run 2 had the same faults on the eight machines that were left, so 12 nodes, and its partition split them evenly. It was judged with the new rule.
+Training resumed on every machine, and the export scored 2.05 bits per byte. A swarm that has lost its text for some other reason was not tried on that build: whether `status` and
+`doctor` would now say so is unknown.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
+- Later commits. The runs with home links are of 14c040a, and the last on real machines is of c2b9fca.
 - Overload, hostile members, and `order recover`.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
