@@ -62,6 +62,8 @@ pub struct Host {
     /// Raised when the parts to announce may have changed.
     changed: Notify,
     admission: Mutex<Admission>,
+    /// How much of an even share of the rows this host wants, up to 1.
+    appetite: Mutex<f32>,
     processor: Processor,
     expert_tickets: Mutex<Tickets>,
     shard_tickets: Mutex<Tickets>,
@@ -93,6 +95,7 @@ impl Host {
             parting: Mutex::default(),
             changed: Notify::new(),
             admission: Mutex::default(),
+            appetite: Mutex::new(1.0),
             processor: Processor::new(world.clone()),
             expert_tickets: Mutex::new(Tickets::new(expert_tickets)),
             shard_tickets: Mutex::new(Tickets::new(shard_tickets)),
@@ -154,6 +157,17 @@ impl Host {
         }
     }
 
+    /// A host that is short of link or processor asks for less than an even share. Pressure alone comes
+    /// too late: saves and the trunk starve before any call is refused.
+    fn weigh_appetite(&self) -> f32 {
+        let parts = self.parts.lock();
+        let experts = parts.range(..PartId(self.spec.experts()));
+        let answering: f64 = experts.map(|(_, held)| held.part.bytes_per_s()).sum();
+        let link = self.net.uplink_bytes_per_s().min(self.net.downlink_bytes_per_s()) as f64;
+        let for_link = (EXPERTS_LINK_SHARE * link / answering).min(1.0);
+        for_link as f32 * (1.0 - PRESSURE_RELIEF * self.admission.lock().pressure() as f32)
+    }
+
     async fn keep_up(self: Arc<Self>) {
         let kept = 0.5f64.powf(UPKEEP_INTERVAL.div_duration_f64(USAGE_HALF_LIFE));
         loop {
@@ -169,6 +183,7 @@ impl Host {
             for held in self.parts.lock().values() {
                 held.part.summary.lock().recent_bytes *= kept;
             }
+            *self.appetite.lock() = self.weigh_appetite();
         }
     }
 }

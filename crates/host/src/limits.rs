@@ -53,6 +53,8 @@ pub const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
 
 /// A host that is refusing work wants this much less of it. Short of 1, so that its experts still learn.
 pub const PRESSURE_RELIEF: f32 = 0.8;
+/// Beyond this share of its link, a host asks for fewer rows. `tiny` takes a tenth of the slowest.
+pub const EXPERTS_LINK_SHARE: f64 = 0.17;
 /// Above what one trainer can send one expert between two messages.
 pub const FAIR_ROWS_MAX: f32 = 16_384.0;
 

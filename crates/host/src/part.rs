@@ -103,6 +103,11 @@ impl Part {
         self.summary.lock().lease.is_some_and(|until| now < until)
     }
 
+    /// Of its answers, lately.
+    pub fn bytes_per_s(&self) -> f64 {
+        self.summary.lock().recent_bytes * std::f64::consts::LN_2 / USAGE_HALF_LIFE.as_secs_f64()
+    }
+
     /// Applies the pending gradients, and lets the bias follow the load.
     pub fn step(&self, state: &mut State, world: &World, schedule: Schedule) {
         let elapsed = world.since(state.stepped_at);

@@ -11,7 +11,7 @@ use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
 
 use crate::admission::Forecast;
-use crate::limits::{FAIR_ROWS_MAX, PRESSURE_RELIEF};
+use crate::limits::FAIR_ROWS_MAX;
 use crate::part::Part;
 use crate::processor::Booking;
 use crate::tickets::{Kept, Tickets};
@@ -172,9 +172,7 @@ impl Host {
         if !(message.fair_rows > 0.0 && message.fair_rows.is_finite()) {
             return;
         }
-        // A host that is short of link or processor asks for less than an even share.
-        let wanted = message.fair_rows.min(FAIR_ROWS_MAX)
-            * (1.0 - PRESSURE_RELIEF * self.admission.lock().pressure() as f32);
+        let wanted = message.fair_rows.min(FAIR_ROWS_MAX) * *self.appetite.lock();
         for (_, Tenancy { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
             part.summary.lock().fair_rows += wanted;
             part.work.notify_one();

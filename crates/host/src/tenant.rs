@@ -11,7 +11,6 @@ use hivemesh_world::history::Event;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::limits::PARTING;
-use crate::limits::USAGE_HALF_LIFE;
 use crate::part::{Part, State};
 use crate::{Host, Tenancy};
 
@@ -102,8 +101,7 @@ impl Tenant for Host {
     }
 
     fn load(&self, id: PartId) -> f32 {
-        let recent_bytes = self.held(id).map_or(0.0, |part| part.summary.lock().recent_bytes);
-        let bytes_per_s = recent_bytes * std::f64::consts::LN_2 / USAGE_HALF_LIFE.as_secs_f64();
+        let bytes_per_s = self.held(id).map_or(0.0, |part| part.bytes_per_s());
         (bytes_per_s / self.net.uplink_bytes_per_s() as f64) as f32
     }
 }
