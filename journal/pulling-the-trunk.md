@@ -33,7 +33,9 @@ serve as much as trainers pull and may have the slowest link themselves.
 
 Pushes were at first sent once and forgotten. In `full-size` 4% of calls timed out, each lost push
 doubled a gap, and the median trainer's worst gap was 120 s against a limit of 60. Large pushes are
-now resent, which the ticket makes safe. The figures are in [docs/performance.md](../docs/performance.md).
+now resent, which the ticket makes safe. That was not enough for the whole `loom`: one step completes dozens of shards, all were
+pushed at once, 22% of all calls were turned away by the trainers' own links, and some shards never got through in 720 s. With 7
+pushes in flight at most, it was 0.2%. The limit of 60 s is still missed: the figures are in [docs/performance.md](../docs/performance.md).
 
 ## A bug on the way
 

@@ -37,23 +37,34 @@ The first run of `thousand` was void. Each trainer sent 2,000 messages of about 
 the machine spent 93% of its time on the nodes' network threads, with no hot spot: the cost is per
 message. Since trainers are staggered, what matters to a part is the tokens it gets each second and
 how old each gradient is, and not how much of the time any one trainer is busy. So a step now grows
-until its messages hold 12 rows, and steps are spaced to 200 messages a second.
+until its messages hold enough rows, at first 12, and steps are spaced to 200 messages a second.
 
 | `thousand`, 80 s, one run each | useful tokens/s | step p50, p99 (s) | packets over 100 ms late | time to 2.75 |
 | --- | --- | --- | --- | --- |
 | about 512 tokens, back to back | 9,200 | 4.25, 9.75 | 24.7%, void | 67 s |
-| **1,472 tokens every 10 s** | 14,100 | 2.62, 3.62 | 0.22% | 60 s |
+| 1,472 tokens every 10 s | 14,100 | 2.62, 3.62 | 0.22% | 60 s |
 
 Both shared the machine with compilers, and the first had a crash of 100 nodes, so only the large
 differences mean anything.
 
-The price: the 200 is fixed. A trainer among 1,000 hosts makes about 145 tokens/s however much
-processor it has, against about 350 among 64. Raising the rate until timers run late would adapt, but
-it seeks out the edge of overload, where deadlines are missed. It was not built.
+With every node training, on 25 to 33 machines, 12 rows a message gave 141 tokens/s a node: 44% of what 50 nodes make, against a
+target of 80%. We expected more rows to cost processor in proportion. They didn't, since the messages still dominate:
+
+| rows a message, tokens a step | tokens/s a node | cores a node | step p50 (s) | loss at 20 s, 40 s |
+| --- | --- | --- | --- | --- |
+| 12; 1,472 (`c5f8941`; its scoring machine fell behind, so the run is void) | 141 | 0.10 | 2.50 | 2.90, 2.41 |
+| **24; 2,944** | 267 | 0.12 | 3.00 | 3.15, 2.49 |
+
+The longer step costs a little in the first 40 s, and both reach 2.75 at the same sample. On one machine, where trainers are fewer
+and tokens scarcer, it took the time to 2.75 from 60 s to 40.
+
+The 200 messages a second are fixed, so a trainer among 1,000 hosts makes about 290 tokens/s however much processor it has. Raising
+the rate until timers run late would adapt, but it seeks out the edge of overload, where deadlines are missed. It was not built.
 
 ## Uplinks: several steps in flight
 
 One sequence of `loom` is already too large to be free, and one step at a time would leave the link
 idle while the trainer computes or waits. So up to 3 steps overlap, spaced to fill 30% of the link.
-The rest is for hosting, the trunk and saves. The share falls when a quarter of a round's rows fail,
-and no step starts while the link is 200 ms behind.
+The rest is for hosting, the trunk and saves. The share falls when a fifth of a step's rows fail,
+and no step starts while the link is 200 ms behind. At first a step was judged by its worst round. With the 8 rounds of the whole
+`loom` one of them nearly always looked bad.
