@@ -111,14 +111,20 @@ call timed out, and the next two spent 2.6 s each on nodes that had left. A riva
 
 ## Still open
 
-This one gives no wrong answer. It isn't among the tests, because it still fails.
+None of these loses a save or gives a wrong answer. They aren't among the tests, because they still fail.
 
 *Seed 4295.* Three of nine nodes were paused, and with nobody to replace them the council shrank to six. One of the six died for good, and 11 s later everything lost power. A council of six needs all six to start after a blackout, so it
 waits for the organiser's key, though eight nodes are running. That is the design's rule, but a council that didn't shrink would have survived. Small swarms are the ones exposed.
 
+The last batch of new seeds found six more, which have not been diagnosed. This is only what they print:
+
+- *6160 and 7030:* a council that had shrunk to six and to five voters, one of them gone for good, has no leader after healing. They look like 4295.
+- *6453, 6881 and 7512:* joins that missed their 10 s with no excuse, which breaks the fifth promise.
+- *7451:* a newcomer never got into a healthy swarm.
+
 ## The tally
 
-Any change to the node reshuffles every seed, so a batch that passes once says less than the rate over all batches, which is about one failure in a thousand.
+Any change to the node reshuffles every seed, so a batch that passes once says less than the rate over all batches, which since the first fixes has been between one and six failures in each 2,000 new seeds.
 
 | code | seeds | failed |
 | --- | --- | --- |
@@ -130,5 +136,7 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | 14c040a | part of 0 to 1,999, stopped early | 2: 288, 1388 |
 | bc828e8 | 4,000 to 5,999, new | 2: 4295, 4569 |
 | bc828e8 | 0 to 1,999 | 2: 1411, 1723 |
+| 294c1f5 | 0 to 1,999 | 0 |
+| 294c1f5 | 6,000 to 7,999, new | 6: 6160, 6453, 6881, 7030, 7451, 7512 |
 
-The fix for seed 4569 came after the last batch, and has been through the tests only. The batches of d772998 and dbfedce were built from those changes before a rebase, so not from exactly those commits.
+The batches of d772998 and dbfedce were built from those changes before a rebase, so not from exactly those commits.
