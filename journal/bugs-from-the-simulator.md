@@ -120,7 +120,7 @@ The last batch of new seeds found six more, which have not been diagnosed. This 
 
 - *6160 and 7030:* a council that had shrunk to six and to five voters, one of them gone for good, has no leader after healing. They look like 4295.
 - *6453, 6881 and 7512:* joins that missed their 10 s with no excuse, which breaks the fifth promise.
-- *7451:* a newcomer never got into a healthy swarm.
+- *7451:* a newcomer never got into a healthy swarm. It started while every node was without power, so we suspect that the invite it was dealt had no address in it.
 
 ## The tally
 
