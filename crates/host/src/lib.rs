@@ -164,7 +164,7 @@ impl Host {
         let experts = parts.range(..PartId(self.spec.experts()));
         let answering: f64 = experts.map(|(_, held)| held.part.bytes_per_s()).sum();
         let link = self.net.uplink_bytes_per_s().min(self.net.downlink_bytes_per_s()) as f64;
-        let for_link = (EXPERTS_LINK_SHARE * link / answering).min(1.0);
+        let for_link = (EXPERTS_LINK_SHARE * link / answering.max(1.0)).min(1.0);
         for_link as f32 * (1.0 - PRESSURE_RELIEF * self.admission.lock().pressure() as f32)
     }
 

@@ -74,3 +74,8 @@ fn an_owner_that_slept_through_its_own_start_never_serves() {
 fn a_newcomer_wastes_no_call_on_an_earlier_owner() {
     pass([1411, 1723]);
 }
+
+#[test]
+fn an_expert_that_comes_to_an_empty_host_still_steps() {
+    pass([8399, 8649, 8799, 8849, 8949]);
+}
