@@ -138,5 +138,10 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | bc828e8 | 0 to 1,999 | 2: 1411, 1723 |
 | 294c1f5 | 0 to 1,999 | 0 |
 | 294c1f5 | 6,000 to 7,999, new | 6: 6160, 6453, 6881, 7030, 7451, 7512 |
+| 1cb8aee | 8,000 to 8,999, new | 5: 8399, 8649, 8799, 8849, 8949 |
+
+Those five had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
+is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.
+They pass now and are kept as tests; no new batch has been run since.
 
 The batches of d772998 and dbfedce were built from those changes before a rebase, so not from exactly those commits.

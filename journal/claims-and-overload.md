@@ -44,3 +44,6 @@ yardstick together, and probes, which say nothing, don't move the bias.
 
 In `full-size` this worked against us: the bias kept every expert at an even share, so it cancelled
 the penalty by which slow hosts shed load. A host under pressure now scales down what it calls fair.
+That came too late, because saves and the trunk starve on a slow link before any call is refused. So a host also asks for less once
+its experts' answers take 17% of its link. In whole runs of `full-size`, on different seeds, timeouts fell from 5.0% to 2.2% and the
+worst gap in the trunk's exchange from 296 s to 126 s. The unsaved age did not improve (125 s, then 137).
