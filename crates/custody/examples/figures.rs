@@ -1,7 +1,8 @@
 //! Measures custody alone, on virtual time and home links: `cargo run -p hivemesh-custody --example figures -- WHAT`.
 //!
-//! `swarm NODES PARTS` forms a swarm and counts its bytes. `failover`, `election` and `blackout` each
-//! time one fault over many seeds.
+//! `swarm NODES PARTS` forms a swarm and counts its bytes. `failover`, `election`, `replacement` and
+//! `blackout` each time one fault over many seeds. `exodus GAP_S` and `siege GAP_S` count the seeds in which a
+//! council outlives a run of deaths.
 #![allow(clippy::unwrap_used, dead_code, reason = "it borrows the stories' swarm")]
 
 #[path = "../tests/stories/referee.rs"]
@@ -13,9 +14,11 @@ mod tenant;
 
 use hivemesh_testbed::{Testbed, run};
 use rand::Rng as _;
+use rand::seq::IndexedRandom;
 use swarm::Swarm;
 
 const SEEDS: u64 = 60;
+const FOUNDERS: usize = 12;
 
 fn main() {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
@@ -29,6 +32,27 @@ fn main() {
             swarm.kill(&swarm.voters()[..1]);
             swarm.until("there is a leader", 90, |swarm| !swarm.leaders().is_empty()).await.as_secs_f64()
         }),
+        ["replacement"] => over_seeds("voter's crash to a whole council", async |swarm| {
+            swarm.kill(&swarm.voters()[1..2]);
+            swarm.until("the council is whole", 90, Swarm::has_whole_council).await.as_secs_f64()
+        }),
+        ["exodus", gap_s] => survivals(async |swarm| {
+            for founder in 0..FOUNDERS {
+                swarm.kill(&[founder]);
+                swarm.wait(gap_s.parse().unwrap()).await;
+            }
+        }),
+        ["siege", gap_s] => survivals(async |swarm| {
+            let mut voters = swarm.voters();
+            for _ in 0..FOUNDERS {
+                if !swarm.leaders().is_empty() {
+                    voters = swarm.voters();
+                }
+                voters.retain(|voter| swarm.up().contains(voter));
+                swarm.kill(voters.choose(&mut swarm.bed.rng()).map_or(&[], std::slice::from_ref));
+                swarm.wait(gap_s.parse().unwrap()).await;
+            }
+        }),
         ["blackout"] => over_seeds("power back to all served", async |swarm| {
             let everyone = swarm.up();
             swarm.kill(&everyone);
@@ -37,7 +61,7 @@ fn main() {
             }
             swarm.serve_all(120).await.as_secs_f64()
         }),
-        _ => eprintln!("say: swarm NODES PARTS, failover, election or blackout"),
+        _ => eprintln!("the top of examples/figures.rs says what can be measured"),
     }
 }
 
@@ -48,6 +72,19 @@ fn over_seeds(name: &str, measure: impl AsyncFn(&mut Swarm) -> f64) {
         measure(&mut swarm).await
     };
     summarise(&format!("{name}, s"), (0..SEEDS).map(|seed| run(seed, trial)).collect());
+}
+
+/// The founders are joined by twice as many, and a minute later the deaths begin.
+fn survivals(deaths: impl AsyncFn(&mut Swarm)) {
+    let trial = async |bed: Testbed| {
+        let mut swarm = Swarm::training(bed, FOUNDERS, 36).await;
+        swarm.grow(2 * FOUNDERS).await;
+        swarm.wait(60).await;
+        deaths(&mut swarm).await;
+        swarm.wait(60).await;
+        swarm.has_whole_council()
+    };
+    println!("survived: {} of {SEEDS}", (0..SEEDS).filter(|&seed| run(seed, trial)).count());
 }
 
 async fn costs(bed: Testbed, nodes: usize, parts: u32) {

@@ -86,6 +86,12 @@ impl Warrant {
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
+    /// A number that all of a council's leaders agree on, and that no other member can guess.
+    pub(crate) fn salt(&self, council: u16) -> u32 {
+        let hash = blake3::keyed_hash(&self.seed, &signed_bytes(&council));
+        u32::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+
     /// Signs for each part that `owner` has it in that epoch. Councils do this; it is public for tests of other layers.
     pub fn deeds(&self, owner: PeerId, parts: &[(PartId, u32)]) -> Vec<Deed> {
         let key = Identity::from_seed(self.seed);

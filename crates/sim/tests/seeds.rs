@@ -41,6 +41,11 @@ fn a_council_is_not_ruined_by_a_deaf_leader_or_by_shrinking() {
 }
 
 #[test]
+fn a_council_stays_large_enough_to_start_without_one_voter() {
+    pass([4295, 6160, 7030]);
+}
+
+#[test]
 fn newcomers_get_past_dead_keepers_and_a_lapsed_lease() {
     pass([288, 715, 1329, 1388, 1513, 1893, 1937]);
 }

@@ -76,7 +76,6 @@ pub struct Report {
     /// Over all councils.
     pub councils_served: u16,
     pub councils_led: u16,
-    pub seats: u16,
     pub load: f32,
     /// For this council.
     pub parts_max: Option<u32>,

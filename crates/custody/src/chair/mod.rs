@@ -3,6 +3,7 @@
 //! No promise rests on these decisions being wise: they become commands, and the ledger judges those.
 
 mod brief;
+mod claim;
 mod members;
 mod owners;
 mod partners;
@@ -52,13 +53,13 @@ pub struct Summons {
 }
 
 impl Chair {
-    pub fn new(layout: Layout, council: u16, me: PeerId) -> Self {
+    pub fn new(layout: Layout, council: u16, me: PeerId, salt: u32) -> Self {
         Self {
             layout,
             council,
             members: Members::default(),
             owners: Owners::new(layout, me),
-            seating: Seating::new(council, layout.voters_wanted(), me),
+            seating: Seating::new(salt, layout.voters_wanted(), me),
             seated: false,
             councils_each: None,
             editions: 0,

@@ -1,18 +1,22 @@
 //! Keeping a council full of voters who are alive, reachable and willing.
+//!
+//! A few learners stand by with the whole log, so that a silent voter is replaced in one step.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
 
-use super::Report;
+use super::claim::Claim;
 use super::members::Members;
 use super::placement::lot;
 use crate::consensus::{Reseat, Role, Roster, SeatId};
 use crate::limits::*;
 
 pub struct Seating {
-    council: u16,
+    /// Known only to the council, so that nobody can choose a key that wins a seat.
+    salt: u32,
     voters_wanted: usize,
     me: PeerId,
     /// For each seat: when it last kept up with the log, or was first seen.
@@ -27,9 +31,19 @@ pub enum Move {
     HandLeadTo(SeatId),
 }
 
+/// A roster, sorted by what each seat is doing, and then best first.
+#[derive(Default)]
+struct Roll {
+    present: Vec<(Claim, SeatId)>,
+    absent: Vec<(Claim, SeatId)>,
+    standing_by: Vec<(Claim, SeatId)>,
+    learning: Vec<(Claim, SeatId)>,
+    failed: Vec<(Claim, SeatId)>,
+}
+
 impl Seating {
-    pub fn new(council: u16, voters_wanted: usize, me: PeerId) -> Self {
-        Self { council, voters_wanted, me, kept_up: BTreeMap::new(), failed: BTreeMap::new() }
+    pub fn new(salt: u32, voters_wanted: usize, me: PeerId) -> Self {
+        Self { salt, voters_wanted, me, kept_up: BTreeMap::new(), failed: BTreeMap::new() }
     }
 
     pub fn plan(
@@ -43,7 +57,17 @@ impl Seating {
         self.kept_up = roster.seats().map(|(seat, ..)| (seat, since(seat))).collect();
         self.failed.retain(|_, since| now - *since < LEARNER_RESTED);
 
-        let reseat = self.reseat(roster, members, &keeps_up);
+        let mut roll = self.call_roll(roster, members, &keeps_up);
+        let mut reseat = Reseat::default();
+        for (claim, seat) in roll.failed.drain(..) {
+            self.failed.insert(claim.peer, now);
+            reseat.remove.push(seat);
+        }
+        let candidates = self.candidates(roster, members);
+        self.fill_vacancies(&mut roll, &mut reseat, members);
+        self.drop_absent(&roll, &mut reseat, members, !candidates.is_empty());
+        self.rotate(&mut roll, &mut reseat, members);
+        reseat.invite = self.invitations(&roll, candidates);
         if reseat != Reseat::default() {
             return Some(Move::Reseat(reseat));
         }
@@ -54,53 +78,66 @@ impl Seating {
         self.kept_up.get(&seat).map_or(Duration::ZERO, |&since| members.now - since)
     }
 
-    fn reseat(&mut self, roster: &Roster, members: &Members, keeps_up: impl Fn(SeatId) -> bool) -> Reseat {
-        let is_fit = |seat, peer| {
-            members.stays(peer)
-                && members.live(peer).is_none_or(|report| report.writable)
-                && self.lag(seat, members) < LEARNER_PATIENCE
-        };
-
-        let mut reseat = Reseat::default();
-        let (mut voters, mut unfit, mut learners, mut failed) =
-            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for (seat, peer, role) in roster.seats() {
-            match (role, is_fit(seat, peer)) {
-                (Role::Learner, false) => {
-                    reseat.remove.push(seat);
-                    failed.push((peer, members.now));
+    fn call_roll(&self, roster: &Roster, members: &Members, keeps_up: impl Fn(SeatId) -> bool) -> Roll {
+        let mut seats: Vec<_> = roster
+            .seats()
+            .map(|(seat, peer, role)| (Claim::of(peer, members, self.salt), seat, role))
+            .collect();
+        seats.sort_by_key(|&(claim, ..)| claim);
+        let mut roll = Roll::default();
+        for (claim @ Claim { peer, .. }, seat, role) in seats {
+            let (report, silence) = (members.live(peer), members.silence(peer));
+            let is_fit = members.stays(peer)
+                && report.is_none_or(|report| report.writable)
+                && self.lag(seat, members) < LEARNER_PATIENCE;
+            let list = match role {
+                Role::Learner if !is_fit => &mut roll.failed,
+                Role::Learner if keeps_up(seat) && report.is_some() && silence < MEMBER_LATE => {
+                    &mut roll.standing_by
                 }
-                (Role::Learner, true) if !keeps_up(seat) => learners.push(peer),
-                (Role::Learner, true) => {
-                    reseat.promote.push(seat);
-                    voters.push((seat, peer));
-                }
-                (_, false) if peer != self.me => unfit.push((seat, peer)),
-                _ => voters.push((seat, peer)),
-            }
+                Role::Learner => &mut roll.learning,
+                _ if peer == self.me || (is_fit && silence < MEMBER_DOUBTED) => &mut roll.present,
+                _ => &mut roll.absent,
+            };
+            list.push((claim, seat));
         }
+        roll
+    }
 
+    /// Members without a seat who could take one, best first.
+    fn candidates(&self, roster: &Roster, members: &Members) -> Vec<Claim> {
+        let is_new = |peer| roster.seat_of(peer).is_none() && !self.failed.contains_key(&peer);
+        let able = members.willing().filter(|&(peer, report)| report.writable && is_new(peer));
+        let mut candidates: Vec<_> = able.map(|(peer, _)| Claim::of(peer, members, self.salt)).collect();
+        candidates.sort();
+        candidates
+    }
+
+    fn fill_vacancies(&self, roll: &mut Roll, reseat: &mut Reseat, members: &Members) {
+        let count = self.voters_wanted.saturating_sub(roll.present.len()).min(roll.standing_by.len());
         // Two voters are worse than one: the council would die with either.
-        if voters.len() + unfit.len() == 2
-            && members.stays(self.me)
-            && let Some(seat) = reseat.promote.pop()
-        {
-            learners.extend(voters.extract_if(.., |&mut (voter, _)| voter == seat).map(|(_, peer)| peer));
+        if roll.present.len() + roll.absent.len() + count == 2 && members.stays(self.me) {
+            return;
         }
+        reseat.promote.extend(roll.standing_by[..count].iter().map(|&(_, seat)| seat));
+        roll.present.extend(roll.standing_by.drain(..count));
+    }
 
-        // A council is safer without a dead voter, unless that leaves it too small to outvote two stale disks.
-        // But while one can be replaced it stays, since it may return just when the others are struck.
-        let replaceable = !learners.is_empty() || !self.invitations(roster, members, Vec::new()).is_empty();
-        let mut size = voters.len() + unfit.len();
-        for (seat, peer) in unfit {
+    /// An absent voter goes once it is replaced. Until then it is worth keeping, since it may return just when
+    /// the others are struck; but a council that never shrank would die of deaths that came one at a time.
+    fn drop_absent(&self, roll: &Roll, reseat: &mut Reseat, members: &Members, has_candidates: bool) {
+        let replaceable = has_candidates || !roll.learning.is_empty();
+        let mut size = roll.present.len() + roll.absent.len();
+        let can_stay_sturdy = size >= VOTERS_STURDY && roll.present.len() > VOTERS_STURDY / 2 + 1;
+        let mut absent = roll.absent.clone();
+        absent.sort_by_key(|(claim, _)| (members.stays(claim.peer), Reverse(members.silence(claim.peer))));
+        for (Claim { peer, .. }, seat) in absent {
+            let away = members.silence(peer).max(self.lag(seat, members));
             let floor = match members.live(peer) {
                 Some(report) if report.leaving => 1,
-                _ if members.silence(peer).max(self.lag(seat, members)) >= VOTER_GIVEN_UP => {
-                    VOTERS_SAFE_MIN - 1
-                }
-                // It remembers and will most likely be back, which is worth more than a smaller quorum.
-                Some(report) if !report.writable => self.voters_wanted,
-                _ if replaceable => self.voters_wanted,
+                _ if away >= VOTER_GIVEN_UP => VOTERS_SAFE_MIN - 1,
+                _ if replaceable || !members.is_dead(peer) => self.voters_wanted,
+                _ if can_stay_sturdy && away < VOTER_AWAITED => VOTERS_STURDY,
                 _ => VOTERS_SAFE_MIN,
             };
             if size > floor {
@@ -108,34 +145,44 @@ impl Seating {
                 reseat.remove.push(seat);
             }
         }
-        voters.sort_by_key(|&(seat, peer)| {
-            (peer != self.me, !members.is_open(peer), reseat.promote.contains(&seat), seat)
-        });
-        for (seat, _) in voters.drain(voters.len().min(self.voters_wanted)..) {
-            reseat.promote.retain(|&promoted| promoted != seat);
-            reseat.remove.push(seat);
-        }
-
-        let staying = voters.iter().map(|&(_, peer)| peer).filter(|&peer| members.stays(peer));
-        reseat.invite = self.invitations(roster, members, staying.chain(learners).collect());
-        self.failed.extend(failed);
-        reseat
     }
 
-    /// Anyone may fill an empty seat; a member that strangers can reach may also replace one that they can't.
-    fn invitations(&self, roster: &Roster, members: &Members, staying: Vec<PeerId>) -> Vec<PeerId> {
-        let vacancies = self.voters_wanted.saturating_sub(staying.len());
-        let open = staying.iter().filter(|&&peer| members.is_open(peer)).count();
-        let open_vacancies = self.voters_wanted.saturating_sub(open);
-        let is_new = |peer| roster.seat_of(peer).is_none() && !self.failed.contains_key(&peer);
-        let mut candidates: Vec<(PeerId, &Report)> =
-            members.willing().filter(|&(peer, report)| report.writable && is_new(peer)).collect();
-        candidates
-            .sort_by_key(|&(peer, report)| (!report.open, report.seats, lot(peer, self.council.into())));
-        let room = |report: &Report| if report.open { open_vacancies } else { vacancies };
-        let invited =
-            candidates.into_iter().enumerate().take_while(|(place, (_, report))| *place < room(report));
-        invited.map(|(_, (peer, _))| peer).collect()
+    /// While all is well, those who stand by take the seats of voters with worse claims.
+    fn rotate(&self, roll: &mut Roll, reseat: &mut Reseat, members: &Members) {
+        let all_heard = roll.present.iter().all(|(claim, _)| members.live(claim.peer).is_some());
+        if !(roll.absent.is_empty() && reseat.promote.is_empty() && all_heard) {
+            return;
+        }
+        roll.standing_by.retain(|&(claim, seat)| {
+            let displaced =
+                roll.present.iter_mut().rfind(|(voter, _)| voter.peer != self.me && claim.displaces(voter));
+            let Some(displaced) = displaced else { return true };
+            reseat.promote.push(seat);
+            reseat.remove.push(std::mem::replace(displaced, (claim, seat)).1);
+            false
+        });
+        let spare = roll.standing_by.drain(roll.standing_by.len().min(STANDBYS)..);
+        reseat.remove.extend(spare.map(|(_, seat)| seat));
+    }
+
+    /// Anyone may fill an empty place. Otherwise a few at a time are invited to displace the worst seated.
+    fn invitations(&self, roll: &Roll, candidates: Vec<Claim>) -> Vec<PeerId> {
+        let seated = [&roll.present, &roll.standing_by, &roll.learning].into_iter().flatten();
+        let mut seated: Vec<Claim> = seated.map(|&(claim, _)| claim).collect();
+        let vacancies = (self.voters_wanted + STANDBYS).saturating_sub(seated.len());
+        if vacancies > 0 || !roll.learning.is_empty() || !roll.absent.is_empty() {
+            return candidates.iter().take(vacancies).map(|claim| claim.peer).collect();
+        }
+        seated.retain(|claim| claim.peer != self.me);
+        seated.sort();
+        let better = candidates.iter().filter(|claim| {
+            seated
+                .iter()
+                .rposition(|other| claim.displaces(other))
+                .map(|place| seated.remove(place))
+                .is_some()
+        });
+        better.take(STANDBYS).map(|claim| claim.peer).collect()
     }
 
     /// A voter who should lead instead: if this one is going, is behind a router, or leads several councils.
@@ -150,9 +197,7 @@ impl Seating {
         let prompt = others.filter(|&(_, peer)| members.silence(peer) < MEMBER_LATE);
         let willing = prompt.filter_map(|(seat, peer)| Some((seat, peer, members.live(peer)?)));
         let (seat, _, theirs) = (willing.filter(|(.., report)| !report.leaving && report.writable))
-            .min_by_key(|&(_, peer, report)| {
-                (!report.open, report.councils_led, lot(peer, self.council.into()))
-            })?;
+            .min_by_key(|&(_, peer, report)| (!report.open, report.councils_led, lot(peer, self.salt)))?;
         let better = (!theirs.open, theirs.councils_led.saturating_add(1)) < (!mine.open, mine.councils_led);
         (mine.leaving || (better && members.now >= LEADER_TENURE_MIN)).then_some(seat)
     }

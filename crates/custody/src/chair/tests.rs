@@ -26,7 +26,7 @@ impl Meeting {
             ..Report::default()
         };
         Self {
-            chair: Chair::new(layout, 0, peer(1)),
+            chair: Chair::new(layout, 0, peer(1), 0),
             ledger: Ledger::new(Warrant::founding(&Identity::from_seed([9; 32])), layout.parts_of(0)),
             reports: (1..=members).map(|number| (peer(number), report(number))).collect(),
         }

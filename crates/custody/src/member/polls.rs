@@ -96,7 +96,6 @@ impl Member {
             site: u16::from_le_bytes([site.as_bytes()[0], site.as_bytes()[1]]),
             councils_served: councils.unwrap_or(1),
             councils_led: count(&|post| post.seat().is_some_and(|seat| seat.leads())),
-            seats: count(&Post::is_seated),
             load: self.workload().load,
             parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
             uplink_bytes_per_s: net.uplink_bytes_per_s(),

@@ -66,7 +66,7 @@ impl Seat {
             self.directory.learn(mandate.clone());
             self.directory.announce(self.council, Some(&mandate));
             *office = Some(Office {
-                chair: Chair::new(self.layout, self.council, me),
+                chair: Chair::new(self.layout, self.council, me, ledger.warrant.salt(self.council)),
                 mandate,
                 ticks: 0,
                 batch: Vec::new(),

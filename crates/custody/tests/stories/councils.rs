@@ -159,3 +159,48 @@ fn a_founder_that_really_is_alone_resumes_after_a_restart() {
         swarm.serve_all(25).await;
     });
 }
+
+#[test]
+fn a_council_outlives_a_voters_death_every_five_seconds() {
+    run(27, async |bed| {
+        let swarm = Swarm::training(bed, 20, 20).await;
+        let first_voters = swarm.voters();
+        for &voter in &first_voters {
+            swarm.kill(&[voter]);
+            swarm.wait(5).await;
+        }
+        swarm.until("the council is whole", 40, Swarm::has_whole_council).await;
+    });
+}
+
+#[test]
+fn seats_pass_to_newcomers_until_the_founders_can_all_die_at_once() {
+    run(28, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 9).await;
+        swarm.wait(60).await;
+        swarm.grow(51).await;
+        swarm.wait(90).await;
+        let voters = swarm.voters();
+        swarm.wait(30).await;
+        assert_eq!(swarm.voters(), voters, "the seats should have come to rest");
+
+        swarm.kill(&[0, 1, 2, 3, 4, 5, 6, 7, 8]);
+        swarm.until("the council is whole", 40, Swarm::has_whole_council).await;
+    });
+}
+
+#[test]
+fn a_council_does_not_shrink_so_far_that_a_blackout_needs_every_voter() {
+    run(29, async |bed| {
+        let mut swarm = Swarm::training(bed, 9, 18).await;
+        let voters = swarm.voters();
+        voters[6..].iter().for_each(|&voter| swarm.machine(voter).pause(false));
+        swarm.wait(30).await;
+        swarm.kill(&voters);
+        for &voter in &voters[1..] {
+            swarm.restart(voter).await;
+        }
+        swarm.settle(90).await;
+        swarm.save_all(20).await;
+    });
+}

@@ -220,6 +220,12 @@ impl Swarm {
         voters
     }
 
+    /// Whether it has a leader and nine voters, all running.
+    pub fn has_whole_council(&self) -> bool {
+        let voters = if self.leaders().is_empty() { Vec::new() } else { self.voters() };
+        voters.len() == 9 && voters.iter().all(|voter| self.up().contains(voter))
+    }
+
     pub fn has_trouble(&self, node: usize, words: &str) -> bool {
         self.life(node).custody.status().troubles.iter().any(|trouble| trouble.contains(words))
     }

@@ -1,0 +1,35 @@
+//! Who has the better claim to a seat on a council.
+//!
+//! Those who came together often go together: an organiser's own machines, or a crowd from one
+//! announcement. So seats go by lot, and the voters become a fair sample of all who have come.
+
+use std::time::Duration;
+
+use hivemesh_ids::PeerId;
+
+use super::members::Members;
+use super::placement::lot;
+use crate::limits::MEMBER_SEASONED;
+
+/// The best comes first in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Claim {
+    behind_router: bool,
+    lot: u64,
+    pub peer: PeerId,
+    running_for: Duration,
+}
+
+impl Claim {
+    pub fn of(peer: PeerId, members: &Members, salt: u32) -> Self {
+        let running_for = Duration::from_millis(members.live(peer).map_or(0, |report| report.clock_ms));
+        Self { behind_router: !members.is_open(peer), lot: lot(peer, salt), peer, running_for }
+    }
+
+    /// Whether it is worth a change of roster to have this member in the other's seat.
+    pub fn displaces(&self, other: &Self) -> bool {
+        let came_apart = self.running_for.abs_diff(other.running_for) >= MEMBER_SEASONED;
+        let adds_variety = self.running_for >= MEMBER_SEASONED && came_apart;
+        self < other && (adds_variety || self.behind_router != other.behind_router)
+    }
+}
