@@ -16,6 +16,7 @@ mod limits;
 mod lookup;
 mod publish;
 mod read;
+mod recall;
 mod serve;
 mod shared;
 mod store;

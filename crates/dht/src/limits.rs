@@ -19,6 +19,8 @@ pub const RENEW_EVERY: Duration = seconds(7);
 pub const RENEW_PATIENCE: Duration = seconds(3);
 /// A usual writer has 30 keepers. A founder that hosts everything has more, and takes them in turn.
 pub const RENEWALS_IN_FLIGHT_MAX: usize = 96;
+/// Writers that a waking keeper asks at once: all those of a first-axis key among 1,000 hosts, in 25 KB.
+pub const RECALLS_IN_FLIGHT_MAX: usize = 256;
 /// What changed announcements may take of an uplink: 4% of the slowest. Faster changes are merged.
 pub const REPUBLISH_BYTES_PER_S: f64 = 50_000.0;
 /// Keys for which one renewal asks whether nearer keepers have joined.

@@ -14,12 +14,15 @@ use crate::limits::{
 };
 use crate::shared::Shared;
 use crate::table::nearest;
-use crate::wire::{Fetch, Find, Found, Horizon, Life, Listing, Renew, Renewed, Role, Subject, Want, digest};
+use crate::wire::{
+    Fetch, Find, Found, Horizon, Life, Listing, Recall, Renew, Renewed, Role, Subject, Want, digest,
+};
 
 impl Shared {
     pub fn serve(self: &Arc<Self>) {
         self.answer(|shared, from, find| async move { shared.on_find(from, find).await });
         self.answer(|shared, _, fetch| async move { shared.on_fetch(fetch) });
+        self.answer(|shared, _, Recall| async move { shared.state().store.own() });
         self.answer(|shared, from, renew| async move { shared.on_renew(from, renew) });
     }
 
@@ -176,8 +179,7 @@ impl Shared {
                 tag
             }
         };
-        let store = &mut self.state().store;
-        (store.get(tag)?.writer == from && store.renew(tag, expires)).then_some(expires)
+        self.state().store.lease(from, tag, expires).then_some(expires)
     }
 
     fn referrals(&self, asker: PeerId, horizons: &[Horizon]) -> Vec<Contact> {

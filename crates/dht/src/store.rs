@@ -25,6 +25,8 @@ pub(crate) struct Store {
 struct Held {
     announcement: Announcement,
     expires: Instant,
+    /// Whether its writer has come here itself, as it does to its keepers.
+    leased: bool,
 }
 
 impl Store {
@@ -35,7 +37,7 @@ impl Store {
 
     /// This node's own announcement needs no lease.
     pub fn publish(&mut self, announcement: Announcement, now: Instant) {
-        self.replace(Held { announcement, expires: now + LEASE });
+        self.replace(Held { announcement, expires: now + LEASE, leased: false });
     }
 
     /// Takes another writer's announcement, unless a newer one is here or there is no room.
@@ -60,13 +62,29 @@ impl Store {
         if self.bytes - freed + announcement.footprint_bytes() <= STORE_BYTES_MAX
             && !announcement.keys().any(crowded)
         {
-            self.replace(Held { announcement, expires });
+            self.replace(Held { announcement, expires, leased: false });
         }
     }
 
     /// Whether the announcement is here.
     pub fn renew(&mut self, tag: Tag, expires: Instant) -> bool {
         self.held.get_mut(&tag).map(|held| held.expires = held.expires.max(expires)).is_some()
+    }
+
+    /// A renewal at first hand. Returns whether the announcement is here, and is `writer`'s.
+    pub fn lease(&mut self, writer: PeerId, tag: Tag, expires: Instant) -> bool {
+        let held = self.held.get_mut(&tag).filter(|held| held.announcement.writer == writer);
+        held.map(|held| (held.expires, held.leased) = (held.expires.max(expires), true)).is_some()
+    }
+
+    /// The writers that have had a lease here, whether or not it has ended.
+    pub fn lessees(&self) -> impl Iterator<Item = PeerId> {
+        self.held.values().filter(|held| held.leased).map(|held| held.announcement.writer)
+    }
+
+    /// This node's own announcement.
+    pub fn own(&self) -> Option<Tag> {
+        self.by_writer.get(&self.me).copied()
     }
 
     pub fn get(&self, tag: Tag) -> Option<&Announcement> {

@@ -11,7 +11,8 @@ use rand::Rng as _;
 
 use crate::Key;
 use crate::limits::{
-    EXPLORE_EVERY, GREET_EVERY, GREETINGS_IN_FLIGHT_MAX, LOOKUP_LIMIT, RETRY_EVERY, SHORTLIST, TICK,
+    CALL_LIMIT, EXPLORE_EVERY, GREET_EVERY, GREETINGS_IN_FLIGHT_MAX, LOOKUP_LIMIT, RETRY_EVERY, SHORTLIST,
+    TICK,
 };
 use crate::shared::{Shared, State};
 use crate::wire::{Role, Want};
@@ -43,6 +44,11 @@ impl Upkeep<'_> {
         let (cut_off, in_touch_since) = (state.table.is_cut_off(now), state.in_touch_since);
         let keeping = role == Role::Keeper && in_touch_since.is_some();
         state.keeper_since = keeping.then(|| state.keeper_since.unwrap_or(now));
+
+        let woke = self.standing.as_ref().is_some_and(|was| was.in_touch_since != in_touch_since);
+        if woke && in_touch_since.is_some() {
+            self.jobs.push(shared.world.within(CALL_LIMIT, shared.recall_writers()).map(drop).boxed());
+        }
 
         // A node that has joined, woken, moved or become a keeper makes that known at once.
         let standing = Some(Standing { role, contact, cut_off, in_touch_since });

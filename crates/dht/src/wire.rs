@@ -1,4 +1,4 @@
-//! The DHT's three calls. Each is built so that "nothing has changed" takes only a few bytes.
+//! The DHT's four calls. Each is built so that "nothing has changed" takes only a few bytes.
 
 use std::time::Duration;
 
@@ -150,6 +150,10 @@ pub(crate) struct Renewed {
     pub referrals: Vec<Contact>,
 }
 
+/// A renewal that the keeper asks for. The reply names the writer's announcement, if it has one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Recall;
+
 impl Rpc for Find {
     type Reply = Found;
     const METHOD: u8 = 16;
@@ -178,4 +182,13 @@ impl Rpc for Renew {
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 128 + ANNOUNCEMENT_BYTES_MAX + HORIZONS_MAX * HORIZON_BYTES_MAX;
     const REPLY_BYTES_MAX: usize = 32 + 2 * SHORTLIST * CONTACT_BYTES_MAX;
+}
+
+impl Rpc for Recall {
+    type Reply = Option<Tag>;
+    const METHOD: u8 = 19;
+    const CLASS: Class = Class::Control;
+    const PURPOSE: Purpose = Purpose::Dht;
+    const BYTES_MAX: usize = 8;
+    const REPLY_BYTES_MAX: usize = 1 + size_of::<Tag>();
 }

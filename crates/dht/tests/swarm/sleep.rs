@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use hivemesh_dht::Key;
-use hivemesh_testbed::{Testbed, run};
+use hivemesh_testbed::{Links, Testbed, run};
 
 use crate::harness::{Node, Swarm, seconds, writers};
 
@@ -95,5 +96,24 @@ fn a_watcher_that_wakes_drops_the_dead_on_first_hearing_a_peer_and_soon_has_the_
         assert!(swarm.time_until(seconds(3), || watcher.cached_of(dead).0 == 0).await.is_some());
         bed.sleep(seconds(12)).await;
         assert_eq!(swarm.flickers(seconds(30), &swarm.nodes[1..2], &swarm.nodes[..29]).await, 0);
+    });
+}
+
+/// Every keeper ends every lease at once, and the writers' next renewals are up to 7 s away.
+#[test]
+fn when_every_calendar_jumps_a_newcomer_still_finds_every_writer_in_time_to_call_it() {
+    run(22, |bed| async move {
+        bed.set_links(Links::steady(400.0));
+        let swarm = Swarm::found(&bed, 40, seconds(5)).await;
+        bed.sleep(seconds(40)).await;
+        swarm.nodes.iter().for_each(|node| node.machine.set_clock(900.0, 0.0));
+        bed.sleep(seconds(3)).await;
+
+        let lookups = swarm.nodes.iter().zip(swarm.keys()).map(async |(door, key)| {
+            let newcomer = swarm.stranger(false);
+            newcomer.join(&[door.machine.address()]).await;
+            assert_eq!(writers(&newcomer.get(key, seconds(5)).await.unwrap()), swarm.live_writers(key));
+        });
+        join_all(lookups).await;
     });
 }
