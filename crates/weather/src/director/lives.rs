@@ -45,11 +45,13 @@ impl Director {
                 return;
             }
         }
+        // One of a crowd may never have got in, and two such would wait for each other for ever.
+        let was_in = |other: Host| self.plan.member(other).brought_by.is_none();
         if invited_by.is_empty() {
-            invited_by = self.inviters(host, |_, machine| awake(machine).is_some());
+            invited_by = self.inviters(host, |other, machine| was_in(other) && awake(machine).is_some());
         }
         if invited_by.is_empty() {
-            invited_by = self.inviters(host, |_, machine| machine.lives > 0);
+            invited_by = self.inviters(host, |other, machine| was_in(other) && machine.lives > 0);
         }
         let start = self.begin_life(host, invited_by);
         self.orders.push(Order::Start(host, start));
