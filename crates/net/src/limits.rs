@@ -144,8 +144,10 @@ pub const RETEST_LAST: Duration = s(120);
 /// How often a node asks its relays to go on, which is also how it learns that one has died.
 pub const LODGING_PERIOD: Duration = s(3);
 pub const LODGING_TIME: Duration = s(40);
-/// Members asked, each time, to pass a packet to a peer that doesn't answer by its own relays.
+/// Peers asked, each time, for a silent peer's newer contact, or to pass a packet to it.
 pub const GUIDES: usize = 2;
+/// Silent peers asked after. A newcomer's eight owners fit, and a mass departure costs 2 KB a second.
+pub const INQUIRIES_PER_S: f64 = 8.0;
 /// With one node in ten reachable, a relay has 18 lodgers.
 pub const LODGERS: usize = 64;
 /// Of its uplink, the most that a relay gives to others, and for how long a burst may exceed that.

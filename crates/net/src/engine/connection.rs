@@ -40,6 +40,8 @@ pub struct Connection {
     pub punch: Option<(Instant, usize)>,
     /// Where we last told the peer that it is.
     pub told: Option<SocketAddr>,
+    /// The newest note in which the peer told us where we are.
+    pub last_seen: Option<StreamId>,
     pub knocked: Option<Instant>,
     pub round_trip: RoundTrip,
     pub heard: Option<Instant>,
@@ -87,6 +89,7 @@ impl Connection {
             route,
             punch: None,
             told: None,
+            last_seen: None,
             knocked: None,
             round_trip: RoundTrip::new(now),
             heard: None,

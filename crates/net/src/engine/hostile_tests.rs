@@ -74,7 +74,8 @@ fn false_note(rng: &mut Rng, engine: &Engine) -> Vec<u8> {
     let stranger = crate::Contact::new(&Identity::generate(rng), u64::MAX, Default::default());
     let notes = [
         Note::Hello(Box::new(engine.contact().clone())),
-        Note::Outranked(Box::new(stranger)),
+        Note::Missing { id: engine.contact().id(), sequence: 0 },
+        Note::Newer(Box::new(stranger)),
         Note::Seen(address),
         Note::Grant(rng.random::<u32>() >> rng.random_range(0..32) >> 1),
         Note::Knock { nonce: rng.random(), port: Some(0) },

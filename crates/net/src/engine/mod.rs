@@ -8,6 +8,7 @@ mod dial;
 mod exchange;
 #[cfg(test)]
 mod hostile_tests;
+mod inquiry;
 mod lifecycle;
 mod link;
 mod notes;
@@ -35,7 +36,7 @@ use rand::Rng as _;
 pub use calls::{Call, CallNumber};
 pub use serve::{Handler, Request};
 
-use crate::pace::Queue;
+use crate::pace::{Queue, Shaper};
 use crate::quic::{self, Feedback, News};
 use crate::touch::Touch;
 use crate::wire::parity::Recent;
@@ -94,6 +95,7 @@ pub struct Engine {
 
     address: OwnAddress,
     relays: Relays,
+    inquiries: Shaper,
     touch: Touch,
     tick_due: Instant,
 
@@ -135,6 +137,7 @@ impl Engine {
             granted: BTreeSet::new(),
             grant_due: now,
             relays: Relays::new(now),
+            inquiries: Shaper::new(now),
             touch: Touch::new(now, world.wall(), rng.random()),
             tick_due: now + limits::TICK,
             news: News::default(),

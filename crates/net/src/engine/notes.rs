@@ -1,6 +1,6 @@
 //! The few things that two engines tell each other.
 
-use quinn_proto::{Dir, ReadError};
+use quinn_proto::{Dir, ReadError, StreamId};
 
 use super::Engine;
 use super::connection::ConnectionNumber;
@@ -40,7 +40,7 @@ impl Engine {
                 match chunks.next(limits::NOTE_BYTES) {
                     Ok(Some(chunk)) => bytes.extend_from_slice(&chunk.bytes),
                     Ok(None) => {
-                        complete.push(std::mem::take(bytes));
+                        complete.push((*id, std::mem::take(bytes)));
                         return false;
                     }
                     Err(error) => return error == ReadError::Blocked,
@@ -52,22 +52,28 @@ impl Engine {
         if oversized {
             return self.hang_up(number, Farewell::Misbehaved);
         }
-        for bytes in complete {
+        for (stream, bytes) in complete {
             match postcard::from_bytes(&bytes) {
-                Ok(note) => self.take_note(number, note),
+                Ok(note) => self.take_note(number, stream, note),
                 Err(_) => self.hang_up(number, Farewell::Misbehaved),
             }
         }
     }
 
-    fn take_note(&mut self, number: ConnectionNumber, note: Note) {
+    fn take_note(&mut self, number: ConnectionNumber, stream: StreamId, note: Note) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         let Some(id) = connection.peer else { return };
         match note {
             Note::Hello(contact) if contact.id() == id => self.greeted(number, *contact),
             Note::Hello(_) => self.hang_up(number, Farewell::Misbehaved),
-            Note::Outranked(contact) => drop(self.learn(*contact)),
-            Note::Seen(address) => self.seen_at(id, address),
+            Note::Newer(contact) => drop(self.learn(*contact)),
+            Note::Missing { id, sequence } => self.answer_inquiry(number, id, sequence),
+            // One that was sent to an address that we had left is repeated, and comes after its successor.
+            Note::Seen(_) if connection.last_seen > Some(stream) => {}
+            Note::Seen(address) => {
+                connection.last_seen = Some(stream);
+                self.seen_at(id, address);
+            }
             Note::Grant(rate) => connection.transfers.grant(rate.into()),
             Note::Knock { nonce, port } => {
                 let rested = connection.knocked.is_none_or(|last| self.now - last >= limits::TICK / 2);
@@ -91,7 +97,7 @@ impl Engine {
             Some(known) if *known == contact => {}
             // It has lost its disk or its calendar, and counts from too low.
             Some(known) if known.sequence() >= contact.sequence() => {
-                self.send_note(number, &Note::Outranked(Box::new(known.clone())));
+                self.send_note(number, &Note::Newer(Box::new(known.clone())));
             }
             _ if contact.is_authentic() => {
                 let id = contact.id();

@@ -32,7 +32,13 @@ impl Engine {
         let Some(connection) = self.connections.get(&number) else { return Vec::new() };
         match (connection.dial.as_ref().map(|dial| &dial.target), connection.route) {
             (Some(Target::Peer(id)), _) if connection.heard.is_none() => self.routes_to(*id),
-            (_, Route::Relayed(detour)) => vec![Route::Direct(detour.far), connection.route],
+            // Until the handshake's end arrives the peer can read no ping, so that must not hang on one relay.
+            (_, Route::Relayed(detour)) => {
+                let mut routes = vec![Route::Direct(detour.far), connection.route];
+                let others = connection.peer.into_iter().flat_map(|id| self.routes_to(id));
+                routes.extend(others.filter(|other| matches!(other, Route::Relayed(way) if *way != detour)));
+                routes
+            }
             (_, direct) => vec![direct],
         }
     }
@@ -41,7 +47,7 @@ impl Engine {
     pub(super) fn heard_on(&mut self, number: ConnectionNumber, route: Route) {
         let Some(connection) = self.connections.get_mut(&number) else { return };
         self.touch.heard(self.now);
-        (connection.asked, connection.search_due) = (None, None);
+        connection.asked = None;
         let worse = match (connection.route, route) {
             (Route::Direct(_), Route::Relayed(_)) => true,
             // Both ends must favour the same relay, or each would follow the other back and forth.
@@ -50,10 +56,11 @@ impl Engine {
         };
         let straggler =
             worse && connection.heard.is_some_and(|heard| self.now - heard < limits::STRAGGLER_TIME);
+        // It shows that the peer lives, but not that our own way to it does.
         if straggler {
             return;
         }
-        connection.heard = Some(self.now);
+        (connection.heard, connection.search_due) = (Some(self.now), None);
         if std::mem::replace(&mut connection.route, route) != route && connection.peer.is_some() {
             tracing::debug!(peer = ?connection.peer, ?route, "route changed");
             connection.round_trip.forget();
@@ -101,6 +108,7 @@ impl Engine {
             let ping = self.ping_over(number, &[current].into_iter().chain(others).collect::<Vec<_>>());
             if let Some(ping) = ping.filter(|_| overdue) {
                 self.seek(id, Packet::Quic(&ping));
+                self.inquire_after(id);
             }
         } else if let Some(dial) = &connection.dial {
             let (flight, hurried) = (connection.flight.clone(), connection.hurried);
@@ -109,6 +117,7 @@ impl Engine {
                 self.send_quic(number, quic);
                 sought.into_iter().for_each(|id| self.seek(id, Packet::Handshake { hurried, quic }));
             }
+            sought.into_iter().for_each(|id| self.inquire_after(id));
             self.set_timer(number);
         }
     }

@@ -3,6 +3,7 @@
 
 use std::net::SocketAddr;
 
+use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::contact::Contact;
@@ -39,8 +40,8 @@ pub enum Refusal {
 pub enum Note {
     /// The sender's contact: first on every connection, and again when it changes.
     Hello(Box<Contact>),
-    /// A contact from the receiver's earlier life, which outranks the one that it just sent.
-    Outranked(Box<Contact>),
+    /// Outranks a contact that the receiver has: of a peer that it misses, or its own, from an earlier life.
+    Newer(Box<Contact>),
     /// Where the receiver's packets come from.
     Seen(SocketAddr),
     /// Bytes a second at which to send long messages.
@@ -51,6 +52,8 @@ pub enum Note {
     Lodge,
     /// The address for which the sender now relays, or none if it won't.
     Lodged(Option<SocketAddr>),
+    /// This peer doesn't answer by the contact with this sequence. Please send a newer one, if you have it.
+    Missing { id: PeerId, sequence: u64 },
 }
 
 /// Why a connection is closed, as QUIC's application error code.

@@ -164,3 +164,83 @@ fn a_host_whose_relays_have_all_just_died_is_reached_through_any_member_that_kno
         });
     }
 }
+
+#[test]
+fn a_handshake_outlives_the_relay_that_it_began_through() {
+    for victim in 0..3 {
+        run(5, |bed| async move {
+            bed.set_links(Links::steady(400.0));
+            let (open, host, _) = two_behind(&bed, Nat::Symmetric, Nat::Open).await;
+            let client = join_through(&bed, Nat::Symmetric, &[]).await;
+            client.learn(&host);
+            client.net.warm(host.net.id());
+            while !client.net.is_connected(host.net.id()) {
+                bed.sleep(s(0.01)).await;
+            }
+            open[victim].machine.kill();
+            client.echo::<CALL>(&host, 300, 300, s(5.0)).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn two_nodes_that_move_at_once_find_each_other_through_a_client_of_both() {
+    run(4, |bed| async move {
+        bed.set_links(Links::steady(400.0));
+        let (a, b) = pair(&bed);
+        a.meet(std::slice::from_ref(&b)).await;
+        let client = Node::boot(&bed, bed.machine(), |config| config.listens = false);
+        let both = [a.clone(), b.clone()];
+        client.meet(&both).await;
+        let second_opinion = Node::boot(&bed, bed.machine(), |config| config.listens = false);
+        second_opinion.meet(&both).await;
+        bed.sleep(s(10.0)).await;
+
+        both.iter().for_each(|node| node.machine.change_address());
+        let (..) = join(a.call(&client), b.call(&client)).await;
+        let took = time_to_heal(&bed, &a, &b).await;
+        assert!(took < s(6.0), "{took:?}");
+    });
+}
+
+#[test]
+fn a_newcomer_with_an_outdated_contact_gets_the_new_one_from_its_first_peer() {
+    run(4, |bed| async move {
+        bed.set_links(Links::steady(400.0));
+        let open = nodes(&bed, 3);
+        open[0].meet(&open[1..]).await;
+        bed.sleep(s(10.0)).await;
+        let outdated = open[0].net.contact();
+        open[0].machine.change_address();
+        open[0].meet(&open[1..]).await;
+
+        let newcomer = join_through(&bed, Nat::Open, &open[1..2]).await;
+        assert!(newcomer.net.learn(outdated));
+        newcomer.call(&open[0]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_moves_twice_within_a_round_trip_ends_up_with_its_last_address() {
+    for seed in 0..10 {
+        run(seed, |bed| async move {
+            bed.set_links(Links::steady(800.0));
+            let swarm = nodes(&bed, 5);
+            let (mover, others) = (&swarm[0], &swarm[1..]);
+            mover.meet(others).await;
+            let wander = async {
+                for _ in 0..2 {
+                    bed.sleep(s(0.1 + 0.05 * seed as f64)).await;
+                    mover.machine.change_address();
+                }
+            };
+            let chatter = join_all((0..20).map(async |turn| {
+                bed.sleep(s(0.1) * turn).await;
+                join_all(others.iter().map(|other| mover.call(other))).await
+            }));
+            join(wander, chatter).await;
+            bed.sleep(s(5.0)).await;
+            assert_eq!(mover.net.contact().address(), Some(mover.machine.address()), "seed {seed}");
+        });
+    }
+}
