@@ -9,7 +9,7 @@ use hivemesh_world::World;
 use rand::seq::SliceRandom;
 
 use crate::entry::AskWelcome;
-use crate::limits::{ASK_TIMEOUT, REMEMBER_EVERY, REMEMBERED_PEERS_MAX};
+use crate::limits::{ASK_TIMEOUT, REMEMBER_EVERY, REMEMBER_FIRST_GAP, REMEMBERED_PEERS_MAX};
 use crate::notes;
 
 const FILE: &str = "peers";
@@ -48,8 +48,8 @@ pub(crate) async fn refusal(net: &Net, doors: &[SocketAddr]) -> Option<DialError
 
 /// A missing peer is forgotten only to make room for a live one: it may be we who are cut off.
 pub(crate) async fn keep(net: Net, dht: Dht, mut remembered: Vec<SocketAddr>) {
+    let mut gap = REMEMBER_FIRST_GAP;
     loop {
-        net.world().sleep(REMEMBER_EVERY).await;
         let live = open_addresses(&net, &dht);
         let (mut book, missing): (Vec<_>, Vec<_>) = remembered.iter().partition(|known| live.contains(known));
         book.extend(live.iter().filter(|address| !remembered.contains(address)));
@@ -59,5 +59,7 @@ pub(crate) async fn keep(net: Net, dht: Dht, mut remembered: Vec<SocketAddr>) {
             notes::write_or_warn(net.world(), FILE, &book).await;
             remembered = book;
         }
+        net.world().sleep(gap).await;
+        gap = (2 * gap).min(REMEMBER_EVERY);
     }
 }

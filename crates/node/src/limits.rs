@@ -15,6 +15,8 @@ pub const ASK_TIMEOUT: Duration = Duration::from_secs(6);
 pub const REMEMBERED_PEERS_MAX: usize = 32;
 /// Between looks at who is around. Each costs a synced write, if anybody is new.
 pub const REMEMBER_EVERY: Duration = Duration::from_secs(10);
+/// The first looks come faster: a newcomer that loses power knows the run, and must also know its members.
+pub const REMEMBER_FIRST_GAP: Duration = Duration::from_secs(1);
 
 /// News is passed on to this many at once, which misses about e^-6, or 0.25%, of a large swarm...
 pub const ORDER_FANOUT: usize = 6;

@@ -70,3 +70,18 @@ fn a_founder_told_again_to_found_rejoins_its_run() {
         assert_eq!(swarm.guest().await.1.run.name, "test");
     });
 }
+
+#[test]
+fn a_newcomer_that_loses_power_in_its_first_seconds_comes_back_without_the_invites_address() {
+    run(6, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 4).await;
+        swarm.add().await;
+        bed.sleep(seconds(4)).await;
+        [0, 4].iter().for_each(|&index| swarm.members[index].machine.power_loss());
+        // Elsewhere, so that no member can come looking for it.
+        swarm.members[4].machine.change_address();
+        swarm.members[4].restart().await;
+        bed.sleep(seconds(10)).await;
+        assert!(swarm.members[4].node.status().peers >= 3);
+    });
+}
