@@ -98,14 +98,21 @@ impl Client {
     async fn exchange_with_claimant(
         &self,
         part: PartId,
-        mut request: Forward,
+        request: Forward,
         reply_bytes: usize,
         deadline: Instant,
     ) -> Result<(PeerId, bool, Vec<Result<Output, Refusal>>), CallError> {
-        let claim = self.find_owner(part, deadline).await?;
-        let challenged = !self.0.knowledge.lock().is_proven(part, claim.host, claim.epoch);
-        request.deeds_wanted.extend(challenged.then_some(part));
-        let results = self.exchange(claim.host, request, reply_bytes, deadline).await;
+        let mut claim = self.find_owner(part, deadline).await?;
+        let (challenged, results) = loop {
+            let challenged = !self.0.knowledge.lock().is_proven(part, claim.host, claim.epoch);
+            let request =
+                Forward { deeds_wanted: Vec::from_iter(challenged.then_some(part)), ..request.clone() };
+            tokio::select! {
+                biased;
+                results = self.exchange(claim.host, request, reply_bytes, deadline) => break (challenged, results),
+                successor = self.successor(part, claim, deadline) => claim = successor,
+            }
+        };
         if !matches!(results, Err(CallError::Congested)) {
             self.0.knowledge.lock().tried(part, claim, results.is_ok(), self.world().now());
         }

@@ -154,6 +154,10 @@ impl Knowledge {
         self.parts.get(part.0 as usize).is_some_and(|facts| facts.proven == Some((host, epoch_of(version))))
     }
 
+    pub fn is_doubted(&self, part: PartId, host: PeerId, now: Instant) -> bool {
+        self.parts.get(part.0 as usize).is_some_and(|facts| facts.doubted.has(host, now))
+    }
+
     /// Notes a deed that has been checked.
     pub fn prove(&mut self, part: PartId, host: PeerId, version: Version) {
         if let Some(facts) = self.parts.get_mut(part.0 as usize)

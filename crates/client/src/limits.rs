@@ -38,5 +38,6 @@ pub const MARKS_MAX: usize = 8;
 pub const PRESSURE_PENALTY: f32 = 3.0;
 
 /// How long a call looks for a new owner before it asks the one that refused it again: the longest
-/// round trip, and as much left for the call itself.
+/// round trip, and as much left for the call itself. Also how long a handshake may take before the owner's
+/// record is read again.
 pub const REREAD_PATIENCE: Duration = Duration::from_millis(1200);

@@ -140,7 +140,9 @@ fn a_reader_takes_only_what_is_signed_from_a_lying_keeper_and_for_no_longer_than
         stage.liar.serve(move |_, _: Find| std::future::ready(found.clone()));
         stage.liar.serve(move |_, _: Fetch| std::future::ready(page.clone()));
         let horizon = Horizon { key: KEY, radius: 0, known: vec![], doubted: vec![] };
-        stage.call(&stage.liar, &Find { role: Role::Keeper, horizon, want: Want::Peers }).await;
+        stage
+            .call(&stage.liar, &Find { role: Role::Keeper, watches: true, horizon, want: Want::Peers })
+            .await;
 
         let now = stage.honest.world().now();
         let records = stage.dht.refetch(KEY, now + LIMIT).await.unwrap();
@@ -204,7 +206,7 @@ proptest! {
             stage.dht.announce([(Key(2), Bytes::new())].into());
             let genuine = stage.genuine();
             let horizon = Horizon { key: KEY, radius: u64::MAX, known: vec![], doubted: vec![] };
-            let find = Find { role: Role::Keeper, horizon, want: Want::Records { have: None, hops: 2 } };
+            let find = Find { role: Role::Keeper, watches: true, horizon, want: Want::Records { have: None, hops: 2, awaited: true } };
             let renew = stage.dated(&stage.writer, Subject::New(genuine.clone())).await;
             let (roster, referrals) = (Some(vec![genuine.tag()]), vec![stage.writer.contact()]);
             let listing = Some(Listing { complete: true, roster, departed: vec![], lives: vec![Life(99)], page: vec![genuine] });

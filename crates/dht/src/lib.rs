@@ -160,6 +160,11 @@ impl Dht {
         records
     }
 
+    /// Ends when any read, from now on, may have added to the cache. That is often well before it returns.
+    pub fn news(&self) -> impl Future<Output = ()> {
+        self.shared.listing_read.notified()
+    }
+
     /// Asks a member's neighbours for its newest contact. Returns whether `net` now has one.
     pub async fn find_peer(&self, peer: PeerId, deadline: Instant) -> bool {
         let Shared { net, world, .. } = &*self.shared;

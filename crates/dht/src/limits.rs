@@ -60,6 +60,8 @@ pub const QUERIES_MAX: usize = 48;
 pub const TABLE_PEERS_MAX: usize = 8192;
 /// How often a question may be passed on. Two hops usually reach a keeper among 1,000 nodes.
 pub const HOPS_MAX: u8 = 4;
+/// Watchers remembered as short cuts for such questions: enough that one is still connected.
+pub const WATCHERS_MAX: usize = 8;
 /// How long a question passed along warm connections has before the asker also walks the way itself.
 pub const RELAY_HEAD_START: Duration = Duration::from_millis(1500);
 /// How long a node works on a question that was passed to it, before it answers with what it has.

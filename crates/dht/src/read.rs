@@ -1,12 +1,12 @@
 //! Reading a key: from its keepers, or through peers that are nearer to them.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use futures::StreamExt;
 use futures::channel::oneshot;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hivemesh_ids::PeerId;
 use rand::seq::IndexedRandom;
 
@@ -36,7 +36,8 @@ impl Shared {
             };
             for key in due {
                 reads.push(
-                    self.world.within(LOOKUP_LIMIT, self.read_in_turn(key, self.read_from_keepers(key))),
+                    self.world
+                        .within(LOOKUP_LIMIT, self.read_in_turn(key, self.read_from_keepers(key, false))),
                 );
             }
             self.work_until(now + TICK, &mut reads).await;
@@ -56,8 +57,17 @@ impl Shared {
     /// Reads `key` by the fastest way. Returns whether anybody answered.
     async fn read_now(&self, key: Key) -> bool {
         self.read_in_turn(key, async {
-            let keepers_known = self.state().watchlist.last_read(key).is_some();
-            if keepers_known { self.read_from_keepers(key).await } else { self.read_cold(key).await }
+            let (again, keepers) = {
+                let state = self.state();
+                (state.watchlist.last_read(key).is_some(), state.table.keepers(key, KEEPERS))
+            };
+            match again {
+                true if keepers.iter().any(|keeper| self.is_warm(*keeper)) => {
+                    self.read_from_keepers(key, true).await
+                }
+                true => self.read_cold(key, Duration::ZERO).await,
+                false => self.read_cold(key, RELAY_HEAD_START).await,
+            }
         })
         .await
     }
@@ -78,43 +88,52 @@ impl Shared {
         answered
     }
 
-    /// One keeper is usually enough. It is drawn at random, so that they share the readers.
-    pub async fn read_from_keepers(&self, key: Key) -> bool {
-        let favourite = {
+    /// One keeper is usually enough. It is drawn at random, so that they share the readers; but a read that
+    /// is `awaited` doesn't wait for one to be dialled.
+    pub async fn read_from_keepers(&self, key: Key, awaited: bool) -> bool {
+        let mut keepers = {
             let state = self.state();
-            let keepers = state.watchlist.last_read(key).map(|_| state.table.keepers(key, KEEPERS));
-            keepers.unwrap_or_default().choose(&mut self.world.rng()).copied()
+            state.watchlist.last_read(key).map(|_| state.table.keepers(key, KEEPERS)).unwrap_or_default()
         };
-        let lookup = self.lookup(key, KEEPERS).beginning_with(favourite);
-        self.walk(lookup, |peer| self.read_from(peer, key, 0)).await
+        keepers.retain(|keeper| !awaited || self.is_warm(*keeper));
+        let lookup = self.lookup(key, KEEPERS).beginning_with(keepers.choose(&mut self.world.rng()).copied());
+        self.walk(lookup, |peer| self.read_from(peer, key, 0, awaited)).await
     }
 
     /// Each step of a walk costs a handshake as well as a call. Peers' open connections are faster.
-    async fn read_cold(&self, key: Key) -> bool {
-        let connected = self.net.peers();
-        let guides = {
-            let table = &self.state().table;
-            nearest(key, 2, table.members().filter(|peer| connected.contains(peer)))
-        };
-        let mut relayed = std::pin::pin!(self.read_through(&guides, key, HOPS_MAX));
-        match self.world.within(RELAY_HEAD_START, &mut relayed).await {
+    async fn read_cold(&self, key: Key, head_start: Duration) -> bool {
+        let members: Vec<_> = self.state().table.members().collect();
+        let guides = nearest(key, 2, members.into_iter().filter(|peer| self.is_warm(*peer)));
+        let ask_guides = |hops| self.read_through(key, guides.iter().map(move |guide| (*guide, hops)));
+        let mut relayed = std::pin::pin!(ask_guides(HOPS_MAX));
+        match self.world.within(head_start, &mut relayed).await {
             Some(true) => true,
-            Some(false) => self.read_from_keepers(key).await,
+            Some(false) => self.read_from_keepers(key, true).await,
             None => {
-                let mut walked = std::pin::pin!(self.read_from_keepers(key));
+                let mut walked = std::pin::pin!(self.read_from_keepers(key, true));
+                // A guide that is held up by dead keepers may have had the wanted record all along.
+                let glance = ask_guides(0).then(|_| std::future::pending());
+                let race = async {
+                    tokio::select! {
+                        biased;
+                        complete = &mut relayed => complete || walked.await,
+                        answered = &mut walked => answered || relayed.await,
+                    }
+                };
                 tokio::select! {
                     biased;
-                    complete = &mut relayed => complete || walked.await,
-                    answered = &mut walked => answered || relayed.await,
+                    answered = race => answered,
+                    never = glance => never,
                 }
             }
         }
     }
 
-    /// Asks all `guides` at once to find the answer, and returns whether one brought a complete one.
-    pub async fn read_through(&self, guides: &[PeerId], key: Key, hops: u8) -> bool {
+    /// Asks all `guides` at once to find the answer, each within its hops. Returns whether one brought a
+    /// complete one.
+    pub async fn read_through(&self, key: Key, guides: impl IntoIterator<Item = (PeerId, u8)>) -> bool {
         let mut asks: FuturesUnordered<_> =
-            guides.iter().map(|&guide| self.read_from(guide, key, hops)).collect();
+            guides.into_iter().map(|(guide, hops)| self.read_from(guide, key, hops, true)).collect();
         while let Some(visit) = asks.next().await {
             if visit.is_some_and(|visit| visit.conclusive) {
                 return true;
@@ -123,12 +142,11 @@ impl Shared {
         false
     }
 
-    async fn read_from(&self, peer: PeerId, key: Key, hops: u8) -> Option<Visit> {
+    async fn read_from(&self, peer: PeerId, key: Key, hops: u8, awaited: bool) -> Option<Visit> {
         let asked = self.world.now();
         let mine: Vec<_> = self.state().store.listed(key, asked).map(|(listed, _)| listed.tag).collect();
-        // Somebody is waiting for a question that is passed on, and fetching afterwards would double each hop.
-        let have = digest(&mine).filter(|_| hops == 0);
-        let (found, referrals) = self.find(peer, key, Want::Records { have, hops }).await?;
+        let (found, referrals) =
+            self.find(peer, key, Want::Records { have: digest(&mine), hops, awaited }).await?;
         let Listing { complete, roster, lives, departed, page } = found.listing?;
         // A keeper that was across a partition, say, can't know that it lacks many writers.
         let plausible = 5 * (lives.len() + departed.len()) >= 4 * mine.len();
@@ -150,6 +168,7 @@ impl Shared {
                 state.trusts(asked).then_some(())?;
                 wanted.retain(|(tag, expires)| !state.store.renew(*tag, *expires));
             }
+            self.listing_read.notify_waiters();
             if wanted.is_empty() {
                 return Some(());
             }

@@ -39,24 +39,24 @@ impl Shared {
         });
     }
 
-    async fn on_find(&self, from: PeerId, Find { role, horizon, want }: Find) -> Found {
+    async fn on_find(&self, from: PeerId, Find { role, watches, horizon, want }: Find) -> Found {
         let asked = self.world.now();
         self.state().heard(from, role, asked);
+        if watches && role != Role::Guest {
+            self.state().heard_watcher(from);
+        }
         let listing = match want {
             Want::Peers => None,
-            Want::Records { have, hops } => self.answer_read(from, horizon.key, have, hops, asked).await,
+            Want::Records { have, hops, awaited } => {
+                let complete = self.prepare_answer(from, horizon.key, hops, asked).await;
+                complete.map(|complete| self.listing(horizon.key, have, awaited, complete))
+            }
         };
         Found { role: self.role(), referrals: self.referrals(from, &[horizon]), listing }
     }
 
-    async fn answer_read(
-        &self,
-        asker: PeerId,
-        key: Key,
-        have: Option<Tag>,
-        hops: u8,
-        asked: Instant,
-    ) -> Option<Listing> {
+    /// Returns whether the listing is now complete, or `None` if this node can't vouch for its leases.
+    async fn prepare_answer(&self, asker: PeerId, key: Key, hops: u8, asked: Instant) -> Option<bool> {
         let mut complete = self.keeps_all_of(key) || (hops > 0 && self.has_fresh(key));
         if !complete && hops > 0 {
             complete = self.world.within(RELAY_LIMIT, self.relay(asker, key, hops)).await.unwrap_or(false);
@@ -64,7 +64,7 @@ impl Shared {
         if self.state().store.listed(key, asked).next().is_some() {
             self.world.within(WITNESS_LIMIT, self.make_sure_awake_at(asked)).await?;
         }
-        Some(self.listing(key, have, complete))
+        Some(complete)
     }
 
     /// A keeper hears from some writer several times a second, which is usually sooner than any greeting's reply.
@@ -103,6 +103,7 @@ impl Shared {
 
     /// Finds the answer on another's behalf, through two guides in case one is dead: the nearest with an open
     /// connection, and the nearest of the rest, whose handshake costs no more than the hop that it may save.
+    /// A watcher is asked as well, since it has the answer however far away the key is.
     async fn relay(&self, asker: PeerId, key: Key, hops: u8) -> bool {
         let keeps = self.role() == Role::Keeper;
         let reach = if keeps { key.distance(self.net.id()) } else { u64::MAX };
@@ -112,9 +113,19 @@ impl Shared {
         nearer.retain(|peer| !guides.contains(peer));
         guides.extend(nearest(key, 2 - guides.len(), nearer.into_iter()));
         if guides.is_empty() {
-            return self.read_from_keepers(key).await;
+            return self.read_from_keepers(key, true).await;
         }
-        self.read_through(&guides, key, hops.min(HOPS_MAX) - 1).await
+        let mut asks: Vec<_> = guides.iter().map(|&guide| (guide, hops.min(HOPS_MAX) - 1)).collect();
+        let watcher = self.nearest_watcher(asker).filter(|watcher| hops > 1 && !guides.contains(watcher));
+        asks.extend(watcher.map(|watcher| (watcher, 1)));
+        self.read_through(key, asks).await
+    }
+
+    fn nearest_watcher(&self, asker: PeerId) -> Option<PeerId> {
+        let watchers = self.state().watchers.clone().into_iter();
+        watchers
+            .filter(|&peer| peer != asker && self.is_warm(peer))
+            .min_by_key(|&peer| self.net.round_trip(peer))
     }
 
     /// Whether every writer of `key` has had the time and the reason to come here.
@@ -130,13 +141,14 @@ impl Shared {
         state.watchlist.is_fresh(key, now) && state.store.listed(key, now).next().is_some()
     }
 
-    fn listing(&self, key: Key, have: Option<Tag>, complete: bool) -> Listing {
+    fn listing(&self, key: Key, have: Option<Tag>, awaited: bool, complete: bool) -> Listing {
         let (state, now) = (self.state(), self.world.now());
         let listed = || state.store.listed(key, now);
         let (roster, lives): (Vec<_>, Vec<_>) =
             listed().map(|(announcement, expires)| (announcement.tag, Life::of(expires - now))).unzip();
-        let page = if have.is_none() { page(listed().map(|(announcement, _)| announcement)) } else { vec![] };
+        let named = listed().chain(state.store.departed(key, now)).map(|(announcement, _)| announcement);
         let roster = (digest(&roster) != have).then_some(roster);
+        let page = if have.is_none() || awaited && roster.is_some() { page(named) } else { vec![] };
         let departed = state.store.departed(key, now).filter(|_| roster.is_some());
         let departed =
             departed.map(|(announcement, expires)| (announcement.tag, Life::of(expires - now))).collect();

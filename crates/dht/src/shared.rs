@@ -12,7 +12,7 @@ use rand::Rng as _;
 use tokio::sync::Notify;
 
 use crate::doors::Doors;
-use crate::limits::{CALL_LIMIT, PATIENCE_SLACK, ROUND_TRIP_UNKNOWN, SHORTLIST};
+use crate::limits::{CALL_LIMIT, PATIENCE_SLACK, ROUND_TRIP_UNKNOWN, SHORTLIST, WATCHERS_MAX};
 use crate::lookup::{Lookup, Step};
 use crate::publish::Offer;
 use crate::store::Store;
@@ -27,6 +27,7 @@ pub(crate) struct Shared {
     pub world: World,
     pub offer_changed: Notify,
     pub peer_met: Notify,
+    pub listing_read: Notify,
     config: DhtConfig,
     started: Instant,
     /// Where this life's clock starts for others, so that a time from another life is never believed.
@@ -43,6 +44,8 @@ pub(crate) struct State {
     pub doors: Doors,
     /// Peers that answered at a door, and are yet to be greeted.
     pub met: Vec<PeerId>,
+    /// Members that have lately said that they watch keys, the latest first.
+    pub watchers: Vec<PeerId>,
     /// News from before this instant may be any age. `None` while that goes for all news.
     pub in_touch_since: Option<Instant>,
     pub keeper_since: Option<Instant>,
@@ -52,6 +55,12 @@ impl State {
     pub fn heard(&mut self, peer: PeerId, role: Role, now: Instant) {
         self.table.heard(peer, role, now);
         self.vigil.heard(peer, now);
+    }
+
+    pub fn heard_watcher(&mut self, peer: PeerId) {
+        self.watchers.retain(|other| *other != peer);
+        self.watchers.insert(0, peer);
+        self.watchers.truncate(WATCHERS_MAX);
     }
 
     pub fn trusts(&self, news_from: Instant) -> bool {
@@ -77,12 +86,13 @@ impl Shared {
             offer: Offer::default(),
             doors: Doors::default(),
             met: Vec::new(),
+            watchers: Vec::new(),
             in_touch_since: None,
             keeper_since: None,
         };
         let (started, clock_start_ms) = (world.now(), world.rng().random_range(0..1 << 41));
-        let (state, offer_changed, peer_met) = (Mutex::new(state), Notify::new(), Notify::new());
-        Self { net, world, offer_changed, peer_met, config, started, clock_start_ms, state }
+        let (state, [offer_changed, peer_met, listing_read]) = (Mutex::new(state), Default::default());
+        Self { net, world, offer_changed, peer_met, listing_read, config, started, clock_start_ms, state }
     }
 
     /// The only way to the records, so that none is ever seen that was leased before a sleep.
@@ -115,6 +125,10 @@ impl Shared {
     /// The instant at which [`Shared::clock_ms`] read `clock_ms`, if that was in this life.
     pub fn instant_at(&self, clock_ms: u64) -> Option<Instant> {
         self.started.checked_add(Duration::from_millis(clock_ms.checked_sub(self.clock_start_ms)?))
+    }
+
+    pub fn is_warm(&self, peer: PeerId) -> bool {
+        self.net.is_connected(peer) && !self.net.is_silent(peer)
     }
 
     /// How long a live peer takes to answer, by its own round trip.
@@ -154,7 +168,8 @@ impl Shared {
     pub async fn find(&self, peer: PeerId, key: Key, want: Want) -> Option<(Found, Vec<PeerId>)> {
         let role = self.role();
         let horizon = self.state().table.horizon(key);
-        let mut found = self.call(peer, &Find { role, horizon, want }).await?;
+        let watches = self.state().watchlist.is_watching();
+        let mut found = self.call(peer, &Find { role, watches, horizon, want }).await?;
         let named = self.note(peer, found.role, std::mem::take(&mut found.referrals));
         Some((found, named))
     }

@@ -45,6 +45,10 @@ impl Watchlist {
         }
     }
 
+    pub fn is_watching(&self) -> bool {
+        self.watched > 0
+    }
+
     pub fn keys(&self) -> impl Iterator<Item = Key> {
         self.keys.keys().copied()
     }

@@ -76,6 +76,8 @@ pub(crate) fn digest(roster: &[Tag]) -> Option<Tag> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Find {
     pub role: Role,
+    /// Whether the asker keeps keys fresh in its cache, and so can answer for them without asking further.
+    pub watches: bool,
     pub horizon: Horizon,
     pub want: Want,
 }
@@ -88,6 +90,8 @@ pub(crate) enum Want {
         have: Option<Tag>,
         /// How often the question may be passed on by those who can't answer it.
         hops: u8,
+        /// Somebody is waiting, so a listing that has changed brings its announcements along.
+        awaited: bool,
     },
 }
 
@@ -109,7 +113,7 @@ pub(crate) struct Listing {
     /// The newest announcements of writers that have lately withdrawn from the key, for an asker that
     /// may still list their older ones.
     pub departed: Vec<(Tag, Life)>,
-    /// The first of the announcements themselves, for an asker that has none.
+    /// The first of the announcements themselves, for an asker that has none or is waiting.
     pub page: Vec<Sealed>,
 }
 

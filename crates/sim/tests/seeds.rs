@@ -84,3 +84,18 @@ fn a_newcomer_wastes_no_call_on_an_earlier_owner() {
 fn an_expert_that_comes_to_an_empty_host_still_steps() {
     pass([8399, 8649, 8799, 8849, 8949]);
 }
+
+#[test]
+fn a_newcomer_reaches_an_owner_whose_relay_dies_in_their_handshake() {
+    pass([6453]);
+}
+
+#[test]
+fn a_newcomer_reaches_an_owner_that_has_just_moved() {
+    pass([6881, 7512, 10450]);
+}
+
+#[test]
+fn a_crowd_that_comes_during_a_blackout_gets_in() {
+    pass([7451]);
+}

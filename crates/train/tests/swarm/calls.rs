@@ -27,6 +27,19 @@ fn a_call_to_a_crashed_owner_fails_within_the_deadline_and_the_gate_soon_leaves_
 }
 
 #[test]
+fn a_call_that_is_dialling_a_dead_owner_turns_to_its_successor() {
+    hivemesh_testbed::run(9, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let swarm = Swarm::start(&bed, small_spec(), 5, 1).await;
+        let (successor, caller) = (&swarm.members[1], &swarm.members[2]);
+        caller.run(caller.client.lookup(EXPERT)).await.unwrap();
+        swarm.members[0].machine.kill();
+        successor.own(EXPERT, epoch(2, 0), None).await;
+        assert_eq!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().version, epoch(2, 0));
+    });
+}
+
+#[test]
 fn a_deposed_owner_that_still_answers_is_never_shown_to_a_client_that_has_seen_its_successor() {
     hivemesh_testbed::run(2, |bed| async move {
         bed.set_links(Links::steady(200.0));
