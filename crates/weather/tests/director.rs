@@ -148,3 +148,18 @@ fn a_storm_adds_up_to_its_share_of_the_downlink_and_ailments_pass() {
     assert!((bytes_per_s * 8e-6 / plan.member(Host(9)).access.down_mbps - 0.7).abs() < 1e-9);
     assert_eq!(speeds, [(180.0, 0.1), (225.0, 1.0)]);
 }
+
+#[test]
+fn a_crowd_that_comes_during_a_blackout_is_invited_by_nodes_that_were_in() {
+    let faults = r#"faults=[
+        { at_s = 10, kind = "power_loss", select = { share = 1.0 }, restart_after_s = 60 },
+        { at_s = 20, kind = "crowd", nodes = 5, spread_s = 5 },
+    ]"#;
+    let plan = plan("home", &[faults]);
+    let invites = play(&plan).into_iter().filter_map(|(_, order)| match order {
+        Order::Start(host, start) if plan.member(host).brought_by.is_some() => Some(start.invited_by),
+        _ => None,
+    });
+    let was_in = |&(inviter, _): &(Host, _)| plan.member(inviter).brought_by.is_none();
+    assert_eq!(invites.filter(|invite| invite.iter().any(was_in)).count(), 5);
+}
