@@ -133,7 +133,7 @@ impl Shared {
         let (state, now) = (self.state(), self.world.now());
         state.keeper_since.is_some_and(|since| since + SETTLED_AFTER <= now)
             && state.store.listed(key, now).next().is_some()
-            && state.table.is_near(key)
+            && state.table.is_near(key, now)
     }
 
     pub fn has_fresh(&self, key: Key) -> bool {

@@ -11,7 +11,7 @@ use hivemesh_ids::PeerId;
 
 use crate::Key;
 use crate::limits::{
-    BUCKET_PEERS, FORGET_AFTER, GREET_EVERY, HEARD_LATELY, KEEPERS, NEIGHBOURS_MAX, SHORTLIST,
+    BUCKET_PEERS, FORGET_AFTER, GREET_EVERY, HEARD_LATELY, KEEPERS, NEIGHBOURS_MAX, SETTLED_AFTER, SHORTLIST,
     TABLE_PEERS_MAX, VOUCH_WITHIN, VOUCHED_RETRY_EVERY,
 };
 use crate::wire::{Horizon, Print, Role};
@@ -120,10 +120,15 @@ impl Table {
         nearest(key, count, self.all_keepers())
     }
 
-    /// Whether fewer than a full set of keepers lie nearer to `key` than this node does.
-    pub fn is_near(&self, key: Key) -> bool {
+    /// Whether fewer than a full set of keepers lie nearer to `key` than this node does. One that has only
+    /// just fallen silent still counts, since its writers may not yet have noticed and come here instead.
+    pub fn is_near(&self, key: Key, now: Instant) -> bool {
+        let has_writers = |entry: &Entry| {
+            entry.role == Role::Keeper
+                && entry.silence.is_none_or(|silence| now < silence.since + SETTLED_AFTER)
+        };
         let mine = key.distance(self.me);
-        self.all_keepers().filter(|peer| key.distance(*peer) < mine).count() < KEEPERS
+        self.select(has_writers).filter(|peer| key.distance(*peer) < mine).count() < KEEPERS
     }
 
     /// Where a lookup starts. With no keeper left, anybody is better than nobody.

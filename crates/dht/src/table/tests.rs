@@ -52,3 +52,11 @@ fn a_silent_peer_keeps_nothing_until_it_is_heard_and_hearsay_only_earns_it_a_gre
     table.heard(far(1), Role::Keeper, later);
     assert_eq!(table.keepers(Key(FAR), KEEPERS), [1, 2, 3].map(far));
 }
+
+#[test]
+fn a_dead_keepers_successor_counts_itself_near_only_once_the_writers_have_had_time_to_come() {
+    let (mut table, now) = table_of((0..3).map(far));
+    table.unanswered(far(0), now);
+    assert!(!table.is_near(Key(FAR), now + SETTLED_AFTER / 2));
+    assert!(table.is_near(Key(FAR), now + SETTLED_AFTER));
+}

@@ -202,3 +202,22 @@ fn nodes_behind_routers_write_and_read_but_keep_nothing_for_others() {
         assert!(others.iter().all(|node| node.cached_of(&swarm.nodes).0 == node.records.len()));
     });
 }
+
+#[test]
+fn a_newcomer_gets_what_its_first_peer_has_while_that_peer_is_held_up_by_dead_keepers() {
+    run(17, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let swarm = Swarm::found(&bed, 30, seconds(2)).await;
+        bed.sleep(seconds(30)).await;
+        let door = &swarm.nodes[0];
+        swarm.nodes[1..].iter().for_each(|node| node.machine.kill());
+
+        let lookups = door.records.keys().map(async |&key| {
+            let newcomer = swarm.stranger(false);
+            newcomer.join(&[door.machine.address()]).await;
+            let _unfinished = newcomer.get(key, seconds(3)).await;
+            assert!(newcomer.lists(key, door));
+        });
+        join_all(lookups).await;
+    });
+}
