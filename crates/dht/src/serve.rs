@@ -49,7 +49,8 @@ impl Shared {
             Want::Peers => None,
             Want::Records { have, hops, awaited } => {
                 let complete = self.prepare_answer(from, horizon.key, hops, asked).await;
-                complete.map(|complete| self.listing(horizon.key, have, awaited, complete))
+                let listing = complete.map(|complete| self.listing(horizon.key, have, awaited, complete));
+                listing.or_else(|| self.own_listing(horizon.key))
             }
         };
         Found { role: self.role(), referrals: self.referrals(from, &[horizon]), listing }
@@ -153,6 +154,14 @@ impl Shared {
         let departed =
             departed.map(|(announcement, expires)| (announcement.tag, Life::of(expires - now))).collect();
         Listing { complete, roster, lives, departed, page }
+    }
+
+    /// A node with no witness left may have slept, but it is still sure of its own record.
+    fn own_listing(&self, key: Key) -> Option<Listing> {
+        let store = &self.state().store;
+        let own = store.get(store.own()?).filter(|own| own.value(key).is_some())?;
+        let (roster, lives, page) = (Some(vec![own.tag]), vec![Life::of(LEASE)], vec![own.sealed.clone()]);
+        Some(Listing { complete: false, roster, lives, departed: Vec::new(), page })
     }
 
     fn on_fetch(&self, Fetch { tags }: Fetch) -> Vec<Sealed> {

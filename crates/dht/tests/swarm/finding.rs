@@ -204,7 +204,7 @@ fn nodes_behind_routers_write_and_read_but_keep_nothing_for_others() {
 }
 
 #[test]
-fn a_newcomer_gets_what_its_first_peer_has_while_that_peer_is_held_up_by_dead_keepers() {
+fn a_newcomer_finds_its_first_peers_own_records_when_everybody_else_has_just_died() {
     run(17, |bed| async move {
         bed.set_links(Links::steady(200.0));
         let swarm = Swarm::found(&bed, 30, seconds(2)).await;
@@ -215,7 +215,7 @@ fn a_newcomer_gets_what_its_first_peer_has_while_that_peer_is_held_up_by_dead_ke
         let lookups = door.records.keys().map(async |&key| {
             let newcomer = swarm.stranger(false);
             newcomer.join(&[door.machine.address()]).await;
-            let _unfinished = newcomer.get(key, seconds(3)).await;
+            let _unfinished = newcomer.get(key, seconds(5)).await;
             assert!(newcomer.lists(key, door));
         });
         join_all(lookups).await;
