@@ -48,8 +48,10 @@ pub const VOTERS_STURDY: usize = 2 * FORGETFUL_MAX + 3;
 pub const VOTER_AWAITED: Duration = seconds(45);
 /// Learners that are kept ready to vote. Each takes about 5 s to replace, and costs the leader what a voter does.
 pub const STANDBYS: usize = 3;
-/// To displace a voter by lot, a member must have run this long, and have started this long apart from it. A guess.
+/// A member must have run this long to displace a voter by lot, so that passers-by don't. A guess.
 pub const MEMBER_SEASONED: Duration = seconds(30);
+/// Nodes that started closer than this are one crowd, and nothing is gained by exchanging them. Two polls.
+pub const ARRIVALS_APART: Duration = seconds(4);
 /// Voters, and those who are learning to be.
 pub const SEATS_MAX: usize = 48;
 /// Nodes serve as many councils as gives each this many members, so that chance evens out (12%).

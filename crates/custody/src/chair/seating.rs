@@ -90,13 +90,15 @@ impl Seating {
             let is_fit = members.stays(peer)
                 && report.is_none_or(|report| report.writable)
                 && self.lag(seat, members) < LEARNER_PATIENCE;
+            // A new leader needn't wait as long for one that it has never heard, such as its predecessor.
+            let patience = if report.is_some() || keeps_up(seat) { MEMBER_DOUBTED } else { POLL_EVERY };
             let list = match role {
                 Role::Learner if !is_fit => &mut roll.failed,
                 Role::Learner if keeps_up(seat) && report.is_some() && silence < MEMBER_LATE => {
                     &mut roll.standing_by
                 }
                 Role::Learner => &mut roll.learning,
-                _ if peer == self.me || (is_fit && silence < MEMBER_DOUBTED) => &mut roll.present,
+                _ if peer == self.me || (is_fit && silence < patience) => &mut roll.present,
                 _ => &mut roll.absent,
             };
             list.push((claim, seat));
