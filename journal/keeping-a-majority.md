@@ -1,0 +1,41 @@
+# Keeping a majority
+
+**The problem.** In `routers` with seed 221, saving stopped at 175 s and never resumed. A light simulation of the same seed came through, so we ran it again on real
+processes with the leaders' logs on, and it failed the same way. All nine voters were founders, though 60 newcomers had been there for 70 s, because a seat changed hands only when it fell empty. By chance six founders
+in a row, 5 s apart, were voters, and the first was the leader. Its successor took 6 s to be elected and 9.5 s more to call anyone dead. It then invited learners, and had lost its majority before they caught up.
+
+So there were two faults. Replacing a voter took three steps in a row: notice, teach, promote. And the voters were the first to come, who are likely to leave together; our figure of one lost majority in 1,100
+mass crashes had assumed a random nine.
+
+## Options
+
+`cargo run -p hivemesh-custody --example figures` has the trials, each over 60 seeds on home links. Twelve founders are joined by 24 newcomers. In an *exodus* the founders then die in turn. In a *siege* a random voter dies, twelve times.
+
+| | a voter's crash to a whole council: p50, max | exodus: at once | 2 s apart | 5 s apart | siege: 3 s apart | 5 s | 8 s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| as it was (`296f4fe`) | 12.4, 14.4 s | 0 | 0 | 24 | 0 | 10 | 40 |
+| three learners standing by (`a598c2f`) | 5.0, 6.4 s | 0 | 0 | 54 | 17 | 51 | 60 |
+| **and seats by lot, and a quicker new leader** | 5.0, 7.2 s | 47 | 60 | 60 | 19 | 56 | 60 |
+
+*Standbys* have the whole log, so replacement is one change of roster. It also no longer shrinks the council, so a wrong guess costs nothing, and a voter is replaced after 5 s of silence, before it is called dead. A new leader gives one that it
+has never heard only 2 s. The price is that the leader copies its log to 12 and not 9, or to 16 and not 13.
+
+*Seats by lot* make the voters the best nine of a random order of all reachable members. A swarm that grows from 9 to *n* changes about 9 ln(*n*/9) seats on the way. The order is salted with the council's secret, or a stranger could try keys until one won a seat.
+When a third of the swarm and its leader die at once, a random council should survive about four times in five, and 47 of 60 is that.
+
+We didn't build larger councils. They cost the leader as much as standbys, don't help against an exodus, and need more voters back after a blackout.
+
+**A wrong guess.** The middle row already had lots, but only between nodes that had started 30 s apart, to spare a swarm that starts all at once a pointless shuffle. The trial's newcomers came sooner than that, and so nothing moved. Four seconds
+is enough for the purpose.
+
+## When nobody can replace a voter
+
+Seeds 4295, 6160 and 7030 stalled in swarms too small to have spares. A few voters were away for half a minute, the council shrank to six or five, one of those died for good, and then the power failed. Up to six voters need *everyone* to start after a
+blackout; seven need six. But never shrinking is no answer, since nine voters would then die of five deaths a day apart.
+
+A council now stays at seven until the absent have been gone for 45 s, or until one more death would stop it. **This narrows the gap and doesn't close it.** The same three faults with a longer absence still need the organiser's key, and the simulator's
+faults last at most 45 s, so it will seldom show that. We first tried 120 s; a story that wants a dead voter gone from seven within a minute failed, and we kept the story.
+
+## What remains
+
+A council whose voters die faster than one every 5 s, for half a minute, will probably lose its majority. It then says so, loses nothing that was saved, and waits for `hivemesh order recover`.
