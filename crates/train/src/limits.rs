@@ -21,9 +21,12 @@ pub const STEP_TOKENS_MIN: usize = 512;
 pub const STEP_TOKENS_MAX: usize = 3072;
 
 /// Among many hosts, what costs is messages and not rows. So a step grows until its messages have this
-/// many rows each, and steps are spaced to keep within this rate: about 5% of a core at each end.
-pub const ROWS_PER_MESSAGE: usize = 24;
+/// many bytes each (24 rows of `tiny`), and steps are spaced to keep within this rate: about 5% of a core at each end.
+pub const MESSAGE_BYTES_WANTED: usize = 816;
 pub const MESSAGES_PER_S: f64 = 200.0;
+/// Fuller messages are worth more of the processor, up to this rate. At 1,000 nodes, 190 a second took
+/// 0.12 of a core with everything else included.
+pub const FULL_MESSAGES_PER_S: f64 = 400.0;
 
 /// The share of the link that a trainer's own calls may fill. Its hosting takes as much again, on
 /// average, and the trunk, saves and headers take the rest.

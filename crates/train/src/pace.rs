@@ -35,7 +35,6 @@ pub struct Pace {
     context: usize,
     rounds: usize,
     experts: usize,
-    token_visits: usize,
     /// What one token sends on its way forward; as much goes back.
     token_bytes: f64,
     tokens_max: usize,
@@ -51,7 +50,6 @@ impl Pace {
             context: spec.context,
             rounds: spec.rounds,
             experts: spec.experts() as usize,
-            token_visits: spec.layers * spec.top_k,
             token_bytes: Packed::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             token_computing: Duration::ZERO,
@@ -65,7 +63,7 @@ impl Pace {
         let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
         let forward_messages = self.experts.min(hosts * self.rounds);
-        let for_messages = forward_messages * ROWS_PER_MESSAGE / self.token_visits;
+        let for_messages = forward_messages * MESSAGE_BYTES_WANTED / self.token_bytes as usize;
         let least = STEP_TOKENS_MIN.max(for_messages);
         let wanted = (for_link.min(for_processor) as usize).max(least).min(self.tokens_max);
         let sequences = (wanted / self.context).max(1);
@@ -73,7 +71,9 @@ impl Pace {
         let tokens = sequences * self.context;
         let sending = Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link * LINK_SHARE));
         let computing = (self.token_computing * tokens as u32).div_f32(cores.max(0.01));
-        let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / MESSAGES_PER_S);
+        let fullness = tokens as f64 / for_messages.max(1) as f64;
+        let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
+        let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / messages_per_s);
         // Where a step could be larger, one large step is cheaper than several in flight.
         let lanes = if sequences == 1 && tokens > wanted { LANES_MAX } else { 1 };
         Plan { sequences, lanes, spacing: sending.max(computing).max(messaging) }
@@ -123,6 +123,18 @@ mod tests {
         let (few, many) = (pace.plan(means(10.0, 1.0)), pace.plan(Means { hosts: 1000, ..means(10.0, 1.0) }));
         assert!(many.sequences >= 2 * few.sequences);
         assert!(2000.0 / many.spacing.as_secs_f64() <= MESSAGES_PER_S);
+    }
+
+    #[test]
+    fn among_many_hosts_wide_rows_still_cross_the_slowest_link_within_a_calls_deadline() {
+        let spec = ModelSpec::loom();
+        let pace = Pace::new(&spec, Bits::Four, None);
+        let plan = |mbps| pace.plan(Means { hosts: 4000, ..means(mbps, 1.0) });
+        let round_bytes = (plan(10.0).sequences * spec.context / spec.rounds) as f64 * pace.token_bytes;
+        assert!(round_bytes / (10.0 * MBPS) < hivemesh_protocol::CALL_DEADLINE.as_secs_f64());
+
+        let messages_per_s = 2.0 * f64::from(spec.experts()) / plan(1000.0).spacing.as_secs_f64();
+        assert!(MESSAGES_PER_S < messages_per_s.round() && messages_per_s.round() <= FULL_MESSAGES_PER_S);
     }
 
     #[test]
