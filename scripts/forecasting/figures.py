@@ -1,0 +1,67 @@
+"""Everything that the forecast is told: the code's limits, measured costs, and the models' sizes."""
+
+from dataclasses import dataclass
+
+# crates/train/src/limits.rs
+ROUND_QUORUM, ROUND_GRACE, ROUND_OVERRUN, ROUND_SENDING_S = 0.9, 1.15, 1.4, 0.12
+STEP_TOKENS_MIN, STEP_TOKENS_MAX, STEP_COMPUTING_S = 512, 3072, 0.15
+MESSAGE_BYTES_WANTED, MESSAGES_PER_S, FULL_MESSAGES_PER_S, LINK_SHARE, LANES_MAX = 816, 200, 400, 0.3, 3
+BACKLOG_MAX_S, BACKLOG_PATIENCE_S, FAILED_SHARE_MAX = 0.2, 5, 0.2
+TRUNK_BYTES_PER_S, PULL_BYTES_MAX, PUSHES_MAX, PUSH_ATTEMPTS = 250e3, 512 << 10, 7, 8
+# crates/client/src/limits.rs and crates/net/src/limits.rs
+GIVE_UP_AFTER_S, PRESSURE_PENALTY = 2.6, 3.0
+RATE_USED, DEADLINE_MARGIN_S, BOOKING_SLACK_S, BULK_SHARE, PARITY_GROUP = 0.98, 0.2, 0.1, 1 / 7, 16
+# crates/host/src/limits.rs
+WAIT_MAX_S, FINISH_MAX_S, EXPERT_TICKET_LIFE_S = {"forward": 0.7, "backward": 1.0}, 1.5, 90
+USAGE_HALF_LIFE_S, PRESSURE_RELIEF, EXPERTS_LINK_SHARE = 4, 0.8, 0.17
+# crates/custody/src/limits.rs
+EXPERT_COPIES, SHARD_COPIES, UNSAVED_AGE_AIM_S, SAVE_EVERY_S = 4, 6, 85, 10
+SAVE_UPLINK_SHARES, SAVE_AGE_SHARES = (0.03, 0.08, 0.3), (0.1, 0.6)
+
+# The scenarios' links.
+MBPS, ROUND_TRIP_S, ROUTER_QUEUE_S, LOSS, PACKET_BYTES = (10, 50), (0.1, 1.0), 0.2, 0.005, 1320
+
+# Measured: what headers, parity and acknowledgements add, and what a message adds to its rows.
+PACKET_OVERHEAD, MESSAGE_BYTES, UPKEEP_BYTES_PER_S = 1.16, 65, 3.8e3
+UNSAVED_MEAN_S = 40
+EIGHT_BITS, FOUR_BITS = 66 / 64, 34 / 64
+# The spread of the logarithm of experts' loads: the top 5% draw a tenth of the calls, as in `loom-third`.
+GATE_SPREAD = 0.35
+# The one figure that was fitted: the share of its link that a node finds and keeps busy.
+LINK_FOUND = 0.84
+# Not in the code: the backlog that `--paced-rounds` keeps within.
+PACED_BACKLOG_S = 0.3
+
+
+@dataclass(frozen=True)
+class Model:
+    experts: int
+    layers: int
+    rounds: int
+    context: int
+    row_bytes: int
+    expert_params: int
+    trunk_params: int
+    shards: int
+    # Measured on one core: the trunk's step for each token, and an expert's there and back.
+    token_s: float
+    call_s: float
+    row_s: float
+    top_k: int = 2
+
+    @property
+    def visits(self):
+        return self.layers * self.top_k
+
+
+def tiny(experts):
+    return Model(experts, 4, 1, 64, 34, 8192, 103_168, max(29, experts // 40), 0.06 / 784, 4e-6, 1e-6)
+
+
+def loom(experts, layers, vocab):
+    layer, embedding = 4 * 1024 * 768 + 2 * 1024 * 512, vocab * 1024
+    trunk = layers * layer + 2 * embedding
+    # 5.5 s for 16 layers in the `loom` runs. Of the two vocabulary matrices, only the head is multiplied by.
+    token_s = 5.5 / 1024 * (layers * layer + embedding) / (16 * layer)
+    rounds, shards = -(-layers // 4), trunk // (1 << 17)
+    return Model(experts, layers, rounds, 1024, 272, 2 * 512 * 2816, trunk, shards, token_s, 1.4e-3, 0.13e-3)
