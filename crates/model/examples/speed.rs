@@ -1,4 +1,4 @@
-//! What the model's arithmetic costs on one thread of this machine, and on its graphics card.
+//! What the model's arithmetic costs on this machine's cores and on its graphics card, and whether they agree.
 //!
 //! ```sh
 //! cargo run --release -p hivemesh-model --example speed [--features gpu] -- tiny loom:2 loom
@@ -6,45 +6,118 @@
 
 #![allow(clippy::disallowed_methods, reason = "it measures real time")]
 
+use std::error::Error;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use clap::Parser;
 use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Learner, ModelSpec, Pace, Pass, Processor, Routes, Trunk};
+use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Pace, Packed, Pass, Processor, Routes, Trunk, Visit};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
-/// The mean time of a job, after a first run that may compile kernels.
+/// A gradient travels at 4 bits, which changes it a hundred times more than this.
+const DIFFERENCE_MAX: f64 = 1e-3;
+
+#[derive(Parser)]
+struct Options {
+    /// `tiny` or `loom`; with `:LAYERS`, that many layers over bytes
+    models: Vec<String>,
+    /// Sizes of a step, rounded up to whole sequences
+    #[arg(long, value_delimiter = ',', default_value = "512")]
+    tokens: Vec<usize>,
+    /// Steps that run side by side, each on a thread
+    #[arg(long, value_delimiter = ',', default_value = "1")]
+    threads: Vec<usize>,
+    /// Leaves the CPU out, and so the comparison too
+    #[arg(long)]
+    card_only: bool,
+}
+
+struct Step {
+    nats: f32,
+    gradients: Vec<Vec<f32>>,
+    forward_s: f64,
+}
+
+/// The mean time of a job.
 fn seconds(mut job: impl FnMut()) -> f64 {
-    job();
     let (start, mut runs) = (Instant::now(), 0);
-    while runs < 2 || start.elapsed() < Duration::from_secs(2) {
+    while start.elapsed() < Duration::from_secs(2) {
         job();
         runs += 1;
     }
     start.elapsed().as_secs_f64() / f64::from(runs)
 }
 
-/// One step with experts that echo what they are sent. Returns the loss and the gradient's length.
-fn step(spec: &ModelSpec, trunk: &Trunk, routes: &Routes, batch: &Batch) -> (f32, f32) {
-    let mut pass = Pass::begin(trunk, batch.clone());
+/// One step, with experts that only scale what they are sent. They differ, so that the gates get a gradient.
+fn step(spec: &ModelSpec, trunk: &Trunk, routes: &Routes, batch: &Batch) -> Step {
+    let scaled = |part: PartId, mut rows: Vec<f32>| {
+        rows.iter_mut().for_each(|value| *value *= 1.0 + 0.002 * (part.0 % 7) as f32);
+        rows
+    };
+    let (start, mut pass, mut visited) = (Instant::now(), Pass::begin(trunk, batch.clone()), Vec::new());
     for _ in 0..spec.rounds {
-        let visits = pass.dispatch(routes);
-        pass.combine(visits.into_iter().map(|visit| Some(visit.rows)).collect());
+        let answer = |Visit { part, rows }| (part, Some(scaled(part, rows)));
+        let (parts, outputs): (Vec<_>, _) = pass.dispatch(routes).into_iter().map(answer).unzip();
+        visited.push(parts);
+        pass.combine(outputs);
     }
+    let forward_s = start.elapsed().as_secs_f64();
     let nats = pass.loss();
-    for _ in 0..spec.rounds {
-        let gradients = pass.output_gradients();
-        pass.absorb(gradients);
+    for parts in visited.into_iter().rev() {
+        let sent = parts.into_iter().zip(pass.output_gradients());
+        pass.absorb(sent.map(|(part, rows)| Some(scaled(part, rows?))).collect());
     }
-    (nats, pass.finish().iter().map(|shard| shard[0] * shard[0]).sum::<f32>().sqrt())
+    Step { nats, gradients: pass.finish(), forward_s }
 }
 
-fn time_trunk(spec: &ModelSpec, processor: Processor) {
-    let name = processor.name().to_owned();
-    let (trunk, routes) = (Trunk::initial_on(processor, spec), Routes::full(spec));
-    let tokens = (0..512usize.div_ceil(spec.context) * (spec.context + 1)).map(|at| (at * at % 251) as u32);
-    let (batch, mut check) = (Batch::new(tokens.collect(), spec.context), (0.0, 0.0));
-    let rate = batch.tokens() as f64 / seconds(|| check = step(spec, &trunk, &routes, &batch));
-    println!("  trunk on {name}: {rate:.0} tokens/s (loss {:.4}, gradient {:.4})", check.0, check.1);
+/// Every weight is noise. Some initial ones are zero, which would hide errors in whatever leads to them.
+fn noisy_trunk(processor: Processor, spec: &ModelSpec) -> Result<Trunk, Box<dyn Error>> {
+    let (mut trunk, mut rng) = (Trunk::initial_on(processor, spec), ChaCha8Rng::seed_from_u64(0));
+    let size = (spec.width as f32).sqrt().recip();
+    for part in spec.shard_parts() {
+        let noise: Vec<f32> = (0..spec.shard_len(part)).map(|_| rng.random_range(-size..size)).collect();
+        trunk.load_shard(part, &Packed::pack(&noise, noise.len(), Bits::Eight))?;
+    }
+    Ok(trunk)
+}
+
+/// Returns the first step, which is timed apart because it may compile kernels.
+fn time_trunk(spec: &ModelSpec, trunk: &Trunk, batch: &Batch, threads: &[usize]) -> Step {
+    let (routes, name, start) = (Routes::full(spec), trunk.processor().name(), Instant::now());
+    let first = step(spec, trunk, &routes, batch);
+    println!(
+        "  {} tokens on {name}: the first step took {:.2} s",
+        batch.tokens(),
+        start.elapsed().as_secs_f64()
+    );
+    for &threads in threads {
+        let mut forward_s = 0.0;
+        let each = seconds(|| {
+            std::thread::scope(|scope| {
+                (1..threads).for_each(|_| _ = scope.spawn(|| step(spec, trunk, &routes, batch).nats));
+                forward_s = step(spec, trunk, &routes, batch).forward_s;
+            })
+        });
+        let rate = (threads * batch.tokens()) as f64 / each;
+        println!(
+            "    {threads} at once: {rate:.0} tokens/s; {each:.3} s a step, {forward_s:.3} s of it forward"
+        );
+    }
+    first
+}
+
+fn compare(cpu: &Step, card: &Step) -> Result<(), Box<dyn Error>> {
+    let pairs = || cpu.gradients.iter().flatten().zip(card.gradients.iter().flatten());
+    let apart: f64 = pairs().map(|(cpu, card)| f64::from(cpu - card).powi(2)).sum();
+    let whole: f64 = pairs().map(|(&cpu, _)| f64::from(cpu).powi(2)).sum();
+    let (loss, gradient) = (f64::from(card.nats / cpu.nats - 1.0).abs(), (apart / whole).sqrt());
+    println!("  the card differs by {loss:.1e} of the loss and {gradient:.1e} of the gradient");
+    match loss <= DIFFERENCE_MAX && gradient <= DIFFERENCE_MAX {
+        true => Ok(()),
+        false => Err("the card's results are wrong; build without the gpu feature".into()),
+    }
 }
 
 fn time_expert(spec: &Arc<ModelSpec>) {
@@ -65,19 +138,30 @@ fn time_expert(spec: &Arc<ModelSpec>) {
     println!("  expert back with 16 rows, and its step: {:.3} ms", each * 1e3);
 }
 
-fn main() -> Result<(), Box<dyn std::error::Error>> {
-    for name in std::env::args().skip(1) {
-        let (preset, layers) = name.split_once(':').unwrap_or((&name, ""));
+fn main() -> Result<(), Box<dyn Error>> {
+    let options = Options::parse();
+    for name in &options.models {
+        let (preset, layers) = name.split_once(':').unwrap_or((name, ""));
         let mut spec = ModelSpec::preset(preset).ok_or("give tiny or loom, and perhaps :LAYERS")?;
         if !layers.is_empty() {
             spec = ModelSpec { vocab: 256, ..spec.with_layers(layers.parse()?) };
         }
         println!("{name}: a trunk of {} weights in {} shards", spec.trunk_params(), spec.shards());
-        [Processor::cpu()]
-            .into_iter()
-            .chain(Processor::gpu())
-            .for_each(|processor| time_trunk(&spec, processor));
-        time_expert(&Arc::new(spec));
+        let processors = (!options.card_only).then(Processor::cpu).into_iter().chain(Processor::gpu());
+        let trunks =
+            processors.map(|processor| noisy_trunk(processor, &spec)).collect::<Result<Vec<_>, _>>()?;
+        for tokens in &options.tokens {
+            let text =
+                (0..tokens.div_ceil(spec.context) * (spec.context + 1)).map(|at| (at * at % 251) as u32);
+            let batch = Batch::new(text.collect(), spec.context);
+            let time = |trunk| time_trunk(&spec, trunk, &batch, &options.threads);
+            if let [cpu, card] = &trunks.iter().map(time).collect::<Vec<_>>()[..] {
+                compare(cpu, card)?;
+            }
+        }
+        if !options.card_only {
+            time_expert(&Arc::new(spec));
+        }
     }
     Ok(())
 }
