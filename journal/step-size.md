@@ -61,6 +61,8 @@ and tokens scarcer, it took the time to 2.75 from 60 s to 40.
 The 200 messages a second are fixed, so a trainer among 1,000 hosts makes about 290 tokens/s however much processor it has. Raising
 the rate until timers run late would adapt, but it seeks out the edge of overload, where deadlines are missed. It was not built.
 
+Counting rows was wrong for `loom`, whose rows are eight times as large: [the forecast](the-forecast.md) found that, and the rule now counts bytes.
+
 ## Uplinks: several steps in flight
 
 One sequence of `loom` is already too large to be free, and one step at a time would leave the link

@@ -8,20 +8,68 @@ Open Loom is 4,000 nodes with 12B parameters. The largest runs that we can make 
 
 - **Divide the uplinks by the bytes a token takes.** That gave the design's 229,000 tokens/s. `full-size` reaches 56 to 64% of that
   bound and the whole `loom` 15 to 33%, so it is no forecast.
-- **Simulate it.** Only reasoned about: the simulator does the real arithmetic in one thread.
-- **Apply the trainer's pacing rules to a population of links,** with one measured share for what is refused or late. This is
-  `scripts/forecast.py`, calibrated on `full-size`.
+- **Use the simulator.** Only reasoned about: it does the real arithmetic in one thread.
+- **Apply the trainer's pacing rules to a population of links,** with one measured share for what is refused or late. This was the
+  first method (`scripts/forecast.py` at `296f4fe`).
+- **Find each node's mean rates as a fixed point.** Not built. What fails in a `loom` run is a burst: 2.2 MB leave at once and must
+  be answered in 2.6 s, while the mean load of the same link is about a half.
+- **Play the rules message by message, with no arithmetic and no packets.** This is the second method.
 
-## The test, which it failed
+## The first method failed its test
 
 Each prediction was committed before its run. For 21 nodes with all 16 layers it said 653 tokens/s, and the run made 183. That run
-showed two defects in the trainer, and we expected mending them to close the gap. It made 228. With 21 nodes, saves and the trunk take
-two thirds of all bytes, and we think that the slowest hosts then refuse or delay so much that every trainer backs off. The method has
-no slowest host in it.
+showed two defects in the trainer, and we expected mending them to close the gap. It made 228. Unchanged, the method said 3,732 for
+120 nodes, and the run made 2,682 from 120 s on: 39% too high, where 25% was asked. It had no slowest host in it.
 
-We did not refit it to that run, which would have tested nothing. Unchanged, it said 3,732 for 120 nodes with about one expert each,
-as Open Loom has, and the run made 2,682 from 120 s on. The prediction is 39% too high, where 25% was asked. Step time came within a
-quarter, and upload within a fifth.
+## The second method
 
-So [docs/performance.md](../docs/performance.md) gives the method's figure and also that figure scaled by 0.72. A better method would
-find the rate at which the slowest tenth of hosts fill up.
+`scripts/forecasting/` gives each node an uplink, a downlink with a router's queue, and a processor. Over them it plays the trainer's
+pace and rounds, the trunk's pulls and pushes, the host's admission and appetite, and the saves. Each file names the code that it
+follows, and `figures.py` holds every number. Beyond 128 nodes it plays 128, whose calls each stand for several.
+
+It leaves out faults, routers that translate addresses, the DHT, handovers, staleness, and how links' rates are learned. Its saves
+are politer than the real ones, and come out 15 to 35% short in bytes.
+
+**One figure was fitted:** a node finds and keeps busy 84% of its link. With all of it, the four `loom` and `full-size` runs came out
+12 to 54% too high; 88% and 80% of the nominal rate were tried, and we took a point between. We also rewrote the saves once after
+seeing these runs, since they sent up to 2.4 times the real bytes. So **these are fits, not tests.** They are on each run's own links, with the
+rules as of `FITS_COMMIT` ([commands](../docs/results/forecast-fits.txt)):
+
+| useful tokens/s from 120 s on | first method | second | measured | second ÷ measured |
+| --- | --- | --- | --- | --- |
+| `full-size` | calibrated on it | 4,046; 3,773 | 4,420; 4,264 | 0.92; 0.88 |
+| 16 layers, 21 nodes, first run | 653 | 434 | 172 | **2.53** |
+| the second run | 653 | 250 | 254 | 0.99 |
+| 16 layers, 120 nodes | 3,732 | 3,125 | 2,682 | 1.17 |
+| `home` | | 29,234 to 30,613 | 23,008 to 23,713 | 1.24 to **1.33** |
+| `thousand`, 50 nodes | | 12,741 to 13,056 | 15,647 to 17,035 | 0.75 to 0.82 |
+| 200 nodes | | 52,092 | 62,866 | 0.83 |
+| 1,000 nodes | | 276,643 to 278,876 | 266,717 to 268,948 | 1.03 to 1.04 |
+
+The first 21-node run pushed the whole trunk at once, a defect that the method doesn't have. In `home` it takes larger steps than real
+trainers do; we think that `tiny` never presses a link hard enough to learn its rate. The `thousand` rows take the processor's speed from the
+1,000-node run, whose rate is simply the limit on messages.
+
+**Which links are drawn matters as much as the method.** Four draws of 21 links differed by a factor of 2.4, because with two experts a
+layer every token must pass the slowest host. So the `links` example prints what a seed will draw, and a small run is forecast on those.
+
+## What it found in Open Loom
+
+The first method took a step to be one sequence, and blamed the limit of 200 messages a second. But the code asked for 24 *rows* a
+message, a number measured on `tiny`, whose rows are an eighth as large. Among 4,096 experts that made a step three sequences and a round
+6.7 MB, which few home links carry within a call's deadline. No run could have shown it: it takes more than 2,700 experts and 680 hosts.
+
+| forecast, one play each, before the changes for slow links | useful tokens/s | rows that miss a round |
+| --- | --- | --- |
+| as the code stood | 29,000 | 43% |
+| three sequences, each call leaving when the link has room | 82,000 | 18% |
+| one sequence | 65,000 | 10% |
+| **one sequence, and 400 messages a second** | 95,000 | 12% |
+| the same, each call leaving when the link has room | 112,000 | 7% |
+
+So a step now grows until its messages have 816 *bytes*, which for `tiny` is the same, and fuller messages may go at up to 400 a second.
+At 1,000 nodes, 190 a second took 0.12 of a core with everything else included, so 400 should add at most a quarter of a core to what
+`full-size` takes. No scenario's steps change, and **no real run has exercised the new rule.**
+
+The last row (`--paced-rounds`) is not in the code. A trainer's own round is what makes its node refuse others, and in the forecast
+pacing it cuts refusals from 6% of calls to under 1%. It would change every `loom` run, and there was no time to measure it.
