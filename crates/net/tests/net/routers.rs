@@ -165,19 +165,28 @@ fn a_host_whose_relays_have_all_just_died_is_reached_through_any_member_that_kno
     }
 }
 
+/// If the dial got through only one relay, both ends know of no other. If through both, they may differ.
 #[test]
 fn a_handshake_outlives_the_relay_that_it_began_through() {
-    for victim in 0..3 {
+    for (victim, one_way) in [(0, false), (1, false), (0, true), (1, true)] {
         run(5, |bed| async move {
             bed.set_links(Links::steady(400.0));
-            let (open, host, _) = two_behind(&bed, Nat::Symmetric, Nat::Open).await;
+            let relays = nodes(&bed, 2);
+            relays[0].meet(&relays[1..]).await;
+            let host = join_through(&bed, Nat::Symmetric, &relays).await;
+            bed.sleep(s(10.0)).await;
             let client = join_through(&bed, Nat::Symmetric, &[]).await;
+            if one_way {
+                bed.block(&[&client.machine], &[&relays[1 - victim].machine]);
+            }
             client.learn(&host);
             client.net.warm(host.net.id());
+            bed.sleep(s(0.75)).await;
+            bed.heal();
             while !client.net.is_connected(host.net.id()) {
                 bed.sleep(s(0.01)).await;
             }
-            open[victim].machine.kill();
+            relays[victim].machine.kill();
             client.echo::<CALL>(&host, 300, 300, s(5.0)).await.unwrap();
         });
     }
