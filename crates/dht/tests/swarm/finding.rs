@@ -221,3 +221,22 @@ fn a_newcomer_finds_its_first_peers_own_records_when_everybody_else_has_just_die
         join_all(lookups).await;
     });
 }
+
+#[test]
+fn a_question_takes_a_short_cut_through_a_watcher() {
+    run(18, |bed| async move {
+        bed.set_links(Links::steady(1000.0));
+        let swarm = Swarm::found(&bed, 120, seconds(10)).await;
+        swarm.watch_all(&swarm.nodes[110..]);
+        bed.sleep(seconds(60)).await;
+
+        // Two round trips: to the first peer, and from there to a keeper or a watcher.
+        let limit = seconds(5) / 2;
+        let lookups = swarm.nodes[..110].iter().zip(swarm.keys()).map(async |(door, key)| {
+            let newcomer = swarm.stranger(false);
+            newcomer.join(&[door.machine.address()]).await;
+            assert_eq!(writers(&newcomer.get(key, limit).await.unwrap()), swarm.live_writers(key));
+        });
+        join_all(lookups).await;
+    });
+}
