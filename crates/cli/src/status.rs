@@ -102,6 +102,7 @@ impl Status {
             ),
         };
         self.troubles.extend(self.node.iter().flat_map(|node| node.custody.troubles.clone()));
+        self.troubles.extend(self.node.as_ref().and_then(lost_text));
     }
 
     fn at_work(&self, node: &NodeStatus, short_of_memory: bool) -> (State, String) {
@@ -133,6 +134,18 @@ impl Status {
         };
         (state, format!("{doing} {hosting}"))
     }
+}
+
+fn lost_text(node: &NodeStatus) -> Option<String> {
+    let corpus = node.corpus.as_ref().filter(|_| node.peers > 0)?;
+    let loss = match corpus.lost {
+        0 if !corpus.manifest_lost => return None,
+        lost if lost == corpus.pieces => "the run's text, so this node can't train".into(),
+        lost => {
+            format!("{lost} of the {} pieces of the run's text, so training leaves them out", corpus.pieces)
+        }
+    };
+    Some(format!("no member in touch has {loss}; the organiser's `hivemesh join --key` brings it back"))
 }
 
 pub fn reach_in_words(reachability: Reachability) -> String {

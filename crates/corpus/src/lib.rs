@@ -5,6 +5,7 @@ mod cache;
 mod census;
 mod library;
 pub mod limits;
+mod losses;
 mod manifest;
 mod text;
 mod transfer;

@@ -4,7 +4,9 @@
 //! shards into memory as fast as the trainer uses them. The keeper copies whatever is rarest until
 //! each piece is on several machines, so that the corpus outlives its organiser's.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::{join_all, join3};
@@ -18,8 +20,10 @@ use serde::{Deserialize, Serialize};
 use crate::cache::Cache;
 use crate::census::{Census, Inventory};
 use crate::limits::{
-    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, COPIES_WANTED, RETRY_EVERY,
+    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, COPIES_WANTED, MANIFEST_PATIENCE,
+    RETRY_EVERY,
 };
+use crate::losses::Losses;
 use crate::transfer::{self, AskInventory, AskPiece};
 use crate::working_set::WorkingSet;
 use crate::{Batches, Digest, Manifest, Mirror};
@@ -39,6 +43,10 @@ pub struct LibraryStatus {
     pub held: usize,
     /// Held here, and by none of the peers asked.
     pub only_here: usize,
+    /// Pieces that neither this node, nor any peer asked, nor the mirror has had for some time.
+    pub lost: usize,
+    /// Nobody has given the manifest, so no piece is of any use.
+    pub manifest_lost: bool,
     pub in_memory: usize,
     pub disk_bytes: u64,
 }
@@ -54,7 +62,11 @@ struct Shelves {
     mirror: Option<Arc<dyn Mirror>>,
     cache: Cache,
     manifest: OnceLock<Manifest>,
+    began: Instant,
     census: Mutex<Census>,
+    losses: Mutex<Losses>,
+    /// There is a mirror, and it gave what it was last asked for.
+    mirror_works: AtomicBool,
     working: Mutex<WorkingSet>,
     disk_bytes_max: Mutex<u64>,
 }
@@ -65,9 +77,12 @@ impl Library {
             cache: Cache::new(net.world().clone(), config.originals),
             net: net.clone(),
             dht,
+            mirror_works: config.mirror.is_some().into(),
             mirror: config.mirror,
             manifest: OnceLock::new(),
+            began: net.world().now(),
             census: Mutex::default(),
+            losses: Mutex::default(),
             working: Mutex::default(),
             disk_bytes_max: Mutex::new(config.disk_bytes_max),
         });
@@ -89,12 +104,21 @@ impl Library {
 
     pub fn status(&self) -> LibraryStatus {
         let shelves = &self.shelves;
-        let Some(manifest) = shelves.manifest.get() else { return LibraryStatus::default() };
+        let Some(manifest) = shelves.manifest.get() else {
+            let manifest_lost = shelves.net.world().since(shelves.began) > MANIFEST_PATIENCE;
+            return LibraryStatus { manifest_lost, ..LibraryStatus::default() };
+        };
         let census = shelves.census.lock();
         LibraryStatus {
             pieces: manifest.pieces.len(),
             held: shelves.held(manifest).count(),
             only_here: shelves.held(manifest).filter(|&piece| census.copies(piece) == 0).count(),
+            lost: if shelves.mirror_works.load(Ordering::Relaxed) {
+                0
+            } else {
+                shelves.losses.lock().count()
+            },
+            manifest_lost: false,
             in_memory: shelves.working.lock().len(),
             disk_bytes: shelves.disk_bytes(manifest),
         }
@@ -137,6 +161,9 @@ impl Shelves {
             });
             join_all(asks).await;
             self.census.lock().expire(world.now());
+            let seen = |(piece, &digest)| self.cache.holds(digest) || self.census.lock().copies(piece) > 0;
+            let seen = manifest.pieces.iter().enumerate().map(seen).collect();
+            self.losses.lock().note(seen, self.dht.peers().len());
             let urgent = (0..manifest.pieces.len()).any(|piece| self.census.lock().copies(piece) < 2);
             world.sleep(if urgent { CENSUS_EVERY_URGENT } else { CENSUS_EVERY }).await;
         }
@@ -210,8 +237,10 @@ impl Shelves {
         if let Some(bytes) = self.cache.read(digest).await {
             return Some(bytes);
         }
-        if let Some(bytes) = transfer::from_mirror(self.mirror.as_deref(), digest).await {
-            return Some(bytes);
+        let mirrored = transfer::from_mirror(self.mirror.as_deref(), digest).await;
+        self.mirror_works.store(mirrored.is_some(), Ordering::Relaxed);
+        if mirrored.is_some() {
+            return mirrored;
         }
         let holder = self.census.lock().source(piece, &mut self.net.world().rng())?;
         let bytes = transfer::from_peer(&self.net, holder, digest).await;

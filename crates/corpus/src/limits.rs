@@ -25,6 +25,13 @@ pub const CENSUS_LIFE: Duration = Duration::from_secs(90);
 /// Between censuses when every piece is safe, and when some piece is not.
 pub const CENSUS_EVERY: Duration = Duration::from_secs(10);
 pub const CENSUS_EVERY_URGENT: Duration = Duration::from_secs(2);
+/// A piece is called lost once this many more peers lack it, or all. A census is kept at one holder
+/// in six, and so many would all lack such a piece once in 40 million times.
+pub const LOSS_PEERS_MAX: usize = 96;
+/// And only after this many censuses more, in which a newcomer meets its peers.
+pub const LOSS_CENSUSES_MIN: usize = 8;
+/// A manifest is one reply, so a wait of this long means that nobody has it.
+pub const MANIFEST_PATIENCE: Duration = Duration::from_secs(45);
 
 /// The shards in memory, from which sequences are drawn.
 pub const WORKING_SHARDS_MIN: usize = 4;

@@ -140,6 +140,36 @@ fn the_corpus_survives_a_power_cut_everywhere_after_its_founder_has_gone() {
     });
 }
 
+#[test]
+fn a_member_says_so_when_text_is_lost_and_stops_when_it_is_back() {
+    hivemesh_testbed::run(5, |bed| async move {
+        let cut = corpus(&bed);
+        let first = founder(&bed, &cut).await;
+        let one = member(&bed, bed.machine(), Some(&first.machine), config(&cut, 3 << 18)).await;
+        let other = member(&bed, bed.machine(), Some(&first.machine), config(&cut, 0)).await;
+        for _ in 0..120 {
+            bed.sleep(Duration::from_secs(1)).await;
+            let status = other.library.status();
+            assert!(status.lost == 0 && !status.manifest_lost);
+        }
+        first.machine.kill();
+        bed.sleep(Duration::from_secs(150)).await;
+        let kept = one.library.status().held;
+        assert!((1..=3).contains(&kept));
+        assert_eq!(other.library.status().lost, SHARDS + 1 - kept);
+
+        let back = founder(&bed, &cut).await;
+        let (door, deadline) = ([one.machine.address()], back.net.world().now() + Duration::from_secs(20));
+        back.machine.run(back.dht.join(&door, deadline)).await.unwrap().unwrap();
+        bed.sleep(Duration::from_secs(30)).await;
+        assert_eq!(other.library.status().lost, 0);
+
+        let alone = member(&bed, bed.machine(), None, config(&cut, PLENTY)).await;
+        bed.sleep(Duration::from_secs(60)).await;
+        assert!(alone.library.status().manifest_lost);
+    });
+}
+
 struct Website(BTreeMap<String, Bytes>);
 
 #[async_trait]

@@ -46,3 +46,18 @@ fn a_corpus_of_words_comes_from_a_url_and_its_tokenizer_goes_with_the_export() {
     let sample = desk.run("generate model --prompt saw --temperature 0 --tokens 12");
     assert!(sample.starts_with("saw the "), "{sample}");
 }
+
+#[test]
+fn status_and_doctor_warn_of_text_that_nobody_has() {
+    let desk = Desk::new();
+    let invite = desk.init("--data text");
+    let files = fs::read_dir(desk.path("run/corpus")).unwrap().map(|file| file.unwrap().path());
+    fs::remove_file(files.max_by_key(|file| file.metadata().unwrap().len()).unwrap()).unwrap();
+    let _founder = desk.join("founder", "--key run");
+    let volunteer = desk.join("volunteer", &format!("{invite} --port 0"));
+
+    let warning = "no member in touch has 1 of the";
+    volunteer.until("it warns", |status| status["troubles"].to_string().contains(warning));
+    let doctor = desk.output("doctor --dir volunteer");
+    assert!(!doctor.status.success() && String::from_utf8(doctor.stdout).unwrap().contains(warning));
+}
