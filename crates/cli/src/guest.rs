@@ -16,7 +16,7 @@ use crate::home::Home;
 #[derive(clap::Args)]
 pub struct Target {
     /// The run's invite [default: ask the local node]
-    #[arg(long, env = "HIVEMESH_INVITE", hide_env_values = true)]
+    #[arg(long, env = "HIVEMESH_INVITE", hide_env_values = true, global = true)]
     invite: Option<String>,
     #[command(flatten)]
     pub home: Home,

@@ -22,7 +22,7 @@ use crate::volunteer::Limits;
 #[derive(Clone, clap::Args)]
 pub struct Home {
     /// The node's folder
-    #[arg(long, env = "HIVEMESH_DIR", default_value_os_t = default_dir())]
+    #[arg(long, env = "HIVEMESH_DIR", default_value_os_t = default_dir(), global = true)]
     pub dir: PathBuf,
 }
 

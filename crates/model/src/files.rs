@@ -26,6 +26,8 @@ const WEIGHTS: &str = "model.safetensors";
 /// The version at which each part was exported.
 pub type Versions = BTreeMap<PartId, Version>;
 
+type NamedVersions = BTreeMap<String, (u32, u32, u64)>;
+
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
     #[error("can't write {}: {why}; choose a folder with room that you may write to", path.display())]
@@ -54,6 +56,14 @@ pub fn save(dir: &Path, model: &Model, versions: &Versions) -> Result<(), FileEr
     })
 }
 
+/// Whether [`save`] would replace nothing but its own work: the folder is new or empty, or holds an
+/// earlier export. Other tools' models have files of the same names.
+pub fn is_free_for_export(dir: &Path) -> bool {
+    let is_draft = |entry: fs::DirEntry| entry.file_name() == *format!("{WEIGHTS}.part");
+    read(dir, VERSIONS, |bytes| Ok(serde_json::from_slice::<NamedVersions>(bytes)?)).is_ok()
+        || fs::read_dir(dir).into_iter().flatten().flatten().all(is_draft)
+}
+
 pub fn load(dir: &Path) -> Result<(Model, Versions), FileError> {
     let spec = read(dir, CONFIG, |bytes| {
         let mut config: serde_json::Map<_, _> = serde_json::from_slice(bytes)?;
@@ -65,7 +75,7 @@ pub fn load(dir: &Path) -> Result<(Model, Versions), FileError> {
         Ok(spec)
     })?;
     let versions = read(dir, VERSIONS, |bytes| {
-        let named: BTreeMap<String, (u32, u32, u64)> = serde_json::from_slice(bytes)?;
+        let named: NamedVersions = serde_json::from_slice(bytes)?;
         let entry = |(name, (generation, epoch, step)): (String, _)| {
             Ok((
                 spec.parse_part(&name).ok_or(format!("there is no part {name}"))?,

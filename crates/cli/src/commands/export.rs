@@ -18,7 +18,7 @@ use crate::{files, mirror};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder to write
+    /// The folder to write: a new or empty one, or an earlier export
     #[arg(default_value = "model")]
     out: PathBuf,
     #[command(flatten)]
@@ -32,6 +32,11 @@ pub struct Args {
 }
 
 pub fn main(args: Args) -> Result<()> {
+    ensure!(
+        model_files::is_free_for_export(&args.out),
+        "{} holds something other than an export; name a new or empty folder",
+        args.out.display()
+    );
     let invite =
         args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
     guest::block_on(async {

@@ -82,7 +82,6 @@ pub fn main(args: Args) -> Result<()> {
 
         files::write_json(&args.home.control(), &control)?;
         let volunteer = Volunteer::new(args.home.clone(), settings, identity.id(), control.url());
-        println!("Watch it at {}. Ctrl-C hands its work over and stops it.", control.url());
         tokio::select! {
             biased;
             outcome = volunteer::supervise(&volunteer, plan) => outcome,

@@ -3,7 +3,7 @@
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use hivemesh_run::Invite;
 use serde::Serialize;
 use serde_json::json;
@@ -112,6 +112,8 @@ pub fn invite(InviteArgs { node: args, address }: InviteArgs) -> Result<()> {
 
 pub fn members(args: Args) -> Result<()> {
     let (control, began) = (Control::find(&args.home)?, Instant::now());
+    let status: Status = control.get("status")?;
+    ensure!(status.node.is_some(), "only a node that is in the swarm knows its members. {}", status.summary);
     let mut view: SwarmView = control.get("swarm")?;
     while view.unheard > 0 && began.elapsed() < MEMBERS_PATIENCE {
         sleep(TICK);

@@ -21,8 +21,8 @@ const TAKERS_WANTED: usize = 3;
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that `init` made
-    #[arg(long, value_name = "DIR", env = "HIVEMESH_KEY")]
-    key: PathBuf,
+    #[arg(long, value_name = "DIR", env = "HIVEMESH_KEY", global = true)]
+    key: Option<PathBuf>,
     #[command(flatten)]
     target: Target,
     #[command(subcommand)]
@@ -44,7 +44,11 @@ enum What {
 }
 
 pub fn main(args: Args) -> Result<()> {
-    let folder = OrganiserFolder::open(&args.key)?;
+    // Clap can't require an option that may stand on either side of the subcommand.
+    let key = args
+        .key
+        .context("an order needs the organiser's key; give the folder that `init` made with --key")?;
+    let folder = OrganiserFolder::open(&key)?;
     let order = match args.what {
         What::Pause => Order::Pause(true),
         What::Resume => Order::Pause(false),

@@ -32,8 +32,24 @@ fn a_bad_run_file_or_a_taken_port_does_not_use_up_the_founding() {
 
     let taken = UdpSocket::bind(("127.0.0.1", port)).unwrap();
     desk.refuses("join --key run --dir b --bind 127.0.0.1", &format!("UDP port {port} is taken"));
+    assert_eq!(desk.output("join --key run --dir b --bind 127.0.0.1").stdout, b"");
     drop(taken);
     assert_eq!(desk.join("c", "--key run").json("status")["run"], "edited");
+}
+
+#[test]
+fn an_export_replaces_only_an_earlier_export() {
+    let desk = Desk::new();
+    let nodes = desk.swarm(2);
+    fs::create_dir(desk.path("model")).unwrap();
+    fs::write(desk.path("model/config.json"), "another model's").unwrap();
+    desk.refuses("export model --dir founder", "new or empty folder");
+    assert_eq!(fs::read(desk.path("model/config.json")).unwrap(), b"another model's");
+
+    fs::remove_file(desk.path("model/config.json")).unwrap();
+    for _ in 0..2 {
+        until("it is exported", || saved_bits_per_byte(&desk, &nodes[0]).is_finite());
+    }
 }
 
 #[test]
@@ -56,6 +72,7 @@ fn a_wrong_invite_run_port_or_folder_disturbs_nobody() {
     desk.refuses(&format!("join {invite} --dir text"), "text");
     desk.refuses(&format!("join {invite} --page-port {page_port}"), "--page-port");
     desk.refuses("order --key other --dir founder pause", "for another run");
+    desk.refuses("order pause", "--key");
     desk.refuses("status", "no node is running");
     desk.refuses("generate", "a folder that `hivemesh export` wrote");
 

@@ -58,7 +58,7 @@ fn the_key_pauses_the_run_scales_its_rate_and_bans() {
     for node in &nodes {
         node.until("it obeys", |status| status["node"]["rate_scale"] == 0.5 && status["state"] == "hosting");
     }
-    desk.run("order --key run resume");
+    desk.run(&format!("order resume --key run --invite {}", nodes[2].invite()));
     nodes[1].until("it trains again", |status| status["state"] == "training");
 
     desk.run(&format!("order --key run ban {}", nodes[3].json("status")["id"].as_str().unwrap()));

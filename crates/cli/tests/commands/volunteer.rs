@@ -11,6 +11,7 @@ fn pause_leave_and_ctrl_c_hand_everything_over_and_the_node_comes_back_as_itself
 
     assert_eq!(nodes[4].json("pause")["state"], "paused");
     drop(UdpSocket::bind(format!("127.0.0.1:{}", before["port"])).expect("a paused node has no socket"));
+    desk.refuses("members --dir v3", "Paused");
     until("the others host everything", || hosted(&nodes[..4]) == all);
     nodes[4].json("resume");
     nodes[4].until("it hosts and trains again", |status| parts(status) > 0 && status["state"] == "training");
