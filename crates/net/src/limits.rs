@@ -73,6 +73,9 @@ pub const TICK: Duration = s(1);
 /// Calls in flight on a connection. Each allowed one costs memory, so the limit grows with demand.
 pub const STREAMS_FIRST: u32 = 56;
 pub const STREAMS: u32 = 1024;
+/// Allowed beyond the first, on all connections together. QUIC keeps 350 bytes for each until its
+/// connection ends, so this is 23 MB (journal/claims-and-overload.md).
+pub const RAISED_STREAMS: u64 = 64 << 10;
 pub const NOTE_STREAMS: u32 = 24;
 /// Twice the largest note, a greeting with IPv6 relays.
 pub const NOTE_BYTES: usize = 512;

@@ -146,3 +146,36 @@ fn whatever_a_member_sends_the_victim_serves_others_and_gets_all_its_memory_back
         });
     }
 }
+
+#[test]
+fn many_members_that_open_all_the_streams_they_may_are_allowed_only_so_many_together() {
+    run(1, |bed| async move {
+        bed.set_links(Links { rtt_ms: 50.0..=60.0, ..Links::HOME });
+        let (victim, _driver) = start(&bed);
+        let most = limits::RAISED_STREAMS + u64::from(limits::STREAMS);
+        let rogues: Vec<_> = (0..most / 800).map(|_| start(&bed)).collect();
+        for (rogue, _) in &rogues {
+            assert!(echoes(&bed, rogue, &victim, 1).await);
+        }
+        for _ in 0..5 {
+            for (rogue, _) in &rogues {
+                rogue.change(|engine| {
+                    let number = *engine.connections.keys().next().unwrap();
+                    let quic = &mut engine.connections.get_mut(&number).unwrap().quic;
+                    // Speaking on one stream opens all before it.
+                    let last = std::iter::from_fn(|| quic.streams().open(Dir::Bi)).take(400).last();
+                    last.into_iter().for_each(|last| drop(quic.send_stream(last).write(&[0])));
+                    engine.mark_dirty(number);
+                });
+            }
+            bed.sleep(Duration::from_millis(600)).await;
+        }
+        let first = u64::from(limits::STREAMS_FIRST);
+        let raised: u64 = (victim.engine().connections.values())
+            .map(|known| known.quic.max_concurrent_streams(Dir::Bi) - first)
+            .sum();
+        assert!((limits::RAISED_STREAMS..=most).contains(&raised), "{raised}");
+        let (newcomer, _driver) = start(&bed);
+        assert!(echoes(&bed, &newcomer, &victim, 1).await);
+    });
+}

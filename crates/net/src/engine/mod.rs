@@ -89,6 +89,8 @@ pub struct Engine {
     budget: Budget,
     /// By how much all windows together exceed their first size.
     widened_bytes: usize,
+    /// The same for the streams that peers may open.
+    raised_streams: u64,
     /// Exchanges in which a long message is arriving at the pace that we grant.
     granted: BTreeSet<Key>,
     grant_due: Instant,
@@ -134,6 +136,7 @@ impl Engine {
             queue: Queue::new(),
             budget: Budget::default(),
             widened_bytes: 0,
+            raised_streams: 0,
             granted: BTreeSet::new(),
             grant_due: now,
             relays: Relays::new(now),

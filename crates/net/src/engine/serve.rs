@@ -56,8 +56,11 @@ impl Engine {
         {
             // Credit takes a round trip to return, so raise the limit well before it is reached.
             let allowed = connection.quic.max_concurrent_streams(Dir::Bi);
-            if connection.quic.streams().remote_open_streams(Dir::Bi) * 3 > allowed {
+            if connection.quic.streams().remote_open_streams(Dir::Bi) * 3 > allowed
+                && self.raised_streams < limits::RAISED_STREAMS
+            {
                 let raised = (allowed as u32 * 4).min(limits::STREAMS);
+                self.raised_streams += u64::from(raised).saturating_sub(allowed);
                 connection.quic.set_max_concurrent_streams(Dir::Bi, raised.into());
             }
             self.add_exchange((number, stream), Exchange::new(peer, self.now + limits::CALL_TIME));

@@ -1,5 +1,7 @@
 //! What is looked after once a second.
 
+use quinn_proto::Dir;
+
 use super::Engine;
 use super::connection::{Connection, ConnectionNumber};
 use super::lifecycle::Ending;
@@ -73,11 +75,13 @@ impl Engine {
                 _ => self.end(number, ending),
             }
         }
-        self.widened_bytes = 0;
+        (self.widened_bytes, self.raised_streams) = (0, 0);
         for connection in self.connections.values_mut() {
             connection.transfers.tick();
             connection.agreed_bytes = 0;
             self.widened_bytes += (connection.window_bytes - limits::WINDOW_FIRST_BYTES) as usize;
+            let streams = connection.quic.max_concurrent_streams(Dir::Bi);
+            self.raised_streams += streams.saturating_sub(limits::STREAMS_FIRST.into());
             if (!open || connection.is_relayed()) && now - connection.spoke >= limits::KEEP_ALIVE_PERIOD {
                 connection.spoke = now;
                 self.link.send(now, connection.route, Packet::KeepAlive, Purpose::Relay);
