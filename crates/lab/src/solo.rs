@@ -11,7 +11,7 @@ use hivemesh_weather::Scenario;
 use hivemesh_witness::Witness;
 
 use crate::clock::LabClock;
-use crate::conductor::{scorer, setup};
+use crate::conductor::scorer;
 use crate::error::LabError;
 use crate::folder::RunFolder;
 use crate::limits::{SCORE_EVERY_S, SCORES_WAITING_MAX};
@@ -25,7 +25,7 @@ const PASS_TOKENS: usize = 2048;
 pub fn train(scenario: &Scenario, text: &Text, out: &Path, step_tokens: usize) -> Result<(), LabError> {
     let (folder, _claim) = RunFolder::claim(out)?;
     folder.write("scenario.toml".as_ref(), scenario.to_toml().as_bytes())?;
-    let mut setup = setup(scenario, 1);
+    let mut setup = scenario.setup(1);
     setup.name += " (solo)";
     setup.write(out)?;
     let spec = &setup.spec;

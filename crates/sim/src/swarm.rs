@@ -12,7 +12,7 @@ use hivemesh_node::Node;
 use hivemesh_run::Organiser;
 use hivemesh_testbed::{DiskSnapshot, Machine, Testbed};
 use hivemesh_weather::{Condition, DiskLeft, Ending, Order, Plan, Role, Start};
-use hivemesh_witness::{self as witness, Fault, Log, Setup, View, Witness};
+use hivemesh_witness::{self as witness, Fault, Log, View, Witness};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::life::{Life, Stage};
@@ -50,16 +50,7 @@ impl Swarm {
     /// With every machine still switched off. Trainers learn from `text`.
     pub fn new(bed: &Testbed, plan: &Plan, text: Bytes) -> Self {
         let (scenario, clock) = (plan.scenario.clone(), bed.clone());
-        let setup = Setup {
-            name: scenario.name.clone(),
-            seed: scenario.seed,
-            train_s: scenario.train_s,
-            target_bpb: scenario.target_bpb,
-            spec: scenario.model_spec(),
-            expert_share: scenario.record.expert_share,
-            trainers: plan.members.iter().filter(|member| member.role == Role::Node { trains: true }).count(),
-            slices: 1,
-        };
+        let setup = scenario.setup(plan.members.iter().filter(|member| member.trains()).count());
         let witness = Witness::in_memory(&setup, Arc::new(move || clock.now().as_secs_f64()));
         let (log, view) = (witness.log(0).expect(IN_MEMORY), Mutex::new(View::new(&setup)));
         let organiser = Organiser::generate(&mut bed.rng());

@@ -19,7 +19,7 @@ use hivemesh_weather::{Plan, Scenario};
 
 pub use scene::{Audience, Scene};
 pub use scoring::scorer;
-pub use stage::{Stage, setup};
+pub use stage::Stage;
 
 use crate::clock::LabClock;
 use crate::error::LabError;

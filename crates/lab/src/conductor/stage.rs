@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use hivemesh_ids::PeerId;
 use hivemesh_links::{Host, Internet};
 use hivemesh_weather::scenario::Kind;
-use hivemesh_weather::{Plan, Scenario, Start};
+use hivemesh_weather::{Plan, Start};
 use hivemesh_witness::{Log, Setup, Witness};
 use parking_lot::Mutex;
 use rand::Rng;
@@ -48,7 +48,7 @@ impl Stage {
         clock: LabClock,
     ) -> Result<Self, LabError> {
         let trainers = plan.members.iter().filter(|member| member.trains()).count();
-        let setup = Setup { slices: switchboard.machines.len(), ..setup(&plan.scenario, trainers) };
+        let setup = Setup { slices: switchboard.machines.len(), ..plan.scenario.setup(trainers) };
         setup.write(folder.root())?;
         let witness = Witness::on_disk(folder.root(), &setup, clock.for_witness());
         let peers: Vec<_> = plan.members.iter().map(|member| talk::identity(member).id()).collect();
@@ -107,18 +107,5 @@ impl Stage {
             spawned_s: self.clock.now_s(),
             zero_s: self.zero_s.get().copied(),
         }
-    }
-}
-
-pub fn setup(scenario: &Scenario, trainers: usize) -> Setup {
-    Setup {
-        name: scenario.name.clone(),
-        seed: scenario.seed,
-        train_s: scenario.train_s,
-        target_bpb: scenario.target_bpb,
-        spec: scenario.model_spec(),
-        expert_share: scenario.record.expert_share,
-        trainers,
-        slices: 1,
     }
 }

@@ -1,4 +1,5 @@
 use hivemesh_model::ModelSpec;
+use hivemesh_witness::Setup;
 use toml::{Table, Value};
 
 use super::Scenario;
@@ -11,6 +12,20 @@ impl Scenario {
     /// The scenario must have passed [`Scenario::check`].
     pub fn model_spec(&self) -> ModelSpec {
         self.resolve_model().expect("a checked scenario has a valid model")
+    }
+
+    /// What the witness must know of a run of this scenario on one machine.
+    pub fn setup(&self, trainers: usize) -> Setup {
+        Setup {
+            name: self.name.clone(),
+            seed: self.seed,
+            train_s: self.train_s,
+            target_bpb: self.target_bpb,
+            spec: self.model_spec(),
+            expert_share: self.record.expert_share,
+            trainers,
+            slices: 1,
+        }
     }
 
     pub(super) fn resolve_model(&self) -> Result<ModelSpec, String> {
