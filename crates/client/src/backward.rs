@@ -13,21 +13,17 @@ use crate::{Arrival, CallError, Client, Gradient, Receipt, Replies, Ticket};
 impl Client {
     /// Sends each gradient to the host that issued its ticket.
     pub fn backward_packed(&self, calls: Vec<Gradient>) -> Replies<Receipt<Option<Packed>>> {
-        let (sender, replies) = Replies::channel(calls.len());
-        let asked = self.world().now();
+        let (count, asked) = (calls.len(), self.world().now());
         let addressed = calls.into_iter().map(|call| {
             let Ticket { part, id, host, .. } = call.ticket;
             self.world().record(Event::Ask { part, op: Op::Backward, id });
             (self.destination(part, host), call.rows.wire_bytes(), call)
         });
-        for message in self.messages(addressed) {
-            let (client, sender) = (self.clone(), sender.clone());
-            self.world().spawn(async move {
-                let arrival = client.send_backward(message, asked).await;
-                let _unwanted = sender.try_send(arrival);
-            });
-        }
-        replies
+        let send = |message| {
+            let client = self.clone();
+            async move { client.send_backward(message, asked).await }
+        };
+        Replies::spawn(self.world(), count, self.messages(addressed).into_iter().map(send))
     }
 
     async fn send_backward(

@@ -14,15 +14,14 @@ use crate::{Answer, Arrival, CallError, Client, Replies, Ticket};
 impl Client {
     /// Calls experts with their input rows, and shards with `None`.
     pub fn forward_packed(&self, calls: Vec<(PartId, Option<Packed>)>) -> Replies<Answer<Packed>> {
-        let (sender, replies) = Replies::channel(calls.len());
-        let asked = self.world().now();
+        let (count, asked) = (calls.len(), self.world().now());
         let addressed = calls.into_iter().map(|(part, input)| {
             let owner = self.0.knowledge.lock().owner(part, asked);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
             let bytes = input.as_ref().map_or_else(|| self.spec().shard_len(part), Packed::wire_bytes);
             (to, bytes, ForwardItem { part, input })
         });
-        for message in self.messages(addressed) {
+        let send = |message: Message<ForwardItem>| {
             let first = self.take_numbers(message.calls.len());
             for (number, (_, item)) in (first..).zip(&message.calls) {
                 self.world().record(Event::Ask {
@@ -31,13 +30,10 @@ impl Client {
                     id: self.call_id(number),
                 });
             }
-            let (client, sender) = (self.clone(), sender.clone());
-            self.world().spawn(async move {
-                let arrival = client.send_forward(message, first, asked).await;
-                let _unwanted = sender.try_send(arrival);
-            });
-        }
-        replies
+            let client = self.clone();
+            async move { client.send_forward(message, first, asked).await }
+        };
+        Replies::spawn(self.world(), count, self.messages(addressed).into_iter().map(send))
     }
 
     async fn send_forward(

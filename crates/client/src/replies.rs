@@ -1,3 +1,4 @@
+use hivemesh_world::World;
 use tokio::sync::mpsc;
 
 use crate::CallError;
@@ -12,10 +13,19 @@ pub struct Replies<T> {
 }
 
 impl<T> Replies<T> {
-    /// There is room for every call to arrive alone, so sending never waits.
-    pub(crate) fn channel(calls: usize) -> (mpsc::Sender<Arrival<T>>, Self) {
+    /// Runs each message's exchange as a task of its own.
+    pub(crate) fn spawn<F>(world: &World, calls: usize, exchanges: impl Iterator<Item = F>) -> Self
+    where
+        T: Send + 'static,
+        F: Future<Output = Arrival<T>> + Send + 'static,
+    {
+        // There is room for every call to arrive alone, so sending never waits.
         let (sender, receiver) = mpsc::channel(calls.max(1));
-        (sender, Self { receiver, calls })
+        for exchange in exchanges {
+            let sender = sender.clone();
+            world.spawn(async move { drop(sender.try_send(exchange.await)) });
+        }
+        Self { receiver, calls }
     }
 
     /// The next host's results, or `None` once all have come. Safe to cancel.
