@@ -13,6 +13,7 @@ mod message;
 mod replies;
 mod rows;
 mod ticket;
+mod turnstile;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -28,6 +29,7 @@ use rand::Rng;
 pub use error::CallError;
 pub use replies::{Arrival, Replies};
 pub use ticket::{Answer, Gradient, Receipt, Ticket};
+pub use turnstile::Turnstile;
 
 use knowledge::Knowledge;
 

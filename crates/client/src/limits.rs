@@ -12,6 +12,13 @@ const _: () = assert!(GIVE_UP_AFTER.as_millis() < CALL_DEADLINE.as_millis());
 /// More rows for one host go in another message: this much is 0.4 s of the slowest uplink.
 pub const BATCH_BYTES: usize = 512 << 10;
 
+/// A batch waits until the link's queue is this short, which is long enough that it never runs dry.
+pub const BACKLOG_MAX: Duration = Duration::from_millis(150);
+/// A batch's messages are queued by tasks of their own, and this lets them run.
+pub const BACKLOG_SHOWS_AFTER: Duration = Duration::from_millis(1);
+/// After waiting this long a batch goes anyway, and fails or succeeds by its own deadline.
+pub const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(10);
+
 /// How often a watching client reads the DHT's cache again.
 pub const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Less often in a large grid, since each part takes about a microsecond to read.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use hivemesh_client::Client;
+use hivemesh_client::{Client, Turnstile};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{Bits, Learner};
 use hivemesh_net::Identity;
@@ -37,6 +37,7 @@ pub struct Ticket(hivemesh_client::Ticket);
 pub struct Connection {
     pub worker: Worker,
     pub client: Client,
+    pub turnstile: Turnstile,
     pub bits: Bits,
     guest: Arc<Guest>,
 }
@@ -64,7 +65,8 @@ impl Connection {
             guest.map_err(|error| error.to_string())
         })?;
         let guest = Arc::new(guest.map_err(ConnectError::new_err)?);
-        Ok(Self { worker, client: guest.client.with_bits(bits), bits, guest })
+        let turnstile = Turnstile::new(guest.client.clone());
+        Ok(Self { worker, client: guest.client.with_bits(bits), turnstile, bits, guest })
     }
 
     fn close(&self, py: Python<'_>) {

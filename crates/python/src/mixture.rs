@@ -5,16 +5,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hivemesh_client::{CallError, Client, Gradient, Ticket};
+use hivemesh_client::{CallError, Gradient, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::Packed;
-use hivemesh_net::Class;
 use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
 use pyo3::prelude::*;
 
 use crate::connection::{Connection, Numbers};
 use crate::errors::{Unavailable, bad_value, raise};
-use crate::limits::{BACKLOG_MAX, BACKLOG_WAIT_MAX};
 use crate::worker::Pending;
 
 /// One result for each expert that was called.
@@ -56,7 +54,7 @@ impl Dispatch {
         rows: PyReadonlyArray2<f32>,
         scores: PyReadonlyArray2<f32>,
     ) -> PyResult<Self> {
-        let Connection { worker, client, bits, .. } = connection.get();
+        let Connection { worker, client, turnstile, bits, .. } = connection.get();
         let (spec, layer) = (client.spec(), connection.get().layer(layer)?);
         let (rows, scores) = (rows.to_vec()?, scores.to_vec()?);
         let (width, gate_width, top_k) = (spec.expert_width, spec.gate_width(layer), spec.top_k);
@@ -86,9 +84,9 @@ impl Dispatch {
             return Err(Unavailable::new_err(format!("no running node serves an expert of layer {layer}")));
         }
 
-        let client = client.clone();
+        let (client, turnstile) = (client.clone(), turnstile.clone());
         let answers = worker.begin(async move {
-            wait_for_room(&client).await;
+            turnstile.pass().await;
             let answers = client.forward_packed(calls).all().await.into_iter();
             answers
                 .map(|answer| {
@@ -124,7 +122,7 @@ impl Return {
     #[new]
     fn new(py: Python<'_>, tickets: Py<Tickets>, gradients: PyReadonlyArray2<f32>) -> PyResult<Self> {
         let Tickets { connection, slots, visits } = tickets.get();
-        let Connection { worker, client, bits, .. } = connection.get();
+        let Connection { worker, client, turnstile, bits, .. } = connection.get();
         let (width, gradients) = (client.spec().expert_width, gradients.to_vec()?);
         if gradients.len() != slots * width {
             return Err(bad_value(format!("the gradient needs {slots} rows of {width} numbers")));
@@ -134,9 +132,9 @@ impl Return {
             (Gradient { ticket: ticket.clone(), rows, tokens: 0 }, ticket.clone())
         };
         let (calls, spent): (Vec<_>, Vec<_>) = py.detach(|| visits.iter().map(call).unzip());
-        let client = client.clone();
+        let (client, turnstile) = (client.clone(), turnstile.clone());
         let receipts = worker.begin(async move {
-            wait_for_room(&client).await;
+            turnstile.pass().await;
             let receipts = client.backward_packed(calls).all().await.into_iter().zip(spent);
             receipts
                 .map(|(receipt, ticket)| client.unpack(receipt?.input_gradient.as_ref(), &ticket))
@@ -157,15 +155,6 @@ impl Return {
         }
         Ok((gradients.into_pyarray(py), taken))
     }
-}
-
-async fn wait_for_room(client: &Client) {
-    let room = async {
-        while let Some(excess) = client.net().backlog(Class::Call).checked_sub(BACKLOG_MAX) {
-            client.world().sleep(excess + BACKLOG_MAX / 10).await;
-        }
-    };
-    client.world().within(BACKLOG_WAIT_MAX, room).await;
 }
 
 /// A batch goes on without some experts, but a batch without any is worth an exception.

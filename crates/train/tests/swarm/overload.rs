@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hivemesh_client::CallError;
+use futures::future::join_all;
+use hivemesh_client::{CallError, Turnstile};
+use hivemesh_ids::PartId;
 use hivemesh_protocol::CALL_DEADLINE;
 use parking_lot::Mutex;
 
@@ -53,5 +55,25 @@ fn a_storm_is_refused_while_modest_callers_are_served() {
         assert!(served.share("ok") > 0.9, "{report}");
         assert!(stormed.share("ok") > 0.15, "{report}");
         assert!(stormed.share("busy") > 0.8 * (1.0 - stormed.share("ok")), "{report}");
+    });
+}
+
+#[test]
+fn batches_that_wait_for_their_own_link_go_one_at_a_time_and_none_is_lost() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 8, 1).await;
+        let caller = &swarm.members[8];
+        caller.machine.set_mbps(10.0, 10.0);
+
+        // Each is a third of a second of the link, so all together would miss the deadline.
+        let (turnstile, input) = (Turnstile::new(caller.client.clone()), rows(1500));
+        let calls: Vec<_> = (0..8).map(|expert| (PartId(expert), &input[..])).collect();
+        let batch = async |_| {
+            turnstile.pass().await;
+            caller.client.forward_many(&calls).await.unwrap()
+        };
+        let results = caller.run(join_all((0..12).map(batch))).await;
+        let failures: Vec<_> = results.into_iter().flatten().filter_map(Result::err).collect();
+        assert_eq!(failures, []);
     });
 }
