@@ -18,6 +18,6 @@ pub(crate) async fn write<T: Serialize + Sync>(world: &World, name: &str, note: 
 /// For notes whose loss costs only time.
 pub(crate) async fn write_or_warn<T: Serialize + Sync>(world: &World, name: &str, note: &T) {
     if let Err(error) = write(world, name, note).await {
-        tracing::warn!("could not write the {name} file: {error}");
+        tracing::info!("could not write the {name} file: {error}");
     }
 }

@@ -178,7 +178,7 @@ impl Member {
         let world = self.world().clone();
         self.world().spawn(async move {
             if let Err(error) = world.disk().replace(&fence_name(council), encode(&mandate).into()).await {
-                tracing::warn!(council, %error, "can't write down a council's new generation");
+                tracing::info!(council, %error, "can't write down a council's new generation");
             }
         });
     }

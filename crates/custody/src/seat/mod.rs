@@ -85,7 +85,7 @@ impl Seat {
         let writer = seat.clone();
         world.spawn(async move {
             if let Err(error) = writer.keep_writing().await {
-                tracing::warn!(council, %error, "can't write the council's log");
+                tracing::info!(council, %error, "can't write the council's log");
                 writer.stop();
             }
             drop(pen);

@@ -107,7 +107,7 @@ impl Vault {
         let written = async { disk.write(&name, file).await.and(disk.sync(&name).await) }.await;
         self.state.lock().promised_bytes -= bytes;
         if let Err(error) = written {
-            tracing::warn!(%error, "can't write a checkpoint");
+            tracing::info!(%error, "can't write a checkpoint");
             self.note_failure();
             disk.remove(&name).await.unwrap_or_default();
             return false;
