@@ -37,6 +37,9 @@ pub const CORPUS_PATIENCE: Duration = Duration::from_secs(60);
 /// Before founding, the invite's addresses get this long to show that the run exists: two slow round trips.
 pub const FOUNDING_KNOCK: Duration = Duration::from_secs(3);
 
+/// A council that has a majority answers well within this.
+pub const COUNCIL_KNOCK: Duration = Duration::from_secs(10);
+
 /// Members are asked for their cards only while somebody has looked at the page this recently.
 pub const WATCHED_FOR: Duration = Duration::from_secs(20);
 pub const CARDS_EVERY: Duration = Duration::from_secs(2);

@@ -183,6 +183,8 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
         |address: &SocketAddr| matches!(address.ip(), IpAddr::V4(ip) if ip.is_private() || ip.is_loopback());
     if invite.addresses().iter().all(private) {
         println!("The invite leads to {}, which only your own network can reach.", invite.addresses()[0]);
-        println!("For volunteers elsewhere, run `init` again with --address and your public address.");
+        println!(
+            "For volunteers elsewhere, delete {dir} and run `init` again with --address YOUR_PUBLIC_ADDRESS."
+        );
     }
 }

@@ -13,13 +13,15 @@ use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use hivemesh_custody::Warrant;
+use hivemesh_ids::PartId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::time::timeout;
 
 pub use guard::TOKEN_HEADER;
 
 use crate::control::Control;
-use crate::limits::DEFAULT_PORT;
+use crate::limits::{COUNCIL_KNOCK, DEFAULT_PORT};
 use crate::status::Status;
 use crate::volunteer::{self, Limits, Volunteer};
 
@@ -112,11 +114,18 @@ async fn invite(State(volunteer): Shared) -> Result<Json<Invites>, Refusal> {
     Ok(Json(Invites { invite: invite.to_string(), local: local.to_string() }))
 }
 
+/// That of a council which is to be recovered. One that still answers is not to be.
 async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Result<Json<u32>, Refusal> {
     let node = volunteer.node()?;
     let councils = hivemesh_custody::councils(node.run().model.parts());
     if council >= councils {
         return Err(anyhow!("this run's councils are numbered from 0 to {}", councils - 1).into());
+    }
+    // Parts are dealt to councils in turn, so this is its first.
+    let (archive, part) = (node.archive(), PartId(council.into()));
+    let knock = async move { timeout(COUNCIL_KNOCK, archive.saved(part)).await };
+    if let Some(Ok(Ok(_))) = volunteer::within(node.net().world(), knock).await {
+        return Err(anyhow!("council {council} is working, and recovering it could only lose work").into());
     }
     Ok(Json(node.custody().generation(council)))
 }

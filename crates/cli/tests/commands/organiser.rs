@@ -75,6 +75,7 @@ fn the_key_recovers_a_council_whose_majority_is_gone() {
     until("the saved model has learned", || saved_bits_per_byte(&desk, &nodes[4]) < 3.0);
     desk.run("order --key run pause");
     until_all_five_vote(&nodes);
+    desk.refuses("order --key run --dir v2 recover 0", "council 0 is working");
     nodes.drain(..3);
     nodes[0].until("it says what is wrong", |status| status["troubles"].to_string().contains("council"));
 
