@@ -36,7 +36,7 @@ jobs:
           hivemesh=target/release/hivemesh
           $hivemesh init smoke/run --data crates/model/src --address 127.0.0.1
           $hivemesh join --key smoke/run &
-          for _ in $(seq 60); do $hivemesh status | grep Training && break || sleep 1; done
+          for _ in $(seq 60); do $hivemesh status | grep Training && break; sleep 1; done
           $hivemesh status | grep Training
           $hivemesh leave
       - run: cp target/release/hivemesh${{ matrix.suffix }} hivemesh-${{ matrix.name }}${{ matrix.suffix }}
