@@ -14,7 +14,7 @@ use super::Engine;
 use super::connection::ConnectionNumber;
 use super::exchange::{Exchange, Key, Outgoing};
 use super::write::Sender;
-use crate::pace::{Place, with_parity};
+use crate::pace::{Place, as_reply};
 use crate::rpc::Kind;
 use crate::{CallError, Class, limits};
 
@@ -128,7 +128,7 @@ impl Engine {
         let delay = match std::mem::take(&mut call.unbooked_bytes) {
             _ if spare.is_none() && self.now - since > limits::DEADLINE_MARGIN => None,
             0 => Some(Duration::ZERO),
-            bytes => self.link.down.book_reply(self.now, trip, with_parity(bytes), spare.unwrap_or_default()),
+            bytes => self.link.down.book_reply(self.now, trip, as_reply(bytes), spare.unwrap_or_default()),
         };
         match delay {
             None => self.finish_call(number, Err(CallError::Busy)),

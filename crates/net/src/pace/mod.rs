@@ -18,13 +18,22 @@ pub use uplink::Uplink;
 
 use std::time::Duration;
 
+use crate::limits::{HEADER_BYTES, PARITY_GROUP, PARITY_PACKETS_MIN, QUIC_PACKET_BYTES};
+
 /// What `bytes` of a long message take on the wire, without parity.
 pub fn with_headers(bytes: usize) -> usize {
     bytes + bytes / 20
 }
 
 pub fn with_parity(bytes: usize) -> usize {
-    with_headers(bytes) + bytes / crate::limits::PARITY_GROUP
+    with_headers(bytes) + bytes / PARITY_GROUP
+}
+
+/// The same for a whole reply. One of a few packets pays for a whole packet of parity.
+pub fn as_reply(bytes: usize) -> usize {
+    let packet_bytes = QUIC_PACKET_BYTES + HEADER_BYTES;
+    let guarded = with_headers(bytes).div_ceil(packet_bytes) >= PARITY_PACKETS_MIN;
+    with_parity(bytes).max(with_headers(bytes) + if guarded { packet_bytes } else { 0 })
 }
 
 pub fn time_for(bytes: usize, bytes_per_s: f64) -> Duration {

@@ -149,3 +149,34 @@ fn the_upload_limit_holds() {
         assert!((2_700_000..3_050_000).contains(&a.machine.sent_bytes()), "{}", a.machine.sent_bytes());
     });
 }
+
+#[test]
+fn short_replies_can_fill_a_downlink_that_is_slower_than_the_uplink_without_flooding_it() {
+    for bytes in [4200, 8500, 24_000] {
+        run(2, |bed| async move {
+            let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 64));
+            trainer.machine.set_mbps(45.0, 16.0);
+            trainer.meet(&hosts).await;
+            let (began, turn) = (bed.now(), futures::lock::Mutex::new(()));
+            let lane = async |_| {
+                let mut outcomes = Vec::new();
+                while bed.now() < began + s(30.0) {
+                    let held = turn.lock().await;
+                    bed.sleep(s(0.01)).await;
+                    while trainer.net.backlog(Class::Call) > s(0.15) {
+                        bed.sleep(s(0.01)).await;
+                    }
+                    drop(held);
+                    let calls = hosts.iter().map(|host| trainer.echo::<CALL>(host, bytes, bytes, s(2.6)));
+                    outcomes.extend(join_all(calls).await);
+                }
+                outcomes
+            };
+            let outcomes = join_all((0..24).map(lane)).await.concat();
+            let answered = outcomes.iter().flatten().count();
+            let carried = mbps((answered * bytes) as u64) / (bed.now() - began).as_secs_f64();
+            assert!(answered * 200 >= outcomes.len() * 199, "{answered} of {} answered", outcomes.len());
+            assert!(carried > 8.0, "{carried} Mbps");
+        });
+    }
+}
