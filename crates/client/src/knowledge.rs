@@ -52,7 +52,8 @@ struct PartFacts {
 impl PartFacts {
     /// Whether calling the claim's host could give an answer that we would accept.
     fn is_usable(&self, claim: &Claim, now: Instant) -> bool {
-        now < claim.expires && claim.epoch >= epoch_of(self.floor) && !self.shunned.has(claim.host, now)
+        let oldest = self.proven.map_or(epoch_of(self.floor), |(_, epoch)| epoch);
+        now < claim.expires && claim.epoch >= oldest && !self.shunned.has(claim.host, now)
     }
 
     fn is_unproven(&self, claim: &Claim) -> bool {
@@ -152,6 +153,10 @@ impl Knowledge {
 
     pub fn is_proven(&self, part: PartId, host: PeerId, version: Version) -> bool {
         self.parts.get(part.0 as usize).is_some_and(|facts| facts.proven == Some((host, epoch_of(version))))
+    }
+
+    pub fn is_shunned(&self, part: PartId, host: PeerId, now: Instant) -> bool {
+        self.parts.get(part.0 as usize).is_some_and(|facts| facts.shunned.has(host, now))
     }
 
     pub fn is_doubted(&self, part: PartId, host: PeerId, now: Instant) -> bool {

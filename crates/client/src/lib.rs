@@ -3,6 +3,7 @@
 //! Every call returns within the promised deadline, and no client is shown a part's version fall.
 
 mod backward;
+mod claimant;
 mod directory;
 mod error;
 mod forward;

@@ -44,7 +44,6 @@ pub const MARKS_MAX: usize = 8;
 /// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
 pub const PRESSURE_PENALTY: f32 = 3.0;
 
-/// How long a call looks for a new owner before it asks the one that refused it again: the longest
-/// round trip, and as much left for the call itself. Also how long a handshake may take before the owner's
-/// record is read again.
-pub const REREAD_PATIENCE: Duration = Duration::from_millis(1200);
+/// Between readings of a part's record while its host doesn't answer: just over the longest round trip, so
+/// that a handshake with a live one is over first.
+pub const REREAD_EVERY: Duration = Duration::from_millis(1200);

@@ -1,4 +1,4 @@
-//! Finding owners: one part at a time when asked, or all of them ahead of time for a gate.
+//! Reading who owns what: one part at a time when asked, or all of them ahead of time for a gate.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -24,88 +24,7 @@ impl Client {
         Ok(hosts)
     }
 
-    /// Reading a record afresh from a keeper that has just died could take the call's whole deadline,
-    /// so whatever is still in date is used first, and is kept to fall back on.
-    pub(crate) async fn find_owner(&self, part: PartId, deadline: Instant) -> Result<Claim, CallError> {
-        tokio::select! {
-            biased;
-            claim = self.claim_in_cache(part, |claim| !self.net().is_silent(claim.host)) => Ok(claim),
-            outcome = self.read_owner(part, deadline) => outcome,
-        }
-    }
-
-    /// Ends if a newer claim turns up while the host of `called` gives no sign of life. A dead
-    /// owner's record outlives it, so waiting for its handshake is also the time to read the record again.
-    pub(crate) async fn successor(&self, part: PartId, called: Claim, deadline: Instant) -> Claim {
-        let (net, host) = (self.net(), called.host);
-        let is_absent = || host != net.id() && (!net.is_connected(host) || net.is_silent(host));
-        let keep_reading = async {
-            let is_doubted = self.0.knowledge.lock().is_doubted(part, host, self.world().now());
-            let mut due = self.world().now() + if is_doubted { Duration::ZERO } else { REREAD_PATIENCE };
-            while due < deadline {
-                self.world().sleep_until(due).await;
-                if is_absent() {
-                    let _in_the_cache = self.claims(part, true, deadline).await;
-                }
-                due = self.world().now().max(due + REREAD_PATIENCE);
-            }
-            std::future::pending().await
-        };
-        tokio::select! {
-            biased;
-            claim = self.claim_in_cache(part, |claim| claim.epoch > called.epoch && is_absent()) => claim,
-            never = keep_reading => never,
-        }
-    }
-
-    /// Waits until the likeliest claim is `wanted`. Any keeper's first answer may bring it, for any key.
-    async fn claim_in_cache(&self, part: PartId, wanted: impl Fn(&Claim) -> bool) -> Claim {
-        loop {
-            let news = self.0.dht.news();
-            if let Some(claim) = self.choose(part, &self.remembered(part)).0.filter(&wanted) {
-                return claim;
-            }
-            news.await;
-        }
-    }
-
-    fn remembered(&self, part: PartId) -> Vec<Claim> {
-        directory::leaf(self.spec(), part)
-            .and_then(|(key, index)| directory::claims(&self.0.dht.cached(key)).remove(&index))
-            .unwrap_or_default()
-    }
-
-    async fn read_owner(&self, part: PartId, deadline: Instant) -> Result<Claim, CallError> {
-        let speaks = |claim: &Claim| !self.net().is_silent(claim.host);
-        let fallback = self.choose(part, &self.remembered(part)).1.filter(speaks);
-        let read_by = fallback.map_or(deadline, |_| deadline.min(self.world().now() + REREAD_PATIENCE));
-
-        let mut last_resort = None;
-        for skip_cache in [false, true] {
-            let (likeliest, proven) = match self.claims(part, skip_cache, read_by).await {
-                Ok(claims) => self.choose(part, &claims),
-                Err(error) => return fallback.ok_or(error),
-            };
-            last_resort = likeliest.or(proven);
-            if likeliest.is_some_and(|claim| speaks(&claim)) {
-                break;
-            }
-        }
-        last_resort.ok_or(CallError::Unavailable)
-    }
-
-    /// The claim to try first, and the proven owner's.
-    fn choose(&self, part: PartId, claims: &[Claim]) -> (Option<Claim>, Option<Claim>) {
-        let (knowledge, now) = (self.0.knowledge.lock(), self.world().now());
-        // A rival's claim is most often a dead predecessor's, so it gets a handshake before it gets a call.
-        let is_silent = |rival| {
-            self.net().warm(rival);
-            self.net().is_silent(rival) || !self.net().is_connected(rival)
-        };
-        (knowledge.likeliest(part, claims, now, is_silent), knowledge.proven_among(part, claims, now))
-    }
-
-    async fn claims(
+    pub(crate) async fn claims(
         &self,
         part: PartId,
         skip_cache: bool,

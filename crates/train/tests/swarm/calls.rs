@@ -181,6 +181,24 @@ fn a_part_is_not_served_once_its_lease_has_run_out() {
 }
 
 #[test]
+fn an_owner_that_refused_for_want_of_a_lease_is_asked_again_at_once_and_its_predecessor_is_not() {
+    hivemesh_testbed::run(10, |bed| async move {
+        bed.set_links(Links::steady(400.0));
+        let swarm = Swarm::start(&bed, small_spec(), 5, 1).await;
+        let (owner, caller) = (&swarm.members[1], &swarm.members[2]);
+        owner.own(EXPERT, epoch(2, 0), None).await;
+        bed.sleep(seconds(10)).await;
+        owner.host.lease(EXPERT, owner.client.world().now());
+        assert_eq!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.err(), Some(CallError::Moved));
+
+        owner.host.lease(EXPERT, owner.client.world().now() + seconds(60));
+        let began = bed.now();
+        assert_eq!(caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().version, epoch(2, 0));
+        assert!(bed.now() - began < seconds(1) / 2, "more than one round trip");
+    });
+}
+
+#[test]
 fn bad_inputs_are_named_before_anything_is_sent() {
     hivemesh_testbed::run(5, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), 2, 1).await;
