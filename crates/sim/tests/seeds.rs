@@ -97,5 +97,10 @@ fn a_newcomer_reaches_an_owner_that_has_just_moved() {
 
 #[test]
 fn a_crowd_that_comes_during_a_blackout_gets_in() {
-    pass([7451]);
+    pass([7451, 20984]);
+}
+
+#[test]
+fn an_heir_that_slept_and_finds_no_leader_is_not_yet_an_owner() {
+    pass([11370]);
 }

@@ -29,6 +29,10 @@ impl Lease {
         self.granted = self.granted.max(Some(reported));
     }
 
+    pub fn granted(&self) -> Option<Instant> {
+        self.granted
+    }
+
     /// For a part that this node may have slept through starting, and that may have gone to another meanwhile.
     /// A caretaker serves it only if it was running when a leader last answered a report.
     pub fn covers(&self, began: Instant) -> bool {

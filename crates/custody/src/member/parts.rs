@@ -129,11 +129,14 @@ impl Member {
     async fn start(self: Arc<Self>, part: PartId, epoch: Version, deed: Deed) {
         let (saved, from, _turn) = loop {
             let turn = self.restores.acquire().await;
-            match self.with_owned(part, epoch, |owned| owned.task.clone()) {
+            let task = self.with_owned(part, epoch, |owned| owned.task.clone());
+            match task.filter(|_| self.is_sure_of(part)) {
                 Some(Task::Start(None)) => break (None, None, turn),
                 Some(Task::Start(Some(copies))) => {
                     let expected_bytes = self.config.checkpoint_bytes_of(part);
-                    if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await {
+                    if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await
+                        && self.is_sure_of(part)
+                    {
                         break (Some(copies.label), Some(checkpoint.into_snapshot()), turn);
                     }
                 }
@@ -151,6 +154,15 @@ impl Member {
             (owned.saved, owned.phase, owned.began) = (saved, Phase::Running, Some(self.world().now()));
         });
         self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
+    }
+
+    /// A node that has slept since it was given a part may have lost it meanwhile. It could not serve it
+    /// before a leader has answered again, so it doesn't take it up.
+    fn is_sure_of(&self, part: PartId) -> bool {
+        let since = self.directory.net.in_touch_since();
+        let state = self.posts[usize::from(self.layout.council_of(part))].state.lock();
+        let given = state.parts.get(&part).map(|owned| owned.given);
+        state.brief.voters == [self.id()] || since.is_some() && since <= given.max(state.lease.granted())
     }
 
     /// Keeps leases in step with the council's word, and notes when parts first have something to save.

@@ -115,3 +115,47 @@ fn a_quarter_of_an_hour_on_bad_links_moves_nothing_and_grows_nothing() {
         assert_eq!(swarm.epochs(), epochs);
     });
 }
+
+#[test]
+fn an_heir_that_slept_takes_up_no_part_that_it_could_not_serve() {
+    let story = async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 24).await;
+        let (part, _) = swarm.ordinary_part();
+        let (holders, epochs) = (swarm.holders(part), swarm.history(part).epochs.len());
+        swarm.kill(&holders);
+        swarm.wait(25).await;
+
+        // The holders return, but only the leader can hear them.
+        let (others, leader) = (swarm.up(), swarm.leaders()[0].0);
+        let machines = |nodes: &[usize]| -> Vec<_> {
+            nodes.iter().filter(|&&node| node != leader).map(|&node| swarm.machine(node).clone()).collect()
+        };
+        swarm.bed.partition(&machines(&holders), &machines(&others));
+        for &holder in &holders {
+            swarm.restart(holder).await;
+        }
+        swarm.wait(20).await;
+        let leader_is_heir = swarm.history(part).epochs.len() > epochs;
+        if leader_is_heir {
+            return false;
+        }
+
+        // Whoever is waiting to start the part sleeps, and then finds a holder but no leader.
+        others.iter().for_each(|&node| swarm.machine(node).pause(false));
+        swarm.wait(6).await;
+        swarm.bed.heal();
+        for (&holder, third) in holders.iter().zip(others.chunks(3)) {
+            swarm.isolate(&[third, &[holder]].concat());
+        }
+        others.iter().filter(|&&node| node != leader).for_each(|&node| swarm.machine(node).resume());
+        swarm.wait(40).await;
+        assert!(swarm.leaders().is_empty());
+        assert_eq!(swarm.history(part).epochs.len(), epochs);
+
+        swarm.bed.heal();
+        swarm.machine(leader).resume();
+        swarm.serve_all(60).await;
+        true
+    };
+    assert_ne!((19..25).filter(|&seed| run(seed, story)).count(), 0, "no heir was left waiting");
+}
