@@ -1,5 +1,6 @@
 //! A member with an invite and no scruples.
 
+use futures::future::join_all;
 use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
 use hivemesh_net::{Identity, Rpc};
 use hivemesh_testbed::run;
@@ -9,6 +10,7 @@ use crate::chair::Brief;
 use crate::checkpoint::Checkpoint;
 use crate::codec::decode;
 use crate::ledger::{Save, SaveBatch};
+use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 use crate::wire::*;
 use crate::{Snapshot, Warrant};
 
@@ -106,11 +108,17 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
         let store = |checkpoint| Store { deposits: vec![Deposit { checkpoint, serial: 1, keep: None }] };
         let in_epoch = |epoch| forgery(part, Version { epoch, ..saved });
 
-        let mut accepted = 0;
+        // An audit may clear the forgeries away meanwhile, and make room for as many again.
+        let disk = swarm.life(holder).net.world().disk();
+        let (mut accepted, mut most_held) = (0, 0);
         for epoch in (100..120).rev() {
             accepted += usize::from(call(&swarm, villain, holder, &store(in_epoch(epoch))).await);
+            let reads =
+                (100..120).map(|epoch| crate::read_checkpoint(disk, part, Version { epoch, ..saved }));
+            most_held = join_all(reads).await.iter().flatten().count().max(most_held);
         }
-        assert_eq!(accepted, crate::limits::COPIES_PER_SENDER_AND_PART_MAX);
+        assert_eq!(most_held, COPIES_PER_SENDER_AND_PART_MAX);
+        assert!(accepted <= 2 * most_held);
         let other = PartId(part.0 + 1);
         let misfits = [
             Checkpoint { part: other, ..in_epoch(5) },
@@ -123,7 +131,6 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
         }
 
         swarm.wait(70).await;
-        let disk = swarm.life(holder).net.world().disk();
         assert!(crate::read_checkpoint(disk, part, saved).await.is_some());
         assert!(crate::read_checkpoint(disk, part, in_epoch(119).label.version).await.is_none());
     });
