@@ -39,3 +39,11 @@ faults last at most 45 s, so it will seldom show that. We first tried 120 s; a s
 ## What remains
 
 A council whose voters die faster than one every 5 s, for half a minute, will probably lose its majority. It then says so, loses nothing that was saved, and waits for `hivemesh order recover`.
+
+## After a recovery
+
+The outside check then tried `order recover`, and found a wrong answer: for 4 to 8 s, `saved` named versions with one or two holders that had never been saved. The census takes the newest copy that it finds, since the last real save may
+have only one survivor and no voter who remembers it. But the newest may also be a checkpoint that its owner had just begun to send. Taking only copies on three peers could lose a real save, so the part still goes on from the newest. The ledger now marks it as
+salvaged, and `saved` waits until it has been saved again.
+
+One test was replaced on the way. It counted the forgeries that a holder *accepted*, and failed with eight for four when the new timing put an audit, which rightly clears them away, among its calls. It now counts what is on the disk after each call, and fails if the limit is one too high.

@@ -15,7 +15,7 @@ use crate::directory::Directory;
 use crate::ledger::Copies;
 use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
 use crate::retrieve::retrieve;
-use crate::wire::Survey;
+use crate::wire::{Survey, Whereabouts};
 use crate::{PartSurvey, Saved, Snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,8 @@ pub enum ArchiveError {
     NoCouncil(u16),
     #[error("every peer that holds part {} is away; try again when one has returned", .0.0)]
     NoHolder(PartId),
+    #[error("part {} was salvaged, and has not yet reached three peers; try again when three with room are running", .0.0)]
+    NotYetSaved(PartId),
 }
 
 /// Cheap to clone.
@@ -39,7 +41,7 @@ pub struct Archive {
     last_bytes: Arc<Mutex<usize>>,
 }
 
-type Lines = BTreeMap<PartId, (Option<PeerId>, Option<Copies>)>;
+type Lines = BTreeMap<PartId, Whereabouts>;
 
 impl Archive {
     pub fn new(net: Net, dht: Dht, parts: u32, organiser: PeerId) -> Self {
@@ -48,14 +50,26 @@ impl Archive {
 
     /// No older than the last save that was confirmed before this call. `None` if the part was never saved.
     pub async fn saved(&self, part: PartId) -> Result<Option<Saved>, ArchiveError> {
-        Ok(self.copies(part).await?.map(Saved::from))
+        let world = self.directory.world();
+        let deadline = world.now() + ARCHIVE_PATIENCE;
+        let mut found = self.find(part).await?;
+        while found.salvaged {
+            let again = async {
+                world.sleep(TICK * 4).await;
+                self.find(part).await
+            };
+            found = world.before(deadline, again).await.ok_or(ArchiveError::NotYetSaved(part))??;
+        }
+        Ok(found.copies.map(Saved::from))
     }
 
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
+    ///
+    /// After a recovery it may be a salvaged one, so that a swarm too small to save can still be exported.
     pub async fn fetch(&self, part: PartId) -> Result<Option<Snapshot>, ArchiveError> {
         // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
         for _ in 0..ARCHIVE_ATTEMPTS {
-            let Some(copies) = self.copies(part).await? else { return Ok(None) };
+            let Some(copies) = self.find(part).await?.copies else { return Ok(None) };
             let expected_bytes = *self.last_bytes.lock();
             if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await {
                 *self.last_bytes.lock() = checkpoint.bytes.len();
@@ -69,20 +83,20 @@ impl Archive {
     pub async fn survey(&self) -> Result<Vec<PartSurvey>, ArchiveError> {
         let surveys = try_join_all((0..councils(self.parts)).map(|council| self.ask(council, None))).await?;
         let lines: Lines = surveys.into_iter().flatten().collect();
-        let survey = |(part, (owner, saved)): (_, (_, Option<Copies>))| PartSurvey {
+        let survey = |(part, Whereabouts { owner, copies, salvaged })| PartSurvey {
             part,
             owner,
-            saved: saved.map(Saved::from),
+            saved: copies.filter(|_| !salvaged).map(Saved::from),
         };
         Ok(lines.into_iter().map(survey).collect())
     }
 
-    async fn copies(&self, part: PartId) -> Result<Option<Copies>, ArchiveError> {
+    async fn find(&self, part: PartId) -> Result<Whereabouts, ArchiveError> {
         if part.0 >= self.parts {
             return Err(ArchiveError::NoSuchPart(part));
         }
         let mut lines = self.ask(council_of(part, self.parts), Some(part)).await?;
-        lines.remove(&part).map(|(_, saved)| saved).ok_or(ArchiveError::NoSuchPart(part))
+        lines.remove(&part).ok_or(ArchiveError::NoSuchPart(part))
     }
 
     async fn ask(&self, council: u16, part: Option<PartId>) -> Result<Lines, ArchiveError> {
@@ -95,11 +109,7 @@ impl Archive {
                         directory.call(leader, &Survey { council, part }, SLOW_CALL_TIME).await
                 {
                     surveyed.contacts.into_iter().for_each(|contact| _ = directory.net.learn(contact));
-                    return surveyed
-                        .lines
-                        .into_iter()
-                        .map(|(part, owner, saved)| (part, (owner, saved)))
-                        .collect();
+                    return surveyed.lines.into_iter().collect();
                 }
                 let pause = world.sleep(TICK * 4);
                 let known = directory.mandate(council);

@@ -155,9 +155,17 @@ pub struct Survey {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Surveyed {
-    /// Each part's owner, and its copies with the likeliest holders first.
-    pub lines: Vec<(PartId, Option<PeerId>, Option<Copies>)>,
+    pub lines: Vec<(PartId, Whereabouts)>,
     pub contacts: Vec<Contact>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub owner: Option<PeerId>,
+    /// With the likeliest holders first.
+    pub copies: Option<Copies>,
+    /// The copies are what the part goes on from, but too few to be called saved.
+    pub salvaged: bool,
 }
 
 /// Owner to holder. The reply is true once all of it is synced.

@@ -28,6 +28,8 @@ pub struct Line {
     /// The number of the last save that was accepted in this epoch.
     pub serial: u32,
     pub saved: Option<Copies>,
+    /// `saved` is only the best that a search found, on too few peers to be called saved.
+    pub salvaged: bool,
     /// The council was re-founded, and has yet to learn what was saved before.
     pub in_census: bool,
     /// What the census found, and the newest save of an earlier generation that has been heard of.
@@ -141,7 +143,9 @@ impl Ledger {
         let resumed = from.as_ref().map(|copies| copies.label.version);
         let lost = line.saved.as_ref().map(|copies| copies.label.version);
         let inherited = if line.in_census { [resumed; 2] } else { line.inherited };
-        *line = Line { epoch: line.epoch.saturating_add(1), saved: from, inherited, ..Line::default() };
+        let salvaged = from.as_ref().is_some_and(|copies| copies.holders.len() < COPIES_MIN);
+        *line =
+            Line { epoch: line.epoch.saturating_add(1), saved: from, salvaged, inherited, ..Line::default() };
         lost.filter(|&lost| Some(lost) != resumed).map(|lost| Effect::Lost { part, lost, resumed })
     }
 }
@@ -166,7 +170,7 @@ impl Machine for Ledger {
                     if let Some(copies) = self.judge(by, &batch.holders, save)
                         && let Some(line) = self.lines.get_mut(&save.part)
                     {
-                        (line.serial, line.saved) = (save.serial, Some(copies.clone()));
+                        (line.serial, line.saved, line.salvaged) = (save.serial, Some(copies.clone()), false);
                         effects.push(Effect::Saved(save.part, copies));
                     }
                 }

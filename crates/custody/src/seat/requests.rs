@@ -9,7 +9,7 @@ use super::Seat;
 use crate::chair::Chair;
 use crate::ledger::{Command, Ledger, Owner, SaveBatch};
 use crate::limits::{COPIES_MIN, PARTNERS, ROUND_PARTS_MAX, SLOW_CALL_TIME};
-use crate::wire::{Audit, Commit, Survey, Surveyed, Verdict};
+use crate::wire::{Audit, Commit, Survey, Surveyed, Verdict, Whereabouts};
 
 impl Seat {
     pub fn enrol(&self, peer: PeerId) {
@@ -86,19 +86,20 @@ impl Seat {
                 || ledger.lines.iter().filter(|&(&part, _)| survey.part.is_none_or(|asked| asked == part));
             let lines: Vec<_> = asked()
                 .map(|(&part, line)| {
-                    (
-                        part,
-                        line.owner.map(|owner| owner.peer),
-                        line.saved.clone().map(|saved| chair.likeliest_first(saved)),
-                    )
+                    let owner = line.owner.map(|owner| owner.peer);
+                    let copies = line.saved.clone().map(|saved| chair.likeliest_first(saved));
+                    (part, Whereabouts { owner, copies, salvaged: line.salvaged })
                 })
                 .collect();
             // "Nothing is saved" would be a wrong answer while the census lasts.
             asked().all(|(_, line)| !line.in_census).then_some(lines)
         };
         let lines = self.decide(|_, _| Vec::new(), answer).await??;
-        let holders: BTreeSet<_> =
-            lines.iter().flat_map(|(.., saved)| saved).flat_map(|saved| saved.holders.clone()).collect();
+        let holders: BTreeSet<_> = lines
+            .iter()
+            .flat_map(|(_, line)| &line.copies)
+            .flat_map(|copies| copies.holders.clone())
+            .collect();
         Some(Surveyed { lines, contacts: self.directory.contacts(holders) })
     }
 

@@ -138,3 +138,26 @@ fn a_council_that_was_only_cut_off_gives_way_to_its_successor() {
         );
     });
 }
+
+#[test]
+fn a_salvaged_copy_is_not_called_saved_until_three_peers_have_it() {
+    run(55, async |bed| {
+        let mut swarm = Swarm::training(bed, 20, 40).await;
+        let (part, owner) = swarm.ordinary_part();
+        let others: Vec<_> = swarm.up().into_iter().filter(|&node| node != owner).collect();
+        let dead: Vec<_> = swarm.voters().into_iter().filter(|&voter| voter != owner).take(5).collect();
+
+        // The owner's next checkpoint reaches its own disk alone, and is the newest that the census finds.
+        others.iter().for_each(|&node| swarm.machine(node).disk().set_full(true));
+        swarm.kill(&dead);
+        swarm.wait(30).await;
+        swarm.grow(1).await;
+        recover(&swarm, 20, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(15).await;
+        others.iter().for_each(|&node| swarm.machine(node).disk().set_full(false));
+
+        let saved = swarm.machine(20).run(swarm.life(20).archive.saved(part)).await.unwrap();
+        let holders = saved.unwrap().unwrap().holders;
+        assert!(holders.len() >= 3, "called saved on {holders:?}");
+    });
+}
