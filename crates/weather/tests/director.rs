@@ -152,8 +152,8 @@ fn a_storm_adds_up_to_its_share_of_the_downlink_and_ailments_pass() {
 #[test]
 fn a_crowd_that_comes_during_a_blackout_is_invited_by_nodes_that_were_in() {
     let faults = r#"faults=[
-        { at_s = 10, kind = "power_loss", select = { share = 1.0 }, restart_after_s = 60 },
-        { at_s = 20, kind = "crowd", nodes = 5, spread_s = 5 },
+        { at_s = 10, kind = "power_loss", select = { share = 1.0 }, restart_after_s = 90 },
+        { at_s = 20, kind = "crowd", nodes = 5, spread_s = 40 },
     ]"#;
     let plan = plan("home", &[faults]);
     let invites = play(&plan).into_iter().filter_map(|(_, order)| match order {

@@ -38,20 +38,24 @@ impl Director {
         // Only a member prints an invite, so one that is itself still joining is a last resort.
         let settled = |since: Duration| since.is_zero() || since + JOIN_LIMIT <= self.now;
         let awake = |machine: &Machine| machine.up_since.filter(|_| machine.paused_by.is_none());
-        let mut invited_by = self.inviters(host, |_, machine| awake(machine).is_some_and(settled));
-        if self.plan.member(host).role == Role::JoinProbe {
+        let is_probe = self.plan.member(host).role == Role::JoinProbe;
+        let mut invited_by = self.inviters(host, |_, machine| {
+            awake(machine).is_some_and(settled) && (is_probe || !machine.may_be_outside)
+        });
+        if is_probe {
             invited_by.truncate(1);
             if invited_by.is_empty() {
                 return;
             }
         }
-        // One of a crowd may never have got in, and two such would wait for each other for ever.
-        let was_in = |other: Host| self.plan.member(other).brought_by.is_none();
+        let machine = self.machine(host);
+        machine.may_be_outside = invited_by.is_empty() && (machine.lives == 0 || machine.may_be_outside);
         if invited_by.is_empty() {
-            invited_by = self.inviters(host, |other, machine| was_in(other) && awake(machine).is_some());
+            invited_by =
+                self.inviters(host, |_, machine| awake(machine).is_some() && !machine.may_be_outside);
         }
         if invited_by.is_empty() {
-            invited_by = self.inviters(host, |other, machine| was_in(other) && machine.lives > 0);
+            invited_by = self.inviters(host, |_, machine| machine.lives > 0 && !machine.may_be_outside);
         }
         let start = self.begin_life(host, invited_by);
         self.orders.push(Order::Start(host, start));

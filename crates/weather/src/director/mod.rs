@@ -43,6 +43,8 @@ pub struct Director {
 #[derive(Default)]
 struct Machine {
     lives: u32,
+    /// It has only ever started while no member was running, so it may have no invite to give.
+    may_be_outside: bool,
     /// When the present life began; `None` while it is down.
     up_since: Option<Duration>,
     /// The fault that paused it.
