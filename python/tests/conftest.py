@@ -11,6 +11,7 @@ ROOT = Path(__file__).parents[2]
 WIDTH = 32
 # Each test that needs experts that no gradient has touched takes a layer for itself.
 LAYERS = 10
+DEVICE = "cuda" if torch.cuda.is_available() else "cpu"
 
 torch.set_num_threads(1)
 

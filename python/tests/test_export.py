@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 import torch
-from conftest import ROOT, eventually
+from conftest import DEVICE, ROOT, eventually
 
 import hivemesh
 from hivemesh.torch import load_export
@@ -57,7 +57,7 @@ def exported(binary, tmp_path_factory):
 
 def test_the_loss_in_pytorch_matches_eval(exported):
     folder, expected = exported
-    model, text = load_export(folder), torch.tensor(list(HELD_OUT.read_bytes()))
+    model, text = load_export(folder).to(DEVICE), torch.tensor(list(HELD_OUT.read_bytes()), device=DEVICE)
     assert expected < 7, "an untrained model would agree with anything"
     assert model.bits_per_token(text) == pytest.approx(expected, abs=0.001)
 
@@ -68,8 +68,8 @@ def test_the_loss_in_pytorch_matches_eval(exported):
 
 
 def test_the_loaded_model_can_be_trained_further(exported):
-    model = load_export(exported[0])
-    logits = model(torch.randint(256, (2, 9)))
+    model = load_export(exported[0]).to(DEVICE)
+    logits = model(torch.randint(256, (2, 9), device=DEVICE))
     logits.logsumexp(2).sum().backward()
     assert logits.shape == (2, 9, 256)
     assert model.embedding.grad.any() and model.layers[0].trunk["gate"].grad.any()

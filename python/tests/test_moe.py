@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 import torch
-from conftest import WIDTH, eventually, train_and_save
+from conftest import DEVICE, WIDTH, eventually, train_and_save
 
 import hivemesh
 from hivemesh.torch import RemoteMoE, Visits
@@ -16,7 +16,8 @@ def seed():
 
 
 def download(swarm, layer):
-    return [tuple(map(torch.from_numpy, swarm.expert_weights(name)[:2])) for name in swarm.experts(layer)]
+    saved = [swarm.expert_weights(name)[:2] for name in swarm.experts(layer)]
+    return [[torch.from_numpy(matrix).to(DEVICE) for matrix in expert] for expert in saved]
 
 
 def local_mixture(moe, experts, x, chosen):
@@ -36,8 +37,8 @@ def test_outputs_and_gradients_match_local_experts(local, layer, bits, tolerance
     with hivemesh.connect(local.invite, bits=bits) as swarm:
         # Experts may start alike, which would hide a mix-up.
         train_and_save(swarm, swarm.experts(layer))
-        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer)
-        x = torch.randn(3, 4, 5, WIDTH, requires_grad=True)
+        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer).to(DEVICE)
+        x = torch.randn(3, 4, 5, WIDTH, device=DEVICE, requires_grad=True)
         pending = moe.submit(x)
         # As small as the gradient of a mean over a large batch.
         upstream = 1e-7 * torch.randn_like(x)
@@ -61,9 +62,8 @@ def test_each_token_goes_to_the_experts_that_its_gate_prefers(swarm):
 @pytest.mark.parametrize("shape", [(WIDTH,), (1, WIDTH), (2, 1, 3, WIDTH), (0, WIDTH), (2, 0, WIDTH)])
 @pytest.mark.parametrize("dtype", [torch.float32, torch.float64, torch.bfloat16])
 def test_any_leading_dimensions_and_float_type(swarm, shape, dtype):
-    device = "cuda" if torch.cuda.is_available() else "cpu"
-    moe = RemoteMoE(swarm).to(device, dtype)
-    x = torch.randn(shape, dtype=dtype, device=device, requires_grad=True)
+    moe = RemoteMoE(swarm).to(DEVICE, dtype)
+    x = torch.randn(shape, dtype=dtype, device=DEVICE, requires_grad=True)
     output = moe(x)
     output.sum().backward()
     assert (output.shape, output.dtype, output.device) == (x.shape, dtype, x.device)
@@ -86,8 +86,8 @@ def test_experts_learn_even_if_nothing_local_does(swarm, layer):
 
 def test_batches_in_flight_on_one_thread_get_their_own_answers(local, layer):
     with hivemesh.connect(local.invite, bits=32) as swarm:
-        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer)
-        batches = [torch.randn(8 + index, WIDTH, requires_grad=True) for index in range(4)]
+        experts, moe = download(swarm, layer), RemoteMoE(swarm, layer).to(DEVICE)
+        batches = [torch.randn(8 + index, WIDTH, device=DEVICE, requires_grad=True) for index in range(4)]
         in_flight = [moe.submit(x) for x in batches]
         for x, pending in zip(batches, in_flight, strict=True):
             assert error(pending.result(), local_mixture(moe, experts, x, pending.experts())) < 1e-4

@@ -6,7 +6,7 @@ import sys
 
 import pytest
 import torch
-from conftest import ROOT, eventually
+from conftest import DEVICE, ROOT, eventually
 from torch import nn
 
 import hivemesh
@@ -15,14 +15,14 @@ from hivemesh.torch import SharedParameters
 
 def trainer(swarm):
     torch.manual_seed(swarm.run.seed)
-    model = nn.Linear(50, 50)
+    model = nn.Linear(50, 50).to(DEVICE)
     return model, SharedParameters(swarm, model.parameters())
 
 
 def test_two_trainers_each_teach_half_and_a_latecomer_knows_both(local):
     def losses(model):
         """Of the first half of the outputs, which should be 1, and of the second, which should be -1."""
-        first, second = model(torch.eye(50)).chunk(2, dim=1)
+        first, second = model(torch.eye(50, device=DEVICE)).chunk(2, dim=1)
         return (first - 1).square().mean(), (second + 1).square().mean()
 
     with hivemesh.connect(local.invite) as one, hivemesh.connect(local.invite) as other:
@@ -44,7 +44,7 @@ def test_a_model_too_large_for_the_run_and_a_bad_gradient_are_named(swarm):
     with pytest.raises(ValueError, match="10100 parameters to share, and the run has room for 3000"):
         SharedParameters(swarm, nn.Linear(100, 100).parameters())
     model, shared = trainer(swarm)
-    model.bias.grad = torch.full((50,), torch.nan)
+    model.bias.grad = torch.full((50,), torch.nan, device=DEVICE)
     with pytest.raises(ValueError, match="NaN"):
         shared.step(tokens=1)
 
