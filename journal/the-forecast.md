@@ -33,7 +33,7 @@ are politer than the real ones, and come out 15 to 35% short in bytes.
 **One figure was fitted:** a node finds and keeps busy 84% of its link. With all of it, the four `loom` and `full-size` runs came out
 12 to 54% too high; 88% and 80% of the nominal rate were tried, and we took a point between. We also rewrote the saves once after
 seeing these runs, since they sent up to 2.4 times the real bytes. So **these are fits, not tests.** They are on each run's own links, with the
-rules as of `FITS_COMMIT` ([commands](../docs/results/forecast-fits.txt)):
+rules as of `62d8f32` ([commands](../docs/results/forecast-fits.txt)):
 
 | useful tokens/s from 120 s on | first method | second | measured | second ÷ measured |
 | --- | --- | --- | --- | --- |
