@@ -3,23 +3,41 @@
 `cargo build --release --features gpu` adds burn's wgpu backend. A trainer of a model at least 256 wide then puts its trunk on the first discrete
 or integrated card that gets a small matrix product right, and otherwise on the CPU. The width is a guess. Experts, optimizers and scoring stay on the CPU.
 
-**What it buys has not been measured: we had no card.** `cargo run --release -p hivemesh-model --example speed --features gpu -- loom:2 loom`
-prints both rates on a machine that has one. What we did run:
+**What it buys has not been measured: we had no card.** We asked for a borrowed one four more times, with everything built, and none
+came. On a machine that has one, this prints both processors' rates, and fails if their results differ by more than a thousandth:
 
-- With no Vulkan driver, and with only a software one, that build falls back to the CPU.
-- Changed to accept the software driver (Mesa's llvmpipe), it ran the same shaders that a card would. Its loss and a sample of its gradient
-  agreed with the CPU's to all five digits printed, for `tiny` and for `loom` with 2 layers. The 16-layer model has never run through wgpu.
-- The example's binary is 54 MB with the feature, which is why it is not the default.
+```sh
+cargo run --release -p hivemesh-model --example speed --features gpu -- loom:2 loom --tokens 1024,3072 --threads 1,4
+```
+
+## What we did run
+
+With no Vulkan driver, and with only a software one, that build falls back to the CPU. Changed to accept the software driver (Mesa's
+llvmpipe), it runs the same shaders that a card would.
+
+The first comparison was weak: it read one number of each shard, with experts that were all alike, so that the gates got no gradient.
+Now the weights are noise, the experts differ, and the whole gradient is compared:
+
+| one step, wgpu against the CPU | difference in the loss | in the gradient | the first step, s | later ones, s |
+| --- | --- | --- | --- | --- |
+| `tiny` | 0 | 4e-7 | 8.3 | 0.2 |
+| `loom`, 2 layers | 1e-7 | 1e-6 | 28 | 3.8 |
+| `loom`, all 135M | 0 | 3e-6 | 67 | 47 |
+
+The times are a software driver's and say nothing of a card, except that the first step compiles kernels. Still never run: a node that
+trains through wgpu, and the Python client with CUDA tensors. The example's binary is 55 MB with the feature, which is why it is not the default.
 
 ## What the CPU does
 
 One thread of a busy Xeon, from the same example:
 
-| | `tiny` | `loom`, 2 layers |
-| --- | --- | --- |
-| trunk, forward and back, tokens/s | 23,000 | 850 |
-| expert there and back: 1, 16, 256 rows | 0.005, 0.02, 0.23 ms | 2.0, 5.6, 50 ms |
-| expert back with 16 rows, and its step | 0.4 ms | 47 ms |
+| | `tiny` | `loom`, 2 layers | `loom` |
+| --- | --- | --- | --- |
+| trunk, forward and back, tokens/s | 23,000 to 53,000 | 850 to 1,740 | 132 |
+| expert there and back: 1, 16, 256 rows | 0.005, 0.02, 0.23 ms | 2.0, 5.6, 50 ms | the same |
+| expert back with 16 rows, and its step | 0.4 ms | 47 ms | the same |
 
-By arithmetic, all 16 layers and the whole vocabulary would run at under 100 tokens/s a core, against about 110 that a 30 Mbps link carries at 4 bits. So a card should free a
-volunteer's core or two, and not raise the swarm's rate much.
+The ranges are how busy the machine was. A quarter of `loom`'s 7.8 s a step goes forward.
+
+We had guessed under 100 tokens/s for the whole model. At 132, one core is several times ahead of what a home link lets a trainer
+do, so a card should free part of a core and hardly raise the swarm's rate. [The forecast](the-forecast.md) puts a figure on that.

@@ -61,5 +61,5 @@ measure it.
   declared 50 tokens for a loss that was the mean of 1,250 numbers. It now declares those, and the docs say that `tokens`
   affects the step. A second reader found that this eases the workload, since the batch has 50 rows, but hides no bug: the
   losses demanded are the same, and are reached in 17 s with 1,250 and in 120 s with 50, the test's whole allowance.
-- CUDA tensors take the same path as any others, through `Tensor.to`, and the shape tests use a GPU if there is one.
+- CUDA tensors take the same path as any others, through `Tensor.to`, and the numerical tests use a GPU if there is one.
   None was to be had, so that has never been run. Nor has the package been built on Windows or macOS.
