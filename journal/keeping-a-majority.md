@@ -33,12 +33,13 @@ is enough for the purpose.
 Seeds 4295, 6160 and 7030 stalled in swarms too small to have spares. A few voters were away for half a minute, the council shrank to six or five, one of those died for good, and then the power failed. Up to six voters need *everyone* to start after a
 blackout; seven need six. But never shrinking is no answer, since nine voters would then die of five deaths a day apart.
 
-A council now stays at seven until the absent have been gone for 45 s, or until one more death would stop it. **This narrows the gap and doesn't close it.** The same three faults with a longer absence still need the organiser's key, and the simulator's
+Our first answer (`a598c2f`) shrank at once, but only to seven. Seed 13448 beat it: the leader dropped two voters that were merely paused and kept one that was dead, and then died too. All nine would have survived. Shrinking early pays only if five
+go for good in under a minute, and costs if two do. So a council now keeps every seat until its voter has been gone for 45 s. **This narrows the gap and doesn't close it.** The same three faults with a longer absence still need the organiser's key, and the simulator's
 faults last at most 45 s, so it will seldom show that. We first tried 120 s; a story that wants a dead voter gone from seven within a minute failed, and we kept the story.
 
 ## What remains
 
-A council whose voters die faster than one every 5 s, for half a minute, will probably lose its majority. It then says so, loses nothing that was saved, and waits for `hivemesh order recover`.
+A council whose voters die faster than one every 5 s, for half a minute, will probably lose its majority. The outside check did it at one every 5 s, by always killing the leader, and before the newcomers had run their 30 s. The council then says so, loses nothing that was saved, and waits for `hivemesh order recover`.
 
 ## After a recovery
 

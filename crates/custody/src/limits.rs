@@ -42,9 +42,7 @@ pub const VOTER_GIVEN_UP: Duration = seconds(120);
 /// for them to find it again.
 pub const SECOND_OPINIONS: usize = 32;
 pub const SECOND_OPINION_WAIT: Duration = seconds(12);
-/// The smallest council that can start after a blackout with one voter missing.
-pub const VOTERS_STURDY: usize = 2 * FORGETFUL_MAX + 3;
-/// How long it waits for a voter that nobody can replace, before it gives that up. A guess at a reboot.
+/// How long a larger one waits for a voter that nobody can replace. A guess at a reboot.
 pub const VOTER_AWAITED: Duration = seconds(45);
 /// Learners that are kept ready to vote. Each takes about 5 s to replace, and costs the leader what a voter does.
 pub const STANDBYS: usize = 3;
@@ -240,7 +238,7 @@ pub const LEAVE_TIME: Duration = seconds(60);
 
 const _: () = {
     assert!(COPIES_MIN <= COPIES && COPIES <= COPIES_VITAL);
-    assert!(VOTERS_STURDY / 2 + 1 + FORGETFUL_MAX < VOTERS_STURDY && VOTERS_STURDY <= VOTERS);
+    assert!(VOTERS / 2 + 1 + FORGETFUL_MAX < VOTERS, "a blackout must leave room for a dead voter");
     assert!(2 * (VOTERS_OF_SEVERAL + STANDBYS) < SEATS_MAX);
     assert!(POLL_EVERY.as_millis() < MEMBER_LATE.as_millis());
     assert!(MEMBER_AWAITED.as_millis() < MEMBER_UNPOLLED.as_millis());

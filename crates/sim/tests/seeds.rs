@@ -42,7 +42,7 @@ fn a_council_is_not_ruined_by_a_deaf_leader_or_by_shrinking() {
 
 #[test]
 fn a_council_stays_large_enough_to_start_without_one_voter() {
-    pass([4295, 6160, 7030]);
+    pass([4295, 6160, 7030, 13448]);
 }
 
 #[test]

@@ -130,7 +130,6 @@ impl Seating {
     fn drop_absent(&self, roll: &Roll, reseat: &mut Reseat, members: &Members, has_candidates: bool) {
         let replaceable = has_candidates || !roll.learning.is_empty();
         let mut size = roll.present.len() + roll.absent.len();
-        let can_stay_sturdy = size >= VOTERS_STURDY && roll.present.len() > VOTERS_STURDY / 2 + 1;
         let mut absent = roll.absent.clone();
         absent.sort_by_key(|(claim, _)| (members.stays(claim.peer), Reverse(members.silence(claim.peer))));
         for (Claim { peer, .. }, seat) in absent {
@@ -138,8 +137,7 @@ impl Seating {
             let floor = match members.live(peer) {
                 Some(report) if report.leaving => 1,
                 _ if away >= VOTER_GIVEN_UP => VOTERS_SAFE_MIN - 1,
-                _ if replaceable || !members.is_dead(peer) => self.voters_wanted,
-                _ if can_stay_sturdy && away < VOTER_AWAITED => VOTERS_STURDY,
+                _ if replaceable || !members.is_dead(peer) || away < VOTER_AWAITED => self.voters_wanted,
                 _ => VOTERS_SAFE_MIN,
             };
             if size > floor {
