@@ -144,6 +144,17 @@ pub const OWNER_PATIENCE: Duration = seconds(45);
 pub const HANDOVER_PATIENCE: Duration = seconds(120);
 /// Over a half, so that two shards on an open host are worse than one behind a router.
 pub const SHARD_SHARE_BEHIND_NAT: f32 = 0.6;
+/// A link's estimate starts at a guess, and has found its level after some tens of seconds of work.
+pub const RATING_EVERY: Duration = seconds(60);
+/// What a full-size node needs each way however slow it is: the trunk, its own saves and a few steps.
+pub const LINK_RESERVED_BYTES_PER_S: u64 = 600_000;
+/// Estimates of a steady link wander by about 15% (journal/pacer.md).
+pub const RATING_CHANGE_MIN: f32 = 1.3;
+/// 74 Mbps for the largest shards, and 7 Mbps for `tiny`'s. A faster link is given no more, so that
+/// no one machine comes to matter much.
+pub const RATING_MAX: u8 = 64;
+/// A shard moves to a faster link only for this much gain, since every trainer loses a gradient by it.
+pub const RATED_GAIN_MIN: f32 = 1.5;
 /// How far along the ring to look for partners at other addresses.
 pub const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;
 /// A host is overloaded above this share of its capacity, and has room below the other. Guesses.
@@ -179,16 +190,22 @@ pub const SAVE_UPLINK_SHARE_YOUNG: f64 = 0.08;
 pub const SAVE_UPLINK_SHARE_NEWBORN: f64 = 0.3;
 /// At a half, a 10 Mbps uplink gave more than 15% of its first 200 s to saves.
 pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
+/// A full-size node's shards are a quarter of its bytes, so they can be saved twice as often.
+pub const SAVE_AGE_SHARE_NEWBORN_SMALL: f64 = 0.3;
 /// Leaves slack under the 120 s that full-size parts are allowed.
 pub const UNSAVED_AGE_AIM: Duration = seconds(85);
 /// How long a save that has its three copies waits for the rest, beyond half the time they took.
 pub const STRAGGLER_WAIT: Duration = millis(2500);
+/// How often a save that is under way looks whether its keepers still answer: a round trip.
+pub const KEEPERS_CHECKED_EVERY: Duration = seconds(1);
 /// A partner that has failed twice is passed over for this long.
 pub const PARTNER_RESTED: Duration = seconds(60);
 /// A transfer is given up if it gets less than this: a tenth of the slowest planned link.
 pub const TRANSFER_BYTES_PER_S_MIN: f64 = 125_000.0;
 /// What one round of saves holds in memory, unless one checkpoint is larger.
 pub const ROUND_BYTES_MAX: usize = 16 << 20;
+/// One full-size shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on a slow link.
+pub const HANDOVER_BYTES_MAX: usize = 128 << 10;
 pub const ROUND_PARTS_MAX: usize = 256;
 /// A bundle's parts are listed in its file's name, which must stay short.
 pub const BUNDLE_PARTS_MAX: usize = 16;

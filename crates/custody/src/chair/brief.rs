@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::SeatId;
 use crate::ledger::Copies;
+use crate::limits::RATING_MAX;
 
 /// All that a council wants of one member. Each brief replaces the last, so none need arrive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,4 +81,12 @@ pub struct Report {
     /// For this council.
     pub parts_max: Option<u32>,
     pub uplink_bytes_per_s: u64,
+    /// The shards that its link has room for in a second. It is given shards and copies in proportion.
+    pub rating: u8,
+}
+
+impl Report {
+    pub fn capacity(&self) -> f32 {
+        self.rating.clamp(1, RATING_MAX).into()
+    }
 }

@@ -65,7 +65,8 @@ impl Members {
         if last.is_some_and(|last| (last.load > LOAD_HIGH) != (report.load > LOAD_HIGH)) {
             member.steady_since = self.now;
         }
-        if arrives {
+        // Links are rated at about the same time where nodes began together, and the first mustn't get it all.
+        if arrives || last.is_some_and(|last| last.rating != report.rating) {
             self.last_arrival = self.now;
         }
         (member.heard, member.report) = (self.now, Some(report));

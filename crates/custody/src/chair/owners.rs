@@ -1,5 +1,6 @@
 //! Giving parts to owners: at once when they have none, and by a handover when that evens the load.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -162,6 +163,8 @@ impl Owners {
                 movable.entry((owner.peer, self.layout.is_vital(part))).or_default().push((part, line));
             }
         }
+        // The last goes first: the one that has moved least, so that no part is kept out of service twice running.
+        movable.values_mut().for_each(|parts| parts.sort_by_key(|(_, line)| Reverse(line.epoch)));
         // A part is out of service from its release until its heir runs it. That costs nothing before training.
         let is_trained = |part: &&PartId| ledger.lines.get(part).is_some_and(|line| line.saved.is_some());
         let mut out = self.handovers.keys().chain(self.starting.keys()).filter(is_trained).count();
@@ -196,6 +199,7 @@ impl Owners {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.vigour)
                 / f32::from(report.councils_served.max(1)),
+            capacity: report.capacity(),
             parts_max: report.parts_max.unwrap_or(u32::MAX),
             open: report.open,
             // A leader's uplink has work enough.

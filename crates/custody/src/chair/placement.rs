@@ -6,13 +6,15 @@ use std::cmp::Reverse;
 
 use hivemesh_ids::{PartId, PeerId};
 
-use crate::limits::SHARD_SHARE_BEHIND_NAT;
+use crate::limits::{RATED_GAIN_MIN, SHARD_SHARE_BEHIND_NAT};
 
 #[derive(Clone, Debug)]
 pub struct Host {
     pub peer: PeerId,
     /// Its fair load beside the others'.
     pub share: f32,
+    /// Multiplies its share of shards, whose calls it can't turn away as an expert's host does.
+    pub capacity: f32,
     pub parts_max: u32,
     pub open: bool,
     /// Among equally loaded hosts, a shard goes to the best connected.
@@ -25,7 +27,8 @@ pub struct Hosts(pub Vec<Host>);
 
 impl Host {
     fn burden(&self, vital: bool, more: u32) -> f32 {
-        let share = if vital && !self.open { self.share * SHARD_SHARE_BEHIND_NAT } else { self.share };
+        let for_shards = self.capacity * if self.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT };
+        let share = self.share * if vital { for_shards } else { 1.0 };
         (self.counts[usize::from(vital)] + more) as f32 / share
     }
 
@@ -51,7 +54,7 @@ impl Hosts {
         self.get(peer).is_some_and(|host| host.parts() < host.parts_max)
     }
 
-    /// The host that would be least burdened by the part. A holder of its copies wins a tie.
+    /// The host that would be least burdened by the part. A tie goes to a faster link, then to a holder.
     pub fn choose(
         &self,
         part: PartId,
@@ -66,6 +69,7 @@ impl Hosts {
             let others = host.counts[usize::from(!vital)];
             (
                 host.burden(vital, 1).to_bits(),
+                Reverse(host.capacity.to_bits()),
                 connection,
                 others,
                 !holders.contains(&host.peer),
@@ -84,7 +88,9 @@ impl Hosts {
 
     /// Whether moving a part would leave its new host less burdened than its old one was.
     pub fn is_gain(&self, from: PeerId, to: PeerId, vital: bool) -> bool {
-        self.get(to).is_some_and(|to| to.burden(vital, 1) * 1.01 < self.burden(from, vital))
+        let Some(to) = self.get(to) else { return false };
+        let by_rating = vital && self.get(from).is_some_and(|from| from.capacity < to.capacity);
+        to.burden(vital, 1) * if by_rating { RATED_GAIN_MIN } else { 1.01 } < self.burden(from, vital)
     }
 }
 

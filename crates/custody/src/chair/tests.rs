@@ -134,3 +134,42 @@ fn nodes_serve_fewer_councils_as_the_swarm_grows_whatever_they_serve_now() {
         assert_eq!(meeting.chair.councils_each, Some(councils_each));
     }
 }
+
+impl Meeting {
+    fn rate(&mut self, ratings: &[u8]) {
+        self.reports.values_mut().zip(ratings).for_each(|(report, &rating)| report.rating = rating);
+    }
+}
+
+#[test]
+fn shards_leave_slow_links_once_links_are_rated_and_stay_for_small_differences() {
+    let mut meeting = Meeting::of(4, 4, 20);
+    meeting.rate(&[20, 22, 24, 20]);
+    meeting.run(A_WHILE);
+    let before = meeting.counts(true);
+    meeting.rate(&[24, 20, 20, 24]);
+    meeting.run(A_WHILE);
+    assert_eq!(meeting.counts(true), before);
+
+    meeting.rate(&[24, 4, 20, 24]);
+    meeting.run(A_WHILE);
+    assert_eq!((meeting.counts(true)[1], meeting.counts(false)), (1, vec![1; 4]));
+}
+
+#[test]
+fn a_dead_hosts_expert_goes_to_the_fastest_link_though_the_slowest_has_fewer_shards() {
+    let mut meeting = Meeting::of(4, 4, 20);
+    meeting.rate(&[20, 4, 30, 20]);
+    meeting.run(A_WHILE);
+    meeting.reports.remove(&peer(4));
+    meeting.run(2 * A_WHILE);
+    assert_eq!(meeting.counts(false), [1, 1, 2]);
+}
+
+#[test]
+fn copies_pass_over_a_slow_link() {
+    let mut meeting = Meeting::of(6, 6, 0);
+    meeting.rate(&[20, 4, 20, 20, 20, 40]);
+    meeting.run(A_WHILE);
+    assert_eq!(Ring::of(&meeting.chair.members).partners(peer(1), 1), [3, 6, 4, 5, 2].map(peer));
+}

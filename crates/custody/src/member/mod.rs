@@ -1,11 +1,13 @@
 //! This node as a member of councils: it does what their briefs say.
 
 mod audit;
+mod copying;
 mod lease;
 mod pace;
 mod parts;
 mod polls;
 mod post;
+mod rating;
 mod round;
 mod saver;
 mod seats;
@@ -21,6 +23,7 @@ use rand::Rng as _;
 use tokio::sync::Semaphore;
 
 pub use post::Post;
+use rating::Rating;
 
 use crate::config::Layout;
 use crate::directory::Directory;
@@ -41,6 +44,7 @@ pub struct Member {
     pub life: u64,
     started: Instant,
     restores: Semaphore,
+    rating: Mutex<Rating>,
 }
 
 pub struct Wishes {
@@ -64,6 +68,7 @@ impl Member {
             life: world.rng().random(),
             started: world.now(),
             restores: Semaphore::new(RESTORES_AT_ONCE),
+            rating: Mutex::new(Rating::new()),
             vault: Arc::new(vault),
             config,
             layout,

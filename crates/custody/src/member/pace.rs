@@ -4,11 +4,21 @@ use std::time::Duration;
 
 use crate::limits::*;
 
-/// Of all the parts that this node runs.
+/// Large checkpoints are saved apart, so that small ones don't wait for them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Size {
+    Small,
+    Large,
+}
+
+/// Of the parts that this node saves together.
 pub(super) struct Workload {
     /// How long its uplink would take to save them all once.
     pub upload_s: f64,
-    /// The share of its capacity that serving them takes.
+    /// The same for every part that it runs, which share one budget after their first saves.
+    pub all_upload_s: f64,
+    pub size: Size,
+    /// The share of its capacity that serving all its parts takes.
     pub load: f32,
 }
 
@@ -16,9 +26,13 @@ impl Workload {
     /// A part learns fastest at first, so saves begin back to back and slow down with its `age`.
     pub fn save_interval(&self, age: Duration, last_took: Duration) -> Duration {
         let age_s = age.as_secs_f64();
-        let grown_s = (self.upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
-        let young_s = (self.upload_s / SAVE_UPLINK_SHARE_YOUNG).max(age_s * SAVE_AGE_SHARE);
-        let newborn_s = (self.upload_s / SAVE_UPLINK_SHARE_NEWBORN).max(age_s * SAVE_AGE_SHARE_NEWBORN);
+        let grown_s = (self.all_upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
+        let young_s = (self.all_upload_s / SAVE_UPLINK_SHARE_YOUNG).max(age_s * SAVE_AGE_SHARE);
+        let age_share = match self.size {
+            Size::Small => SAVE_AGE_SHARE_NEWBORN_SMALL,
+            Size::Large => SAVE_AGE_SHARE_NEWBORN,
+        };
+        let newborn_s = (self.upload_s / SAVE_UPLINK_SHARE_NEWBORN).max(age_s * age_share);
         // Parts that are seldom called learn little, and shouldn't cost more to save than to serve.
         let worthwhile_s = self.upload_s / (f64::from(self.load) * SAVE_LOAD_SHARE);
         let quiet_s = worthwhile_s.min(age_s * SAVE_AGE_SHARE_QUIET).min(SAVE_EVERY_QUIET.as_secs_f64());
@@ -33,8 +47,13 @@ mod tests {
     use super::*;
 
     fn interval_s(upload_s: f64, load: f32, age_s: u64, took_s: u64) -> u64 {
-        let interval = Workload { upload_s, load }
-            .save_interval(Duration::from_secs(age_s), Duration::from_secs(took_s));
+        let interval = Workload {
+            upload_s,
+            all_upload_s: upload_s,
+            size: if upload_s > 1.0 { Size::Large } else { Size::Small },
+            load,
+        }
+        .save_interval(Duration::from_secs(age_s), Duration::from_secs(took_s));
         interval.as_secs_f64().round() as u64
     }
 

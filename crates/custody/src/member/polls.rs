@@ -84,6 +84,7 @@ impl Member {
         };
         let address = net.contact().address().map(|address| address.ip().to_string()).unwrap_or_default();
         let site = blake3::hash(address.as_bytes());
+        let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s());
         Report {
             life: self.life,
             clock_ms: self.world().since(self.started).as_millis() as u64,
@@ -96,9 +97,14 @@ impl Member {
             site: u16::from_le_bytes([site.as_bytes()[0], site.as_bytes()[1]]),
             councils_served: councils.unwrap_or(1),
             councils_led: count(&|post| post.seat().is_some_and(|seat| seat.leads())),
-            load: self.workload().load,
+            load: self.load(),
             parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
             uplink_bytes_per_s: net.uplink_bytes_per_s(),
+            rating: self.rating.lock().review(
+                self.world().now(),
+                link_bytes_per_s,
+                self.config.checkpoint_bytes.1,
+            ),
         }
     }
 }

@@ -71,7 +71,10 @@ impl Post {
         } else if state.brief.partners.len() + 1 < COPIES_MIN {
             Some("nothing can be saved until three nodes with room on their disks have joined")
         } else {
-            state.saving.failed.map(|_| "the last save did not reach three nodes; it is being tried again")
+            state
+                .saving
+                .has_failed()
+                .then_some("the last save did not reach three nodes; it is being tried again")
         }
     }
 }

@@ -1,10 +1,7 @@
 //! One round of saves: snapshots, then copies on other disks, then the council's word.
 
-use std::collections::BTreeMap;
 use std::time::Instant;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::parts::Phase;
@@ -13,15 +10,16 @@ use super::{Member, Post};
 use crate::checkpoint::{Checkpoint, hashing};
 use crate::ledger::{Save, SaveBatch};
 use crate::limits::*;
-use crate::retrieve::transfer_time;
-use crate::wire::{Commit, Deposit, Store};
+use crate::wire::{Commit, Deposit};
 
 /// A checkpoint on its way to being saved.
-struct Draft {
-    deposit: Deposit,
+pub(super) struct Draft {
+    pub deposit: Deposit,
     taken: Instant,
-    heir: Option<PeerId>,
-    holders: Vec<PeerId>,
+    pub heir: Option<PeerId>,
+    /// Those who were sent it, and those of them who have synced it.
+    pub asked: Vec<PeerId>,
+    pub holders: Vec<PeerId>,
 }
 
 impl Member {
@@ -72,80 +70,9 @@ impl Member {
             deposit: Deposit { checkpoint, serial, keep },
             taken,
             heir: job.heir,
+            asked: Vec::new(),
             holders: Vec::new(),
         })
-    }
-
-    /// This node and then its partners, with those that have been failing last.
-    fn keepers(&self, post: &Post) -> Vec<PeerId> {
-        let state = &mut *post.state.lock();
-        let misses = &mut state.saving.misses;
-        misses.retain(|_, (_, last)| self.world().since(*last) < PARTNER_RESTED);
-        let own = self.vault.is_writable().then(|| self.id());
-        let mut keepers: Vec<PeerId> = own.into_iter().chain(state.brief.partners.iter().copied()).collect();
-        keepers.sort_by_key(|&peer| {
-            self.directory.net.is_silent(peer) || misses.get(&peer).is_some_and(|&(count, _)| count >= 2)
-        });
-        keepers
-    }
-
-    /// Sends each keeper its share in few bundles, and notes who has synced what.
-    async fn spread_copies(&self, post: &Post, drafts: &mut [Draft]) {
-        let (keepers, world) = (self.keepers(post), self.world());
-        let bytes_of = |place: &usize| drafts[*place].deposit.checkpoint.bytes.len();
-        let mut bundles = BTreeMap::<PeerId, Vec<Vec<usize>>>::new();
-        for (place, draft) in drafts.iter().enumerate() {
-            let others = keepers.iter().copied().filter(|&peer| Some(peer) != draft.heir);
-            for peer in draft
-                .heir
-                .into_iter()
-                .chain(others)
-                .take(self.layout.copies_wanted(draft.deposit.checkpoint.part))
-            {
-                let has_room = |bundle: &&mut Vec<usize>| {
-                    bundle.len() < BUNDLE_PARTS_MAX
-                        && bundle.iter().chain([&place]).map(bytes_of).sum::<usize>() <= BUNDLE_BYTES_MAX
-                };
-                let bundles = bundles.entry(peer).or_default();
-                match bundles.last_mut().filter(has_room) {
-                    Some(bundle) => bundle.push(place),
-                    None => bundles.push(vec![place]),
-                }
-            }
-        }
-        let upload_bytes = bundles.values().flatten().flatten().map(bytes_of).sum();
-        let mut unanswered: BTreeMap<PeerId, usize> =
-            bundles.iter().map(|(&peer, bundles)| (peer, bundles.len())).collect();
-        let mut transfers = FuturesUnordered::new();
-        for (peer, places) in bundles
-            .into_iter()
-            .flat_map(|(peer, bundles)| bundles.into_iter().map(move |places| (peer, places)))
-        {
-            let store =
-                Store { deposits: places.iter().map(|&place| drafts[place].deposit.clone()).collect() };
-            transfers.push(async move {
-                (peer, places, self.directory.call(peer, &store, transfer_time(upload_bytes)).await)
-            });
-        }
-
-        let began = world.now();
-        let (mut deadline, mut enough) = (began + transfer_time(upload_bytes), false);
-        while let Some(Some((peer, places, reply))) = world.before(deadline, transfers.next()).await {
-            if reply == Ok(true) {
-                places.into_iter().for_each(|place| drafts[place].holders.push(peer));
-                unanswered.entry(peer).and_modify(|bundles| *bundles -= 1);
-            }
-            if !enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
-                (deadline, enough) = (world.now() + STRAGGLER_WAIT + world.since(began) / 2, true);
-            }
-        }
-        let misses = &mut post.state.lock().saving.misses;
-        for (peer, bundles) in unanswered {
-            let earlier = misses.remove(&peer).map_or(0, |(count, _)| count);
-            if bundles > 0 {
-                misses.insert(peer, (earlier.saturating_add(if enough { 1 } else { 2 }), world.now()));
-            }
-        }
     }
 
     /// Asks until the council has answered, or has taken the parts away. Anything less would leave it

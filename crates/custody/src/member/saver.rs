@@ -6,16 +6,24 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-use super::pace::Workload;
+use super::pace::{Size, Workload};
 use super::parts::{Owned, Phase};
 use super::post::State;
 use super::{Member, Post};
 use crate::chair::Task;
 use crate::limits::*;
 
-/// One round at a time for each council, so that an owner always knows which of its checkpoints is saved.
 #[derive(Default)]
 pub(super) struct Saving {
+    /// One for each [`Size`].
+    lanes: [Lane; 2],
+    /// For partners that have failed: how often in a row, and when last.
+    pub misses: BTreeMap<PeerId, (u8, Instant)>,
+}
+
+/// One round at a time, so that an owner always knows which of a part's checkpoints is saved.
+#[derive(Default)]
+struct Lane {
     under_way: bool,
     /// When a part first stepped here that had never been saved.
     born: Option<Instant>,
@@ -23,9 +31,7 @@ pub(super) struct Saving {
     began: Option<Instant>,
     took: Duration,
     /// When the last round ended, if it failed.
-    pub failed: Option<Instant>,
-    /// For partners that have failed: how often in a row, and when last.
-    pub misses: BTreeMap<PeerId, (u8, Instant)>,
+    failed: Option<Instant>,
 }
 
 /// One part's share of a round.
@@ -40,18 +46,25 @@ pub(super) struct Job {
 }
 
 impl Saving {
+    pub fn has_failed(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.failed.is_some())
+    }
+}
+
+impl Lane {
     /// Parts are marked together so that they share bundles, even if it takes several rounds to save them.
     fn mark_due(
         &mut self,
-        parts: &mut BTreeMap<PartId, Owned>,
+        parts: &mut [(PartId, &mut Owned)],
         now: Instant,
         workload: &Workload,
         leaving: bool,
     ) {
-        if parts.values().any(|owned| owned.is_due) || !parts.values().any(Owned::wants_saving) {
+        if parts.iter().any(|(_, owned)| owned.is_due) || !parts.iter().any(|(_, owned)| owned.wants_saving())
+        {
             return;
         }
-        if parts.values().any(|owned| owned.saved.is_none() && owned.wants_saving()) {
+        if parts.iter().any(|(_, owned)| owned.saved.is_none() && owned.wants_saving()) {
             // A part that has made one step is hardly worth saving, so its first save waits like any other.
             self.born.get_or_insert(now);
             self.began.get_or_insert(now);
@@ -59,7 +72,7 @@ impl Saving {
         let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
         if leaving || self.began.is_none_or(|began| now >= began + interval) {
             self.began = Some(now);
-            parts.values_mut().for_each(|owned| owned.is_due = owned.wants_saving());
+            parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.wants_saving());
         }
     }
 }
@@ -96,58 +109,87 @@ impl Owned {
 
 impl Member {
     pub(super) fn tend_saves(self: &Arc<Self>, post: &Post) {
-        if post.state.lock().parts.is_empty() {
-            return;
+        self.tend_lane(post, Size::Small);
+        self.tend_lane(post, Size::Large);
+    }
+
+    fn size_of(&self, part: PartId) -> Size {
+        if self.config.checkpoint_bytes_of(part) > BUNDLE_BYTES_MAX { Size::Large } else { Size::Small }
+    }
+
+    fn tend_lane(self: &Arc<Self>, post: &Post, size: Size) {
+        {
+            let State { parts, saving, .. } = &mut *post.state.lock();
+            if parts.keys().all(|&part| self.size_of(part) != size) {
+                saving.lanes[size as usize].failed = None;
+                return;
+            }
         }
-        let (now, leaving, workload) = (self.world().now(), self.wishes.lock().leaving, self.workload());
+        let (now, leaving, workload) = (self.world().now(), self.wishes.lock().leaving, self.workload(size));
         let State { parts, saving, brief, .. } = &mut *post.state.lock();
-        if saving.under_way || saving.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
+        let lane = &mut saving.lanes[size as usize];
+        if lane.under_way || lane.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
             return;
         }
-        saving.mark_due(parts, now, &workload, leaving);
+        let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
+        let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
+        lane.mark_due(&mut parts, now, &workload, leaving);
 
         // A part that can't be saved is better left running where it is.
         let can_save = brief.partners.len() + usize::from(self.vault.is_writable()) >= COPIES_MIN;
-        let may_stop_unsaved = leaving || (can_save && saving.failed.is_none());
+        let may_stop_unsaved = leaving || (can_save && lane.failed.is_none());
         let mut jobs: Vec<Job> = parts
             .iter()
-            .filter_map(|(&part, owned)| owned.job(part, now, can_save, may_stop_unsaved))
+            .filter_map(|(part, owned)| owned.job(*part, now, can_save, may_stop_unsaved))
             .collect();
         jobs.sort_by_key(|job| (!job.handover, !self.layout.is_vital(job.part)));
         jobs.truncate(ROUND_PARTS_MAX);
+        // A part that is handed over learns nothing until its round has ended, so that round is short.
+        let bytes_max = match jobs.first().is_some_and(|job| job.handover) && !leaving {
+            true => HANDOVER_BYTES_MAX,
+            false => ROUND_BYTES_MAX,
+        };
         let mut bytes = 0;
         jobs.retain(|job| {
-            let had_room = bytes < ROUND_BYTES_MAX;
+            let had_room = bytes < bytes_max;
             bytes += self.config.checkpoint_bytes_of(job.part);
             had_room
         });
         if !jobs.is_empty() {
-            saving.under_way = true;
-            self.world().spawn(self.clone().save(post.council, jobs));
+            lane.under_way = true;
+            self.world().spawn(self.clone().save(post.council, size, jobs));
         }
     }
 
-    pub(super) fn workload(&self) -> Workload {
+    /// The share of its capacity that serving all its parts takes.
+    pub(super) fn load(&self) -> f32 {
+        self.posts.iter().flat_map(Post::running).map(|part| self.tenant.load(part)).sum()
+    }
+
+    fn workload(&self, size: Size) -> Workload {
         let bytes_of = |part| self.config.checkpoint_bytes_of(part) * (self.layout.copies_wanted(part) - 1);
         let parts: Vec<PartId> = self.posts.iter().flat_map(Post::running).collect();
-        let bytes: usize = parts.iter().copied().map(bytes_of).sum();
+        let seconds = |bytes: usize| bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64;
+        let in_lane = parts.iter().copied().filter(|&part| self.size_of(part) == size);
         Workload {
-            upload_s: bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64,
-            load: parts.into_iter().map(|part| self.tenant.load(part)).sum(),
+            upload_s: seconds(in_lane.map(bytes_of).sum()),
+            all_upload_s: seconds(parts.into_iter().map(bytes_of).sum()),
+            size,
+            load: self.load(),
         }
     }
 
-    async fn save(self: Arc<Self>, council: u16, jobs: Vec<Job>) {
+    async fn save(self: Arc<Self>, council: u16, size: Size, jobs: Vec<Job>) {
         let post = &self.posts[usize::from(council)];
         let failed = self.run_round(post, &jobs).await;
         let mut was_due = false;
         for job in jobs.iter().filter(|job| !failed.contains(&job.part)) {
             self.with_owned(job.part, job.epoch, |owned| was_due |= std::mem::take(&mut owned.is_due));
         }
-        let saving = &mut post.state.lock().saving;
-        (saving.under_way, saving.failed) = (false, (!failed.is_empty()).then(|| self.world().now()));
-        if let Some(began) = saving.began.filter(|_| was_due) {
-            saving.took = self.world().since(began);
+        let lane = &mut post.state.lock().saving.lanes[size as usize];
+        (lane.under_way, lane.failed) = (false, (!failed.is_empty()).then(|| self.world().now()));
+        if let Some(began) = lane.began.filter(|_| was_due) {
+            lane.took = self.world().since(began);
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::PartId;
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Testbed, run};
 
 use crate::swarm::Swarm;
 
@@ -138,6 +138,51 @@ fn full_size_checkpoints_are_saved_in_time_with_a_modest_share_of_a_slow_uplink(
         }
         let uplink_bytes = 200 * 1_250_000;
         assert!(swarm.nodes.iter().all(|node| node.machine.sent_bytes() < uplink_bytes * 15 / 100));
+    });
+}
+
+/// Eight nodes on 10 Mbps, each with a full-size expert and a shard, that have just begun to train.
+async fn full_size(bed: Testbed) -> Swarm {
+    let mut swarm = Swarm::new(bed, 16);
+    (swarm.config.vital_from, swarm.config.checkpoint_bytes) = (8, (3_000_000, 136_000));
+    swarm.grow(8).await;
+    swarm.nodes.iter().for_each(|node| node.machine.set_mbps(10.0, 10.0));
+    swarm.settle(60).await;
+    swarm.train(true);
+    swarm
+}
+
+#[test]
+fn shards_are_saved_without_waiting_for_full_size_experts() {
+    run(37, async |bed| {
+        let swarm = full_size(bed).await;
+        let is_saved = |swarm: &Swarm, part| swarm.saved(PartId(part)).is_some();
+        swarm.until("every shard is saved", 15, |swarm| (8..16).all(|part| is_saved(swarm, part))).await;
+        assert!(!(0..8).any(|part| is_saved(&swarm, part)));
+    });
+}
+
+#[test]
+fn a_long_save_turns_to_a_spare_when_two_of_its_keepers_die() {
+    run(38, async |bed| {
+        let swarm = full_size(bed).await;
+        swarm.save_all(60).await;
+        let leader = swarm.voters()[0];
+        let part = swarm.parts().find(|&part| !swarm.holders(part).contains(&leader)).unwrap();
+        let (owner, saved) = (swarm.owner(part), swarm.saved(part));
+        // Only an expert's copies fill the link for so long.
+        loop {
+            let before = swarm.machine(owner).sent_bytes();
+            swarm.wait(2).await;
+            if swarm.machine(owner).sent_bytes() - before > 1_500_000 {
+                break;
+            }
+        }
+        let keepers: Vec<_> = swarm.holders(part).into_iter().filter(|&holder| holder != owner).collect();
+        swarm.kill(&keepers[..2]);
+        assert_eq!(swarm.saved(part), saved);
+        // The transport takes 20 s to give up on a peer.
+        swarm.until("it is saved", 20, |swarm| swarm.saved(part) > saved).await;
     });
 }
 

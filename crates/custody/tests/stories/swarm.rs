@@ -108,7 +108,7 @@ impl Swarm {
             let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
             let (joining, deadline) = (dht.clone(), world.now() + seconds(10));
             world.spawn(async move { _ = joining.join(&addresses, deadline).await });
-            let learner = Learner::start(world.clone(), config.checkpoint_bytes.0, training);
+            let learner = Learner::start(world.clone(), config.clone(), training);
             let archive = Archive::new(net.clone(), dht.clone(), config.parts, config.organiser);
             Life {
                 custody: Custody::start(net.clone(), dht, config, learner.clone()).await.unwrap(),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use hivemesh_custody::{Deed, InstallError, Snapshot, Tenant};
+use hivemesh_custody::{CustodyConfig, Deed, InstallError, Snapshot, Tenant};
 use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_world::World;
 use hivemesh_world::history::Event;
@@ -15,7 +15,7 @@ use rand::Rng as _;
 
 pub struct Learner {
     world: World,
-    checkpoint_bytes: usize,
+    config: CustodyConfig,
     parts: Mutex<BTreeMap<PartId, Part>>,
     pub load_per_part: Mutex<f32>,
 }
@@ -29,9 +29,9 @@ struct Part {
 
 impl Learner {
     /// Every part that is served steps once a second while `training`.
-    pub fn start(world: World, checkpoint_bytes: usize, training: Arc<AtomicBool>) -> Arc<Self> {
+    pub fn start(world: World, config: CustodyConfig, training: Arc<AtomicBool>) -> Arc<Self> {
         let (parts, load_per_part) = (Mutex::default(), Mutex::new(0.005));
-        let learner = Arc::new(Self { world: world.clone(), checkpoint_bytes, parts, load_per_part });
+        let learner = Arc::new(Self { world: world.clone(), config, parts, load_per_part });
         let (this, mut rng) = (learner.clone(), world.rng());
         world.spawn(async move {
             loop {
@@ -96,7 +96,9 @@ impl Tenant for Learner {
 
     async fn snapshot(&self, part: PartId) -> Option<Snapshot> {
         let &Part { version, weights, .. } = self.parts.lock().get(&part)?;
-        Some(Snapshot { version, weights, bytes: weights.0.repeat(self.checkpoint_bytes / 8).into() })
+        let (expert_bytes, shard_bytes) = self.config.checkpoint_bytes;
+        let bytes = if part.0 < self.config.vital_from { expert_bytes } else { shard_bytes };
+        Some(Snapshot { version, weights, bytes: weights.0.repeat(bytes / 8).into() })
     }
 
     async fn freeze(&self, part: PartId) -> Option<Snapshot> {
