@@ -128,6 +128,8 @@ pub const TURN_BYTES: usize = (PARITY_GROUP - 1) * (QUIC_PACKET_BYTES - 32);
 /// What a message of each class may send before it has to keep to the pace that its receiver grants.
 pub const UNSCHEDULED_BYTES: [usize; 3] = [256 << 10, 256 << 10, 40 << 10];
 pub const GRANT_PERIOD: Duration = ms(250);
+/// Smooths the link's use over about 4 s, so that one round of calls is not taken for a full link.
+pub const USAGE_NEWEST_SHARE: f64 = 0.25;
 /// Of a downlink, what long transfers get however many calls there are.
 pub const GRANT_SHARE_MIN: f64 = 0.15;
 

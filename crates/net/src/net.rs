@@ -185,6 +185,11 @@ impl Net {
         self.0.shared.engine().link_rates().1 as u64
     }
 
+    /// The share of the link that calls have lately taken, in its fuller direction. Transfers get the rest.
+    pub fn link_used(&self) -> f64 {
+        self.0.shared.engine().link_used()
+    }
+
     pub fn set_upload_limit(&self, bytes_per_s: Option<u64>) {
         self.0.shared.change(|engine| engine.set_upload_limit(bytes_per_s));
     }

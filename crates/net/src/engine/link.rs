@@ -9,12 +9,14 @@ use hivemesh_world::{Meter, Socket};
 
 use crate::Purpose;
 use crate::limits::HEADER_BYTES;
-use crate::pace::{Downlink, Uplink};
+use crate::pace::{Downlink, Uplink, Usage};
 use crate::wire::envelope::{Envelope, Packet, Route};
 
 pub struct Link {
     pub up: Uplink,
     pub down: Downlink,
+    pub up_used: Usage,
+    pub down_used: Usage,
     pub envelope: Envelope,
     socket: Arc<dyn Socket>,
     /// By purpose, since the meter was last told.
@@ -29,6 +31,8 @@ impl Link {
         Self {
             up: Uplink::new(now),
             down: Downlink::new(now),
+            up_used: Usage::default(),
+            down_used: Usage::default(),
             envelope: Envelope::new(secret),
             socket,
             sent: Default::default(),
@@ -68,7 +72,13 @@ impl Link {
 
     pub fn count_received(&mut self, now: Instant, bytes: usize, purpose: Purpose) {
         self.down.arrived(now, bytes + HEADER_BYTES);
+        self.down_used.count(bytes + HEADER_BYTES);
         self.received[purpose as usize] += (bytes + HEADER_BYTES) as u64;
+    }
+
+    /// Of the fuller direction.
+    pub fn used_share(&self) -> f64 {
+        self.up_used.share_of(self.up.rate()).max(self.down_used.share_of(self.down.rate()))
     }
 
     pub fn report(&mut self, meter: &Meter) {

@@ -29,6 +29,8 @@ impl Engine {
                 .for_each(|connection| connection.transfers.set_ceiling(f64::INFINITY));
         }
         self.link.down.tick();
+        self.link.up_used.tick();
+        self.link.down_used.tick();
         self.link.report(self.world.meter());
         self.expire_exchanges();
         self.keep_connections();

@@ -39,6 +39,10 @@ impl Engine {
         if class == Class::Control { up } else { up.max(self.link.down.wait(self.now)) }
     }
 
+    pub fn link_used(&self) -> f64 {
+        self.link.used_share()
+    }
+
     pub(super) fn enqueue(&mut self, key: Key, place: Place) {
         if let Some(outgoing) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.outgoing.as_mut())
             && outgoing.place.is_none()
@@ -131,6 +135,9 @@ impl Engine {
             Ok(false) => self.enqueue(key, Place::Ahead(made)),
             Err(WriteError::Blocked) => {}
             Err(_) => self.stopped(key),
+        }
+        if class != Class::Bulk {
+            self.link.up_used.count(with_parity(bytes));
         }
         self.queue.served(now, class, bytes + limits::HEADER_BYTES * 2);
         Some(bytes)

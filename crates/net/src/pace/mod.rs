@@ -8,6 +8,7 @@ mod round_trip;
 mod shaper;
 mod transfer;
 mod uplink;
+mod usage;
 
 pub use downlink::Downlink;
 pub use queue::{Place, Queue};
@@ -15,6 +16,7 @@ pub use round_trip::RoundTrip;
 pub use shaper::Shaper;
 pub use transfer::TransferPace;
 pub use uplink::Uplink;
+pub use usage::Usage;
 
 use std::time::Duration;
 
