@@ -7,6 +7,7 @@ use half::bf16;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAGNITUDE_MAX;
+use crate::matrix::add_scaled;
 
 /// Numbers that share a step. Its two bytes add 3% at 8 bits, and 6% at 4.
 const GROUP: usize = 64;
@@ -95,6 +96,13 @@ impl Packed {
             1 => self.unpack(width),
             _ => Err(UnpackError::Misshapen { width }),
         }
+    }
+
+    /// What to add to `earlier` to come close to these numbers, at 4 bits. Both are this process's own.
+    pub fn change_from(&self, earlier: &Self) -> Self {
+        let mut change = self.values();
+        add_scaled(&mut change, -1.0, &earlier.values());
+        Self::pack(&change, self.width as usize, Bits::Four)
     }
 
     /// How many whole rows of `width` its bytes would hold.

@@ -46,13 +46,28 @@ impl Trunk {
 
     /// Takes in what a shard's owner served. After an error the trunk is as it was.
     pub fn load_shard(&mut self, part: PartId, weights: &Packed) -> Result<(), UnpackError> {
+        self.update_shard(part, weights, |_, new| new)
+    }
+
+    /// The same, for a change to the weights that it has.
+    pub fn shift_shard(&mut self, part: PartId, change: &Packed) -> Result<(), UnpackError> {
+        self.update_shard(part, change, |old, change| old + change)
+    }
+
+    fn update_shard(
+        &mut self,
+        part: PartId,
+        served: &Packed,
+        combine: impl FnOnce(Tensor<2>, Tensor<2>) -> Tensor<2>,
+    ) -> Result<(), UnpackError> {
         let blocks = self.spec.blocks(part);
         let [block] = blocks.as_slice() else { return Err(UnpackError::Misshapen { width: 0 }) };
-        let rows = self.processor.upload(weights.unpack_row(block.len())?, block.columns);
+        let rows = self.processor.upload(served.unpack_row(block.len())?, block.columns);
         // Taken out of the map, so that it is changed in place unless a pass still uses it.
         if let Some(matrix) = self.matrices.remove(&block.weight) {
-            self.matrices
-                .insert(block.weight, matrix.slice_assign([block.rows.clone(), 0..block.columns], rows));
+            let place = [block.rows.clone(), 0..block.columns];
+            let rows = combine(matrix.clone().slice(place.clone()), rows);
+            self.matrices.insert(block.weight, matrix.slice_assign(place, rows));
         }
         Ok(())
     }

@@ -34,7 +34,11 @@ impl Bench {
     fn forward(&self, batch: &Batch) -> (Pass, Vec<Vec<Visit>>) {
         let mut trunk = Trunk::initial(&self.spec);
         for (part, weights) in self.spec.shard_parts().zip(&self.shards) {
-            trunk.load_shard(part, &Packed::pack(weights, weights.len(), Bits::Full)).unwrap();
+            // In two halves, as a trainer gets them: some weights, and then a change to them.
+            let half: Vec<f32> = weights.iter().map(|weight| weight / 2.0).collect();
+            let half = Packed::pack(&half, half.len(), Bits::Full);
+            trunk.load_shard(part, &half).unwrap();
+            trunk.shift_shard(part, &half).unwrap();
         }
         let mut pass = Pass::begin(&trunk, batch.clone());
         let answer = |visit: &Visit| {
