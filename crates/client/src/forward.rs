@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Packed;
 use hivemesh_protocol::calls::*;
 use hivemesh_world::history::{Event, Op};
@@ -14,12 +14,23 @@ use crate::{Answer, Arrival, CallError, Client, Replies, Ticket};
 impl Client {
     /// Calls experts with their input rows, and shards with `None`.
     pub fn forward_packed(&self, calls: Vec<(PartId, Option<Packed>)>) -> Replies<Answer<Packed>> {
-        let (count, asked) = (calls.len(), self.world().now());
-        let addressed = calls.into_iter().map(|(part, input)| {
+        self.forward_items(calls.into_iter().map(|(part, input)| ForwardItem { part, input, held: None }))
+    }
+
+    /// Pulls shards, naming the version that the caller has of each. An answer at 4 bits is the change
+    /// since then; any other is the whole weights.
+    pub fn pull(&self, shards: Vec<(PartId, Option<Version>)>) -> Replies<Answer<Packed>> {
+        self.forward_items(shards.into_iter().map(|(part, held)| ForwardItem { part, input: None, held }))
+    }
+
+    fn forward_items(&self, items: impl ExactSizeIterator<Item = ForwardItem>) -> Replies<Answer<Packed>> {
+        let (count, asked) = (items.len(), self.world().now());
+        let addressed = items.map(|item| {
+            let part = item.part;
             let owner = self.0.knowledge.lock().owner(part, asked);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
-            let bytes = input.as_ref().map_or_else(|| self.spec().shard_len(part), Packed::wire_bytes);
-            (to, bytes, ForwardItem { part, input })
+            let pulled_bytes = || self.spec().shard_len(part) / if item.held.is_some() { 2 } else { 1 };
+            (to, item.input.as_ref().map_or_else(pulled_bytes, Packed::wire_bytes), item)
         });
         let send = |message: Message<ForwardItem>| {
             let first = self.take_numbers(message.calls.len());

@@ -78,7 +78,7 @@ pub struct Knowledge {
     parts: Vec<PartFacts>,
     /// Only hosts with a claim, so never more than the DHT keeps.
     hosts: BTreeMap<PeerId, HostFacts>,
-    /// The rows that each expert would have had from this client so far, had the gate been even.
+    /// The rows that an idle host's expert would have had from this client so far, had the gate been fair.
     fair_rows: f64,
 }
 
@@ -114,6 +114,11 @@ impl Knowledge {
         let facts = self.parts.get(part.0 as usize)?;
         let claim = facts.claims.iter().find(|claim| Some((claim.host, claim.epoch)) == facts.proven)?;
         facts.is_usable(claim, now).then_some(claim.host)
+    }
+
+    /// The newest epoch that any host has proven.
+    pub fn epoch(&self, part: PartId) -> Option<Version> {
+        Some(self.parts.get(part.0 as usize)?.proven?.1)
     }
 
     /// The claim to try first among those of a fresh lookup: the newest, unless it is in doubt and a
@@ -201,10 +206,15 @@ impl Knowledge {
 
     /// Counts a trainer's rows, spread over `experts` that the gate could choose.
     pub fn count_visits(&mut self, visits: impl Iterator<Item = (PartId, usize)>, experts: usize) {
+        // If all hosts asked for less than an even share, all biases would sink to their limit together.
+        let answering = self.hosts.values().filter(|facts| facts.answers);
+        let (sum, count) = answering
+            .fold((0.0, 0), |(sum, count), facts| (sum + Notice::appetite(facts.pressure), count + 1));
+        let mean_appetite = if count == 0 { 1.0 } else { f64::from(sum) / f64::from(count) };
         for (part, rows) in visits {
             if let Some(facts) = self.parts.get_mut(part.0 as usize) {
                 facts.visits += rows as u64;
-                self.fair_rows += rows as f64 / experts.max(1) as f64;
+                self.fair_rows += rows as f64 / experts.max(1) as f64 / mean_appetite;
             }
         }
     }
@@ -262,5 +272,33 @@ impl Knowledge {
             (host, facts.unproven.clone())
         };
         due.into_iter().take(GREETINGS_MAX).map(greet).collect()
+    }
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+mod tests {
+    use super::*;
+
+    /// What each of two hosts, with an expert each, takes for its fair share of 1,000 rows.
+    fn shares(pressures: [u8; 2]) -> [f32; 2] {
+        let (mut knowledge, now) = (Knowledge::new(2), Instant::now());
+        let hosts = [0, 1].map(|number| PeerId([number; 32]));
+        let claim = |host| vec![Claim { host, epoch: Version::default(), expires: now }];
+        knowledge.set_claims(hosts.map(claim).into());
+        for (host, pressure) in hosts.into_iter().zip(pressures) {
+            knowledge.heard(host, &Notice { pressure, ..Notice::default() });
+            knowledge.calling(host, now);
+        }
+        knowledge.count_visits([(PartId(0), 1000)].into_iter(), 2);
+        let appetite = |place: usize| Notice::appetite(f32::from(pressures[place]) / 255.0);
+        [0, 1].map(|place| (knowledge.calling(hosts[place], now) * appetite(place)).round())
+    }
+
+    #[test]
+    fn hosts_fair_shares_add_up_to_the_rows_sent_however_pressed_they_all_are() {
+        assert_eq!(shares([0, 0]), [500.0; 2]);
+        assert_eq!(shares([200, 200]), [500.0; 2]);
+        assert_eq!(shares([0, 255]), [909.0, 91.0]);
     }
 }

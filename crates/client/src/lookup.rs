@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Routes;
 use hivemesh_protocol::calls::Forward;
 use hivemesh_world::history::Event;
@@ -94,9 +94,14 @@ impl Client {
         self.0.knowledge.lock().hosts_answering()
     }
 
-    /// The round trip to the part's owner, if it has one that is answering.
+    /// The part's newest known epoch, with a step of zero. Tickets of earlier ones are void.
+    pub fn epoch(&self, part: PartId) -> Option<Version> {
+        self.0.knowledge.lock().epoch(part)
+    }
+
+    /// The round trip to the part's owner, if it has one that is not silent.
     pub fn round_trip(&self, part: PartId) -> Option<Duration> {
-        let (host, _) = self.0.knowledge.lock().offer(part, self.world().now())?;
+        let host = self.0.knowledge.lock().owner(part, self.world().now())?;
         if host == self.net().id() {
             return Some(Duration::ZERO);
         }

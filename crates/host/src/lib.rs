@@ -1,6 +1,7 @@
 //! Serves the parts that custody gives this node: admission, tickets and optimizer steps.
 
 mod admission;
+mod editions;
 mod limits;
 mod part;
 mod processor;
@@ -62,8 +63,6 @@ pub struct Host {
     /// Raised when the parts to announce may have changed.
     changed: Notify,
     admission: Mutex<Admission>,
-    /// How much of an even share of the rows this host wants, up to 1.
-    appetite: Mutex<f32>,
     processor: Processor,
     expert_tickets: Mutex<Tickets>,
     shard_tickets: Mutex<Tickets>,
@@ -95,7 +94,6 @@ impl Host {
             parting: Mutex::default(),
             changed: Notify::new(),
             admission: Mutex::default(),
-            appetite: Mutex::new(1.0),
             processor: Processor::new(world.clone()),
             expert_tickets: Mutex::new(Tickets::new(expert_tickets)),
             shard_tickets: Mutex::new(Tickets::new(shard_tickets)),
@@ -128,7 +126,7 @@ impl Host {
             PartStatus { part: part.id, version: summary.version, serving, bias: summary.bias }
         };
         let parts = self.parts.lock().values().map(describe).collect();
-        HostStatus { parts, pressure: self.admission.lock().pressure() as f32 }
+        HostStatus { parts, pressure: self.pressure() }
     }
 
     fn part(&self, id: PartId) -> Option<Arc<Part>> {
@@ -157,15 +155,11 @@ impl Host {
         }
     }
 
-    /// A host that is short of link or processor asks for less than an even share. Pressure alone comes
-    /// too late: saves and the trunk starve before any call is refused.
-    fn weigh_appetite(&self) -> f32 {
-        let parts = self.parts.lock();
-        let experts = parts.range(..PartId(self.spec.experts()));
-        let answering: f64 = experts.map(|(_, held)| held.part.bytes_per_s()).sum();
-        let link = self.net.uplink_bytes_per_s().min(self.net.downlink_bytes_per_s()) as f64;
-        let for_link = (EXPERTS_LINK_SHARE * link / answering.max(1.0)).min(1.0);
-        for_link as f32 * (1.0 - PRESSURE_RELIEF * self.admission.lock().pressure() as f32)
+    /// From 0 to 1. A full downlink shows in no queue of ours: calls are lost before they can be refused.
+    fn pressure(&self) -> f32 {
+        let for_link =
+            ((self.net.link_used() - LINK_USED_EASY) / (LINK_USED_FULL - LINK_USED_EASY)).clamp(0.0, 1.0);
+        self.admission.lock().pressure().max(for_link) as f32
     }
 
     async fn keep_up(self: Arc<Self>) {
@@ -183,7 +177,6 @@ impl Host {
             for held in self.parts.lock().values() {
                 held.part.summary.lock().recent_bytes *= kept;
             }
-            *self.appetite.lock() = self.weigh_appetite();
         }
     }
 }

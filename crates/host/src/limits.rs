@@ -43,6 +43,10 @@ pub const TICKET_BYTES: usize = 160;
 pub const SHARD_TICKETS_PER_CALLER: usize = 4096;
 pub const SHARD_TICKETS: usize = 64 << 10;
 
+/// Versions of a shard from which a change can be served, 2 MB at most. A trainer comes back after
+/// about 4, and after 12 at the 99th percentile of `full-size`.
+pub const EDITIONS_KEPT: usize = 16;
+
 /// Gradients beyond this many in one step are refused: two from each of the callers that we plan for.
 pub const PENDING_GRADIENTS_MAX: usize = 8192;
 /// Until gradients show how long their callers take; the round trip of a far caller.
@@ -51,10 +55,10 @@ pub const STEP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// An expert that nobody chooses steps this often all the same, so that its bias can rise.
 pub const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
 
-/// A host that is refusing work wants this much less of it. Short of 1, so that its experts still learn.
-pub const PRESSURE_RELIEF: f32 = 0.8;
-/// Beyond this share of its link, a host asks for fewer rows. `tiny` takes a tenth of the slowest.
-pub const EXPERTS_LINK_SHARE: f64 = 0.17;
+/// Between these shares of its link taken by calls, a host's pressure rises from none to full.
+/// Saves need a fifth of the slowest link, and calls come in bursts.
+pub const LINK_USED_EASY: f64 = 0.5;
+pub const LINK_USED_FULL: f64 = 0.8;
 /// Above what one trainer can send one expert between two messages.
 pub const FAIR_ROWS_MAX: f32 = 16_384.0;
 

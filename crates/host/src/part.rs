@@ -13,6 +13,7 @@ use hivemesh_world::history::Event;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
+use crate::editions::Editions;
 use crate::limits::*;
 use crate::tickets::Kept;
 
@@ -47,8 +48,7 @@ pub struct State {
     learner: Learner,
     pub version: Version,
     pub weights: Fingerprint,
-    /// A shard's weights as they are sent, made once a version.
-    served: Option<Packed>,
+    editions: Editions,
     pending: Vec<(CallId, Version)>,
     pending_visits: u64,
     /// The mean time from a forward call to its gradient.
@@ -81,7 +81,7 @@ impl Part {
             learner,
             version,
             weights,
-            served: None,
+            editions: Editions::default(),
             pending: Vec::new(),
             pending_visits: 0,
             turnaround: TURNAROUND_GUESS,
@@ -131,7 +131,6 @@ impl Part {
         });
         state.version = parent.next();
         state.weights = state.learner.fingerprint();
-        state.served = None;
         state.stepped_at = world.now();
 
         let visits = std::mem::take(&mut state.pending_visits);
@@ -146,10 +145,15 @@ impl Part {
 }
 
 impl State {
-    /// An expert's output for `input`, or with none a shard's weights.
-    pub fn forward(&mut self, input: Option<&Packed>, width: usize) -> Result<Packed, Refusal> {
+    /// An expert's output for `input`, or with none a shard's weights, or their change since `held`.
+    pub fn forward(
+        &mut self,
+        input: Option<&Packed>,
+        held: Option<Version>,
+        width: usize,
+    ) -> Result<Packed, Refusal> {
         let Some(input) = input else {
-            return Ok(self.served.get_or_insert_with(|| self.learner.served()).clone());
+            return Ok(self.editions.serve(self.version, held, || self.learner.served()));
         };
         let rows = input.unpack(width).map_err(|_| Refusal::Invalid)?;
         Ok(Packed::pack(&self.learner.forward(&rows), width, input.bits()))

@@ -43,8 +43,7 @@ impl Host {
 
     async fn forward(&self, caller: PeerId, message: Forward) -> ForwardReply {
         self.count_demand(&message);
-        let costs: Vec<Cost> =
-            message.items.iter().map(|item| self.cost(item.part, Op::Forward, item.input.as_ref())).collect();
+        let costs: Vec<Cost> = message.items.iter().map(|item| self.forward_cost(item)).collect();
         let booking = self.admit(caller, Op::Forward, &costs);
 
         let mut results = Vec::with_capacity(costs.len());
@@ -82,7 +81,7 @@ impl Host {
         &self,
         caller: PeerId,
         call: CallId,
-        ForwardItem { part: id, input }: ForwardItem,
+        ForwardItem { part: id, input, held }: ForwardItem,
         cost: Cost,
     ) -> Result<Output, Refusal> {
         let part = self.part(id).ok_or(Refusal::Moved)?;
@@ -95,7 +94,7 @@ impl Host {
         }
 
         let (version, weights, width) = (state.version, state.weights, self.spec.expert_width);
-        let job = move || (state.forward(input.as_ref(), width), input);
+        let job = move || (state.forward(input.as_ref(), held, width), input);
         let (rows, input) = self.processor.run(cost.flops, job).await;
         let rows = rows?;
 
@@ -137,6 +136,12 @@ impl Host {
         Ok(Accepted { staleness: staleness as u8, input_gradient })
     }
 
+    fn forward_cost(&self, item: &ForwardItem) -> Cost {
+        let cost = self.cost(item.part, Op::Forward, item.input.as_ref());
+        let wants_change = item.input.is_none() && item.held.is_some();
+        Cost { reply_bytes: cost.reply_bytes / if wants_change { 2 } else { 1 }, ..cost }
+    }
+
     fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>) -> Cost {
         let Some(size) = self.part(part).map(|part| part.len) else { return Cost::default() };
         match (self.spec.is_expert(part), op, rows) {
@@ -172,7 +177,7 @@ impl Host {
         if !(message.fair_rows > 0.0 && message.fair_rows.is_finite()) {
             return;
         }
-        let wanted = message.fair_rows.min(FAIR_ROWS_MAX) * *self.appetite.lock();
+        let wanted = message.fair_rows.min(FAIR_ROWS_MAX) * Notice::appetite(self.pressure());
         for (_, Tenancy { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
             part.summary.lock().fair_rows += wanted;
             part.work.notify_one();
@@ -205,7 +210,7 @@ impl Host {
                 .map(|(&id, held)| (id, (held.part.summary.lock().bias / Notice::BIAS_UNIT) as i16))
                 .collect(),
             deeds,
-            pressure: (self.admission.lock().pressure() * 255.0) as u8,
+            pressure: (self.pressure() * 255.0) as u8,
         }
     }
 

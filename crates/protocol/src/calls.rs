@@ -24,8 +24,8 @@ pub struct Forward {
     pub client: ClientId,
     /// The first item's call number; the others follow on.
     pub first_number: u64,
-    /// The rows that each expert would have had from this trainer since its last message to this
-    /// host, had the gate been even. Summed over trainers, it tells a host which experts run hot.
+    /// The rows that an idle host's expert would have had from this trainer since its last message to this
+    /// host, had the gate gone by appetites alone. Summed over trainers, it tells a host which experts run hot.
     pub fair_rows: f32,
     /// With no items, the message only asks for a [`Notice`].
     #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
@@ -40,6 +40,9 @@ pub struct ForwardItem {
     pub part: PartId,
     /// `None` for a shard.
     pub input: Option<Packed>,
+    /// The version of a shard that the caller has. If the owner remembers it, the answer is the change
+    /// since then, at 4 bits. Whole weights always come at 8.
+    pub held: Option<Version>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +76,13 @@ pub struct Notice {
 
 impl Notice {
     pub const BIAS_UNIT: f32 = 1.0 / 256.0;
+    /// A host that is refusing work wants this much less of it. Short of 1, so that its experts still learn.
+    const PRESSURE_RELIEF: f32 = 0.9;
+
+    /// How many rows a host wants at a pressure from 0 to 1, beside what an idle one does.
+    pub fn appetite(pressure: f32) -> f32 {
+        1.0 - Self::PRESSURE_RELIEF * pressure
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

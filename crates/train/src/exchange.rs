@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_client::{Client, Gradient};
-use hivemesh_ids::{CallId, PartId};
-use hivemesh_model::{Batch, Feedback, Pass, Trunk};
+use hivemesh_ids::{CallId, PartId, Version};
+use hivemesh_model::{Batch, Bits, Feedback, Packed, Pass, Trunk};
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -17,7 +17,7 @@ use crate::shard::{Complete, Shard};
 pub struct Exchange {
     client: Client,
     parts: Vec<PartId>,
-    /// Each shard's weights, which are also its bytes.
+    /// Each shard's weights, which are also its bytes when it comes whole.
     sizes: Vec<usize>,
     books: Mutex<Books>,
     /// Held while shards are loaded, so that steps load them in the order in which they began.
@@ -42,7 +42,7 @@ impl Exchange {
         let parts: Vec<PartId> = spec.shard_parts().collect();
         let sizes = parts.iter().map(|&part| spec.shard_len(part)).collect();
         let trunk = client.world().compute(move || Trunk::initial(&spec)).await;
-        let shards = parts.iter().map(|_| Shard::default()).collect();
+        let shards = (0..parts.len()).map(Shard::new).collect();
         Self {
             books: Mutex::new(Books { shards, next_step: None }),
             trunk: Arc::new(trunk.into()),
@@ -76,7 +76,11 @@ impl Exchange {
         let parts = self.parts.clone();
         let load = move || {
             for (part, weights) in parts.into_iter().zip(fresh) {
-                if let Some(Err(error)) = weights.map(|weights| trunk.load_shard(part, &weights)) {
+                let take_in = |served: Packed| match served.bits() {
+                    Bits::Four => trunk.shift_shard(part, &served),
+                    _ => trunk.load_shard(part, &served),
+                };
+                if let Some(Err(error)) = weights.map(take_in) {
                     tracing::warn!(part = part.0, %error, "an owner served a bad shard; keeping the last one");
                 }
             }
@@ -101,7 +105,7 @@ impl Exchange {
     fn push(&self) {
         let mut complete = Vec::new();
         for (index, shard) in self.books.lock().shards.iter_mut().enumerate() {
-            while let Some(gradient) = shard.take_complete(self.period(index) <= EVERY_STEP_PERIOD) {
+            while let Some(gradient) = shard.take_complete(self.is_small(index)) {
                 complete.push((index, gradient));
             }
         }
@@ -112,9 +116,8 @@ impl Exchange {
             self.sabotage.spoil(&mut gradient.rows, gradient.ticket.len, gradient.ticket.len);
         }
         // After a failed push of a small shard, the next step's gradient is worth more than a resend.
-        let is_large = |gradient: &Gradient| {
-            self.period((gradient.ticket.part.0 - self.parts[0].0) as usize) > EVERY_STEP_PERIOD
-        };
+        let is_large =
+            |gradient: &Gradient| !self.is_small((gradient.ticket.part.0 - self.parts[0].0) as usize);
         let (large, small) = gradients.into_iter().partition(is_large);
         drop(self.client.backward_packed(small));
         self.outbox.post(large);
@@ -132,16 +135,21 @@ impl Exchange {
     }
 
     /// A shard that is pulled for every step is pulled just in time, so that it is as fresh as can be.
-    fn choose_pulls(&self, now: Instant) -> Vec<usize> {
+    fn choose_pulls(&self, now: Instant) -> Vec<(usize, Option<Version>)> {
         let Books { shards, next_step } = &mut *self.books.lock();
-        let size = |index: usize| self.sizes[index];
-        let mut in_flight: usize = (0..shards.len()).filter(|&index| shards[index].pulling).map(size).sum();
-        let mut wanted: Vec<usize> = (0..shards.len())
-            .filter(|&index| shards[index].wants_pull(now, UNUSED_MAX.max(10 * self.period(index))))
-            .collect();
-        wanted.sort_by_key(|&index| shards[index].pull_due);
+        let bytes = |index: usize, shard: &Shard| {
+            self.sizes[index] / if self.held(index, shard).is_some() { 2 } else { 1 }
+        };
+        let pulling = shards.iter().enumerate().filter(|(_, shard)| shard.pulling);
+        let mut in_flight: usize = pulling.map(|(index, shard)| bytes(index, shard)).sum();
+        let is_wanted = |&index: &usize| {
+            let unused_max = UNUSED_MAX.max(10 * self.period(index));
+            shards[index].wants_pull(now, unused_max, self.client.epoch(self.parts[index]))
+        };
+        let mut wanted: Vec<usize> = (0..shards.len()).filter(is_wanted).collect();
+        wanted.sort_by_key(|&index| shards[index].pull_due.filter(|&due| due <= now));
         wanted.retain(|&index| {
-            let for_a_step = shards[index].is_in_use() && self.period(index) <= EVERY_STEP_PERIOD;
+            let for_a_step = shards[index].is_in_use() && self.is_small(index);
             let needed = if for_a_step { *next_step } else { Some(now) };
             // A shard whose owner isn't answering is left until the client has found one that does.
             let is_time = needed.filter(|&needed| needed <= now + PULL_LEAD_MAX).is_some_and(|needed| {
@@ -151,41 +159,69 @@ impl Exchange {
             });
             let go = is_time && in_flight < PULL_BYTES_MAX;
             if go {
-                in_flight += size(index);
+                in_flight += bytes(index, &shards[index]);
                 shards[index].pulling = true;
             }
             go
         });
-        wanted
+        wanted.into_iter().map(|index| (index, self.held(index, &shards[index]))).collect()
     }
 
-    async fn pull(self: Arc<Self>, wanted: Vec<usize>) {
+    async fn pull(self: Arc<Self>, wanted: Vec<(usize, Option<Version>)>) {
         let world = self.client.world();
         let mut rng = world.rng();
         let began = world.now();
         let mut replies =
-            self.client.forward_packed(wanted.iter().map(|&index| (self.parts[index], None)).collect());
+            self.client.pull(wanted.iter().map(|&(index, held)| (self.parts[index], held)).collect());
         while let Some(arrival) = replies.next().await {
-            let mut books = self.books.lock();
+            let mut completes = false;
             for (position, result) in arrival {
-                let shard = &mut books.shards[wanted[position]];
+                let mut books = self.books.lock();
+                let (index, _) = wanted[position];
+                let shard = &mut books.shards[index];
                 shard.pulling = false;
                 let Ok(answer) = result else {
-                    shard.pull_due = Some(world.now() + RETRY_PAUSE);
+                    shard.resting_until = Some(world.now() + RETRY_PAUSE);
                     continue;
                 };
                 // The first pulls all come together; spread the next ones over a period.
                 let spread = if shard.has_weights() { 1.0 } else { rng.random_range(0.1..1.0) };
-                shard.pull_due = Some(began + self.period(wanted[position]).mul_f64(spread));
-                shard.receive(answer, world.now());
+                shard.receive(answer, world.now(), began + self.period(index).mul_f64(spread));
+                completes |= shard.has_complete(false);
+            }
+            // A trainer whose steps are far apart would otherwise hold these until its next one had ended.
+            if completes {
+                let exchange = self.clone();
+                world.compute(move || exchange.push()).await;
             }
         }
     }
 
-    /// The least time between pulls of a shard. Each gets the same share of the bytes.
+    pub fn longest_period(&self) -> Duration {
+        (0..self.sizes.len())
+            .max_by_key(|&index| self.sizes[index])
+            .map_or(Duration::ZERO, |index| self.period(index))
+    }
+
+    /// Small shards come whole: their bytes are few, and their arriving together shows how fast the link is.
+    fn held(&self, index: usize, shard: &Shard) -> Option<Version> {
+        shard.held().filter(|_| !self.is_small(index))
+    }
+
+    /// Whether it is pulled for every step.
+    fn is_small(&self, index: usize) -> bool {
+        self.period_if_whole(index) <= EVERY_STEP_PERIOD
+    }
+
+    /// The least time between pulls of a shard.
     fn period(&self, index: usize) -> Duration {
+        self.period_if_whole(index).mul_f64(if self.is_small(index) { 1.0 } else { PULLED_BYTES_PER_WEIGHT })
+    }
+
+    /// Each shard gets the same share of the bytes.
+    fn period_if_whole(&self, index: usize) -> Duration {
         let bytes = self.sizes[index] * self.parts.len();
         let link = self.client.net().downlink_bytes_per_s() as f64;
-        Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * LINK_SHARE))
+        Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * TRUNK_LINK_SHARE_MAX))
     }
 }

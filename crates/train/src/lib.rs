@@ -129,20 +129,24 @@ impl Shared {
         let mut rng = world.rng();
         let exchange = Arc::new(Exchange::new(self.client.clone(), self.sabotage.clone()).await);
         let _pulling = world.spawn_owned(exchange.clone().keep_pulling());
+        let _watching = world.spawn_owned(self.clone().keep_watching_link());
 
         let lanes = Arc::new(Semaphore::new(LANES_MAX));
         loop {
-            let plan = self.plan();
+            let plan = self.plan(&exchange);
             let Ok(lane) = lanes.clone().acquire_many_owned((LANES_MAX / plan.lanes) as u32).await else {
                 return;
             };
             self.wait_for_parts(&exchange).await;
             if !self.running.load(Ordering::Relaxed) {
                 self.resumed.notified().await;
-                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random())).await;
+                world
+                    .sleep(self.plan(&exchange).spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random()))
+                    .await;
                 continue;
             }
 
+            let asked = world.now();
             self.wait_for_link().await;
 
             let length = self.client.spec().context;
@@ -151,7 +155,7 @@ impl Shared {
                 continue;
             };
             self.status.lock().activity = Activity::Training;
-            let next_start = world.now() + plan.spacing;
+            let next_start = asked + plan.spacing;
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
                 step::run(&trainer, &exchange, Batch::new(tokens, length), plan.lanes, next_start).await;
@@ -161,13 +165,22 @@ impl Shared {
         }
     }
 
-    fn plan(&self) -> Plan {
+    async fn keep_watching_link(self: Arc<Self>) {
+        loop {
+            self.client.world().sleep(LINK_READ_EVERY).await;
+            let used = self.client.net().link_used();
+            self.pace.lock().note_link(used);
+        }
+    }
+
+    fn plan(&self, exchange: &Exchange) -> Plan {
         let net = self.client.net();
         let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()) as f64;
         self.pace.lock().plan(Means {
             link_bytes_per_s,
             cores: *self.cores.lock(),
             hosts: self.client.hosts(),
+            trunk_period: exchange.longest_period(),
         })
     }
 

@@ -2,10 +2,12 @@
 //!
 //! A step of `loom` can complete dozens at once, far more than a link carries within one deadline.
 
+use std::sync::Arc;
+
 use futures::StreamExt;
 use hivemesh_client::{CallError, Client, Gradient};
 use hivemesh_world::Task;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::limits::*;
 
@@ -20,8 +22,10 @@ impl Outbox {
         let (queue, mut waiting) = mpsc::channel(shards.max(1));
         let world = client.world().clone();
         let gradients = futures::stream::poll_fn(move |context| waiting.poll_recv(context));
-        let sending =
-            gradients.for_each_concurrent(PUSHES_MAX, move |gradient| deliver(client.clone(), gradient));
+        let turns = Arc::new(Semaphore::new(PUSHES_MAX));
+        let sending = gradients.for_each_concurrent(shards.max(1), move |gradient| {
+            deliver(client.clone(), turns.clone(), gradient)
+        });
         Self { queue, _sending: world.spawn_owned(sending) }
     }
 
@@ -32,16 +36,19 @@ impl Outbox {
     }
 }
 
-/// Resending is safe, since a ticket is spent once.
-async fn deliver(client: Client, gradient: Gradient) {
-    for _ in 0..PUSH_ATTEMPTS {
-        let result = client.backward_packed(vec![gradient.clone()]).all().await.pop();
-        let worth_resending =
-            matches!(result, Some(Err(CallError::Busy | CallError::Congested | CallError::Timeout)));
-        // Resending to a dead owner would only hold up the other shards.
-        if !worth_resending || client.net().is_silent(gradient.ticket.host) {
+/// Resending is safe, since a ticket is spent once. But it is the owner's link that is most likely full,
+/// so each pause is twice the last, and gives up its turn to other owners' gradients.
+async fn deliver(client: Client, turns: Arc<Semaphore>, gradient: Gradient) {
+    for attempt in 0..PUSH_ATTEMPTS {
+        let turn = turns.acquire().await;
+        if client.epoch(gradient.ticket.part).is_some_and(|epoch| epoch > gradient.ticket.version) {
             return;
         }
-        client.world().sleep(PUSH_RETRY_PAUSE).await;
+        let result = client.backward_packed(vec![gradient.clone()]).all().await.pop();
+        drop(turn);
+        if !matches!(result, Some(Err(CallError::Busy | CallError::Congested | CallError::Timeout))) {
+            return;
+        }
+        client.world().sleep(PUSH_RETRY_PAUSE * (1 << attempt)).await;
     }
 }

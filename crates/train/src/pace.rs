@@ -20,6 +20,8 @@ pub struct Means {
     /// How much of a processor training may use.
     pub cores: f32,
     pub hosts: usize,
+    /// How long the trunk takes to go round.
+    pub trunk_period: Duration,
 }
 
 #[derive(Debug, PartialEq)]
@@ -42,6 +44,8 @@ pub struct Pace {
     /// Falls when hosts refuse or miss calls, and creeps back to 1.
     confidence: f64,
     round: Option<Duration>,
+    /// The sum and the count of readings of the link's use since the last lesson.
+    link_used: (f64, u32),
 }
 
 impl Pace {
@@ -55,10 +59,11 @@ impl Pace {
             token_computing: Duration::ZERO,
             confidence: 1.0,
             round: None,
+            link_used: (0.0, 0),
         }
     }
 
-    pub fn plan(&self, Means { link_bytes_per_s, cores, hosts }: Means) -> Plan {
+    pub fn plan(&self, Means { link_bytes_per_s, cores, hosts, trunk_period }: Means) -> Plan {
         let link = link_bytes_per_s * self.confidence;
         let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
@@ -69,7 +74,11 @@ impl Pace {
         let sequences = (wanted / self.context).max(1);
 
         let tokens = sequences * self.context;
-        let sending = Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link * LINK_SHARE));
+        let at_best =
+            Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link_bytes_per_s * LINK_SHARE));
+        // However little it can do, a trainer has something to show for each of its pulls.
+        let at_worst = (trunk_period / 3).max(BACKED_OFF_SPACING).max(at_best);
+        let sending = at_best.div_f64(self.confidence).min(at_worst);
         let computing = (self.token_computing * tokens as u32).div_f32(cores.max(0.01));
         let fullness = tokens as f64 / for_messages.max(1) as f64;
         let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
@@ -85,11 +94,19 @@ impl Pace {
             true => each.min(FIRST_COMPUTING_MAX / lesson.tokens as u32),
             false => blend(self.token_computing, each),
         };
-        let confidence = match lesson.failed_share > FAILED_SHARE_MAX {
+        let (used, readings) = std::mem::take(&mut self.link_used);
+        let confidence = match lesson.failed_share > FAILED_SHARE_MAX
+            || used / f64::from(readings.max(1)) > LINK_USED_MAX
+        {
             true => self.confidence * 0.8,
             false => self.confidence + 0.05,
         };
         self.confidence = confidence.clamp(0.2, 1.0);
+    }
+
+    /// Call it at even intervals: just after a step's own rounds, any link looks full.
+    pub fn note_link(&mut self, used: f64) {
+        self.link_used = (self.link_used.0 + used, self.link_used.1.saturating_add(1));
     }
 
     /// How long a round usually takes, once there has been one.
@@ -114,7 +131,7 @@ mod tests {
     const MBPS: f64 = 125_000.0;
 
     fn means(mbps: f64, cores: f32) -> Means {
-        Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16 }
+        Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16, trunk_period: Duration::ZERO }
     }
 
     #[test]
@@ -166,5 +183,27 @@ mod tests {
 
         pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.5 });
         assert!(pace.plan(means(20.0, 1.0)).spacing > plan.spacing);
+    }
+
+    #[test]
+    fn a_trainer_that_has_backed_off_still_steps_several_times_in_a_round_of_the_trunk() {
+        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
+        for _ in 0..20 {
+            pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 1.0 });
+        }
+        let trunk_period = Duration::from_secs(24);
+        assert!(pace.plan(Means { trunk_period, ..means(10.0, 1.0) }).spacing <= trunk_period / 3);
+    }
+
+    #[test]
+    fn steps_slow_down_if_the_link_is_full_on_average_and_not_for_their_own_bursts() {
+        let spacing_after = |readings: &[f64]| {
+            let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
+            readings.iter().for_each(|&used| pace.note_link(used));
+            pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.0 });
+            pace.plan(means(20.0, 1.0)).spacing
+        };
+        assert_eq!(spacing_after(&[0.3, 0.3, 1.0]), spacing_after(&[]));
+        assert!(spacing_after(&[0.8, 0.8, 0.8]) > spacing_after(&[]));
     }
 }

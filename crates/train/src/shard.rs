@@ -3,13 +3,17 @@
 //! A pull's ticket takes one gradient, so all the steps that used those weights are summed under it,
 //! and every gradient names the version that it was really computed from. A shard that is pulled for
 //! every step is pushed as the step ends. A larger one is pushed once newer weights have come.
+//!
+//! Most pulls of a large one bring only the change since the last, so each must be loaded, and in order.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, Gradient, Ticket};
-use hivemesh_ids::CallId;
+use hivemesh_ids::{CallId, Version};
 use hivemesh_model::{Feedback, Packed};
+
+use crate::limits::CHANGES_IN_A_ROW;
 
 /// The weights of one pull, and the gradient owed for them.
 struct Basis {
@@ -25,29 +29,60 @@ pub struct Shard {
     bases: VecDeque<Basis>,
     /// Pulled, and waiting since then for the next step to begin.
     arrived: Option<(Answer<Packed>, Instant)>,
-    /// Whether the trunk has had any pull of it.
-    loaded: bool,
+    /// The version that the trunk has.
+    loaded: Option<Version>,
+    /// Pulls that may still be changes, before the whole weights are fetched to clear their rounding errors.
+    changes_left: u8,
     pub pulling: bool,
     pub pull_due: Option<Instant>,
+    /// After a pull that failed.
+    pub resting_until: Option<Instant>,
 }
 
 impl Shard {
+    /// Shards that differ in `place` fetch their whole weights in different rounds.
+    pub fn new(place: usize) -> Self {
+        Self { changes_left: (place % usize::from(CHANGES_IN_A_ROW + 1)) as u8, ..Self::default() }
+    }
+
     pub fn has_weights(&self) -> bool {
-        self.arrived.is_some() || self.loaded
+        self.arrived.is_some() || self.loaded.is_some()
     }
 
     /// Whether steps are taking its pulls as they come.
     pub fn is_in_use(&self) -> bool {
-        self.arrived.is_none() && self.loaded
+        self.arrived.is_none() && self.loaded.is_some()
     }
 
-    /// Weights that have lain unused for `unused_max` are fetched again.
-    pub fn wants_pull(&self, now: Instant, unused_max: Duration) -> bool {
+    /// The version from which the next pull may be a change.
+    pub fn held(&self) -> Option<Version> {
+        self.loaded.filter(|_| self.arrived.is_none() && self.changes_left > 0)
+    }
+
+    /// Its owner has changed if `epoch` is later than that of its weights. Their ticket is then void,
+    /// so all that steps teach it is lost until it has been pulled again.
+    fn is_outlived_by(&self, epoch: Version) -> bool {
+        let newest = self.arrived.as_ref().map(|(answer, _)| answer.version).or(self.loaded);
+        newest.is_some_and(|version| version < epoch)
+    }
+
+    /// Weights that have lain unused for `unused_max` are fetched again. `epoch` is the newest known.
+    pub fn wants_pull(&self, now: Instant, unused_max: Duration, epoch: Option<Version>) -> bool {
         let waiting = self.arrived.as_ref().is_some_and(|&(_, at)| now < at + unused_max);
-        !self.pulling && !waiting && self.pull_due.is_none_or(|due| due <= now)
+        let is_due = !waiting && self.pull_due.is_none_or(|due| due <= now);
+        let is_void = epoch.is_some_and(|epoch| self.is_outlived_by(epoch));
+        !self.pulling && self.resting_until.is_none_or(|until| until <= now) && (is_due || is_void)
     }
 
-    pub fn receive(&mut self, answer: Answer<Packed>, now: Instant) {
+    /// The next pull is due at `next_due`. But a new owner has had nothing from this trainer, and a second
+    /// pull as soon as these weights are in use sends it their first step's gradient.
+    pub fn receive(&mut self, answer: Answer<Packed>, now: Instant, next_due: Instant) {
+        let has_moved = self.is_outlived_by(Version { step: 0, ..answer.version });
+        if has_moved {
+            self.bases.clear();
+        }
+        self.pull_due = (!has_moved).then_some(next_due);
+        self.changes_left = self.changes_left.checked_sub(1).unwrap_or(CHANGES_IN_A_ROW);
         self.arrived = Some((answer, now));
     }
 
@@ -56,8 +91,8 @@ impl Shard {
     pub fn begin_step(&mut self, now: Instant) -> (Option<CallId>, Option<Packed>) {
         let fresh = self.arrived.take().map(|(Answer { output, ticket, .. }, at)| {
             let ticket = Ticket { unused: now.saturating_duration_since(at), ..ticket };
+            self.loaded = Some(ticket.version);
             self.bases.push_back(Basis { ticket, steps_open: 0, sum: Vec::new(), tokens: 0 });
-            self.loaded = true;
             output
         });
         let basis = self.bases.back_mut().map(|basis| {
@@ -82,11 +117,15 @@ impl Shard {
         basis.tokens = basis.tokens.saturating_add(tokens);
     }
 
-    /// A gradient that nothing more will be added to.
-    pub fn take_complete(&mut self, pulled_every_step: bool) -> Option<Complete> {
+    /// Whether it has a gradient that nothing more will be added to.
+    pub fn has_complete(&self, pulled_every_step: bool) -> bool {
         let superseded = pulled_every_step || self.bases.len() > 1 || self.arrived.is_some();
-        let Basis { ticket, sum, tokens, .. } =
-            self.bases.pop_front_if(|basis| superseded && basis.steps_open == 0)?;
+        superseded && self.bases.front().is_some_and(|basis| basis.steps_open == 0)
+    }
+
+    pub fn take_complete(&mut self, pulled_every_step: bool) -> Option<Complete> {
+        let is_complete = self.has_complete(pulled_every_step);
+        let Basis { ticket, sum, tokens, .. } = self.bases.pop_front_if(|_| is_complete)?;
         Some(Complete { ticket, sum, tokens })
     }
 }
@@ -138,13 +177,13 @@ mod tests {
     #[test]
     fn overlapping_steps_are_pushed_under_the_weights_that_each_used() {
         let (mut shard, now) = (Shard::default(), Instant::now());
-        shard.receive(pulled(1), now);
+        shard.receive(pulled(1), now, now);
         let (first, _) = shard.begin_step(now);
         let (second, reloaded) = shard.begin_step(now);
         assert!(first == second && reloaded.is_none());
         shard.end_step(first.unwrap(), Some((vec![1.0], 10)));
 
-        shard.receive(pulled(2), now);
+        shard.receive(pulled(2), now, now);
         let (third, _) = shard.begin_step(now);
         shard.end_step(third.unwrap(), Some((vec![100.0], 10)));
         assert!(shard.take_complete(false).is_none(), "a step with the old weights is still open");
@@ -158,11 +197,49 @@ mod tests {
     #[test]
     fn a_small_shard_is_pushed_at_once_and_its_ticket_is_not_used_again() {
         let (mut shard, now) = (Shard::default(), Instant::now());
-        shard.receive(pulled(1), now);
+        shard.receive(pulled(1), now, now);
         let (basis, _) = shard.begin_step(now);
         shard.end_step(basis.unwrap(), Some((vec![1.0], 10)));
         assert_eq!(shard.take_complete(true).unwrap().ticket.number, 1);
         assert!(shard.has_weights());
         assert_eq!(shard.begin_step(now), (None, None));
+    }
+
+    #[test]
+    fn a_new_owner_is_pulled_at_once_and_gets_the_first_steps_gradient() {
+        let (mut shard, now, long) = (Shard::default(), Instant::now(), Duration::from_secs(100));
+        let (old, new) = (Version::default(), Version { epoch: 1, ..Version::default() });
+        shard.receive(pulled(1), now, now + long);
+        let (void, _) = shard.begin_step(now);
+        assert!(!shard.wants_pull(now, long, Some(old)) && shard.wants_pull(now, long, Some(new)));
+
+        let from_heir = |number| {
+            let answer = pulled(number);
+            Answer { version: new, ticket: Ticket { version: new, ..answer.ticket }, ..answer }
+        };
+        shard.receive(from_heir(2), now, now + long);
+        shard.end_step(void.unwrap(), Some((vec![1.0], 10)));
+        let (first, _) = shard.begin_step(now);
+        assert!(shard.wants_pull(now, long, Some(new)));
+        shard.receive(from_heir(3), now, now + long);
+        shard.end_step(first.unwrap(), Some((vec![2.0], 10)));
+        let complete = shard.take_complete(false).unwrap();
+        assert_eq!((complete.ticket.number, complete.sum), (2, vec![2.0]));
+
+        shard.begin_step(now);
+        assert!(!shard.wants_pull(now, long, Some(new)), "from then on it keeps to its period");
+    }
+
+    #[test]
+    fn changes_are_asked_for_only_from_loaded_weights_and_not_for_ever() {
+        let (mut shard, now) = (Shard::default(), Instant::now());
+        let mut whole = 0;
+        for number in 0..3 * u64::from(CHANGES_IN_A_ROW + 1) {
+            whole += usize::from(shard.held().is_none());
+            shard.receive(pulled(number), now, now);
+            assert_eq!(shard.held(), None, "a second change would replace one that was never loaded");
+            shard.begin_step(now);
+        }
+        assert_eq!(whole, 3);
     }
 }

@@ -141,8 +141,11 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
         let (net, no_rows) = (caller.client.net(), Packed::pack(&[], spec.expert_width, Bits::Four));
         let deadline = || net.world().now() + CALL_DEADLINE;
 
-        let items = [EXPERT, PartId(spec.experts()), PartId(u32::MAX)]
-            .map(|part| ForwardItem { part, input: Some(no_rows.clone()) });
+        let items = [EXPERT, PartId(spec.experts()), PartId(u32::MAX)].map(|part| ForwardItem {
+            part,
+            input: Some(no_rows.clone()),
+            held: None,
+        });
         let forward = Forward {
             client: caller.client.id(),
             first_number: u64::MAX,

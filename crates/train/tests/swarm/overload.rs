@@ -77,3 +77,22 @@ fn batches_that_wait_for_their_own_link_go_one_at_a_time_and_none_is_lost() {
         assert_eq!(failures, []);
     });
 }
+
+#[test]
+fn a_host_whose_downlink_is_full_says_so_though_nothing_waits_in_its_queues() {
+    hivemesh_testbed::run(2, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 4).await;
+        swarm.members.iter().for_each(|member| member.machine.set_mbps(50.0, 50.0));
+        swarm.members[0].machine.set_mbps(50.0, 10.0);
+        let pressure_at = async |row_count| {
+            for _ in 0..400 {
+                swarm.members[3..].iter().for_each(|caller| Outcomes::default().call(caller, row_count));
+                bed.sleep(seconds(1) / 20).await;
+            }
+            swarm.members[0].host.status().pressure
+        };
+        // About 3 Mbps of requests, and then 9.
+        let (easy, full) = (pressure_at(128).await, pressure_at(384).await);
+        assert!(easy < 0.1 && full > 0.9, "{easy}, then {full}");
+    });
+}

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
-use hivemesh_model::Model;
+use hivemesh_model::{Model, ModelSpec};
 use hivemesh_train::{Activity, TrainConfig, Trainer};
 
 use crate::harness::*;
@@ -59,6 +59,24 @@ fn trainers_teach_one_shared_model_and_a_broken_one_does_it_no_harm() {
     assert!(broken_early[1] < broken_early[0], "learning stopped: {report}");
     // By 150 s this short text is learnt by heart, and the loss only wanders, by about 0.03.
     assert!(broken_early[2].max(broken_late[2]) < healthy[2] + 0.05, "{report}");
+}
+
+#[test]
+fn a_trunk_too_large_to_pull_for_every_step_is_followed_through_its_changes() {
+    hivemesh_testbed::run(5, |bed| async move {
+        let spec = ModelSpec { width: 512, heads: 4, head_width: 32, ..small_spec() };
+        let swarm = Swarm::start(&bed, spec, HOSTS, 1).await;
+        let trainer = start_trainers(&swarm).remove(0);
+        bed.sleep(seconds(90)).await;
+
+        let sent = |member: &Member| member.client.world().meter().readings().counter("bytes_sent", "trunk");
+        let pulls: u64 = swarm.members[..HOSTS].iter().map(sent).sum();
+        // There is a push at 4 bits for each pull.
+        let whole = 2 * sent(&swarm.members[HOSTS]);
+        let status = trainer.status();
+        assert!(status.bits_per_token.unwrap() < 3.0, "{status:?}");
+        assert!(pulls * 4 < whole * 3, "{pulls} bytes were pulled, and whole weights would take {whole}");
+    });
 }
 
 #[test]

@@ -1,0 +1,73 @@
+//! A shard's weights as they were lately served, so that a caller who has one edition needs only the change.
+
+use std::collections::VecDeque;
+
+use hivemesh_ids::Version;
+use hivemesh_model::Packed;
+
+use crate::limits::EDITIONS_KEPT;
+
+/// Oldest first.
+#[derive(Default)]
+pub struct Editions(VecDeque<(Version, Packed)>);
+
+impl Editions {
+    /// The change from `held` to `version`, or the whole weights if `held` is not remembered.
+    pub fn serve(
+        &mut self,
+        version: Version,
+        held: Option<Version>,
+        make: impl FnOnce() -> Packed,
+    ) -> Packed {
+        if self.0.back().is_none_or(|(newest, _)| *newest != version) {
+            if self.0.len() == EDITIONS_KEPT {
+                self.0.pop_front();
+            }
+            self.0.push_back((version, make()));
+        }
+        let (_, newest) = &self.0[self.0.len() - 1];
+        let earlier = self.0.iter().find(|(edition, _)| Some(*edition) == held);
+        earlier.map_or_else(|| newest.clone(), |(_, earlier)| newest.change_from(earlier))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_model::Bits;
+
+    use super::*;
+
+    const LEN: usize = 256;
+
+    fn version(step: usize) -> Version {
+        Version { generation: 0, epoch: 1, step: step as u64 }
+    }
+
+    fn weights(step: usize) -> Packed {
+        let value = |index: usize| (index as f32).sin() + 0.02 * (step as f32) * (index as f32 * 0.3).cos();
+        Packed::pack(&(0..LEN).map(value).collect::<Vec<_>>(), LEN, Bits::Eight)
+    }
+
+    #[test]
+    fn a_change_is_half_the_size_and_brings_the_old_weights_close_to_the_new() {
+        let mut editions = Editions::default();
+        let whole = editions.serve(version(0), None, || weights(0));
+        let change = editions.serve(version(5), Some(version(0)), || weights(5));
+        assert!(change.wire_bytes() * 100 < whole.wire_bytes() * 52);
+
+        let [old, change, new] = [whole, change, weights(5)].map(|packed| packed.unpack_row(LEN).unwrap());
+        assert!((0..LEN).all(|index| (old[index] + change[index] - new[index]).abs() < 0.01));
+    }
+
+    #[test]
+    fn a_caller_whose_edition_is_forgotten_or_of_another_epoch_gets_the_whole_weights() {
+        let mut editions = Editions::default();
+        for step in 0..=EDITIONS_KEPT {
+            editions.serve(version(step), None, || weights(step));
+        }
+        for held in [version(0), Version { epoch: 0, ..version(3) }] {
+            let served = editions.serve(version(EDITIONS_KEPT), Some(held), || unreachable!());
+            assert_eq!(served, weights(EDITIONS_KEPT));
+        }
+    }
+}
