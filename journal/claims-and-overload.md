@@ -35,6 +35,29 @@ In `a_storm_is_refused_while_modest_callers_are_served`, a storm asks 26 Mbps of
 and all 625 modest calls were answered. At first 34% of the storm's calls timed out instead of being
 refused. The cause was in the transport, which was mended; the test stayed as it was.
 
+## Memory in a storm
+
+In `hot` the stormed host's memory rose by 10 to 14%, where the target says flat. We counted its live heap by size of
+allocation, with a wrapper round the allocator that is not in the tree. The heap's peak rose from 28.4 to 35.5 MB in the storm's first
+10 s, and then stood. The sizes say whose that is; only the tickets were also counted directly:
+
+| | MB | ends |
+| --- | --- | --- |
+| QUIC's state for each stream that a caller *may* open: 350 bytes, about 900 streams, 8 callers | 2.6 | with the connection |
+| kept inputs, at 128 KB a crowding caller | 1.0 | after 90 s |
+| replies that are not yet acknowledged | 1.1 | with the storm |
+| packets on their way, which the lab's link holds in the receiver's process | 1.0 | with the storm |
+| calls being served, and the rest | 1.4 | mostly with the storm |
+
+So it is a step of 0.9 MB a storming caller, and no slope. In a storm of 240 s (seed 212) the heap's peak was 52.7 MB before, 61 after
+20 s and 59.5 at the end. Resident memory wandered between 90 and 101 MB with no trend, as the allocator kept and returned what training
+frees. That wandering is as large as the step: by the report's measure, hosts that nobody stormed "rose" by -6 to 12%, in three runs.
+
+Our first guess was the tickets, which `CROWDING_DIVISOR` had already dealt with. We did not shrink the step, since each part of it
+is the price of refusing promptly. A stream's credit takes two round trips to come back, so with fewer streams a storm's calls would time
+out in its own queue, unrefused. But the count showed that the streams were bounded only for each connection: 4,608 callers
+could have taken 1.6 GB. They now have a bound in all, of 23 MB, beyond which a caller keeps its first 56.
+
 ## Balance
 
 A host must know what an even share would be, and can't count calls that it doesn't get. Each trainer's

@@ -77,6 +77,10 @@ debt stalled saves (p99 76 s, against 37).
   worse (180 of 800 calls missed, against 111), because a request that had been held back went to the end
   of the uplink's queue and missed its booking. With those going first it was 60, and 7 once
   [lost last packets](tail-loss.md) were mended.
+- **That parity costs a sixteenth.** It costs a whole packet, which is a third of a reply of 4 KB. Replies were booked as smaller than they were,
+  and a node whose downlink was its narrower way could ask for more than it carried; what the router dropped was sent again, unbooked,
+  and made it worse. [The Python benchmark](python.md) showed it. At 45 Mbps up and 16 down, with replies of 4 or 8 KB asked for as fast as the
+  backlog allowed, 54 and 57% of calls failed, and now none do. Booking is still open loop: it relies on knowing what a reply costs.
 - **That a message may be accepted if its bytes fit before its deadline.** Headers and parity add 11%, so
   an overloaded link ran just late for everyone: of 2,000 calls, 229 were answered and 765 timed out. It
   now counts them, keeps 200 ms in hand, and checks again as each message reaches the front.
