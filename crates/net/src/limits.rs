@@ -119,6 +119,10 @@ pub const PROBE_PERIOD: Duration = ms(640);
 /// How long a booked reply may stand in the downlink's queue, and how far ahead bookings go.
 pub const BOOKING_SLACK: Duration = ms(100);
 pub const BOOKING_HORIZON: Duration = s(10);
+/// How each second changes the share of a downlink that replies may book: when they flood it, and when not.
+pub const BOOKABLE_CUT: f64 = 0.8;
+pub const BOOKABLE_GAIN: f64 = 0.04;
+pub const BOOKABLE_MIN: f64 = 0.4;
 /// Shares of a full link for control, calls and bulk.
 pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 1.0];
 /// So that a peer which delays its acknowledgements can't buy the front of the queue.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::calendar::Calendar;
 use super::estimate::Estimate;
-use crate::limits::{GRANT_SHARE_MIN, RATE_USED};
+use crate::limits::{BOOKABLE_CUT, BOOKABLE_GAIN, BOOKABLE_MIN, GRANT_SHARE_MIN, RATE_USED};
 
 const SLOT: Duration = Duration::from_millis(32);
 const SLOTS: usize = 16;
@@ -17,6 +17,9 @@ const CONGESTED: Duration = Duration::from_millis(100);
 
 pub struct Downlink {
     estimate: Estimate,
+    /// The share of the rate that replies may book. What a flooded link drops is sent again unbooked,
+    /// so at the full rate a flood would never end.
+    bookable: f64,
     calendar: Calendar,
     /// When the last request that is being held back will leave.
     held_until: Instant,
@@ -31,8 +34,11 @@ pub struct Downlink {
 #[derive(Default)]
 struct Second {
     bytes: usize,
+    granted_bytes: usize,
     best_rate: f64,
-    pressed: bool,
+    /// A request was held back.
+    held: bool,
+    granting: bool,
     acks: u32,
     late_acks: u32,
 }
@@ -41,6 +47,7 @@ impl Downlink {
     pub fn new(now: Instant) -> Self {
         Self {
             estimate: Estimate::default(),
+            bookable: 1.0,
             calendar: Calendar::new(now),
             held_until: now,
             arrived: [0; SLOTS],
@@ -63,6 +70,7 @@ impl Downlink {
     /// Says that `bytes` of what just arrived were sent at a granted pace.
     pub fn count_granted(&mut self, bytes: usize) {
         self.granted[0] += bytes;
+        self.second.granted_bytes += bytes;
     }
 
     pub fn acked(&mut self, queued: Duration) {
@@ -84,9 +92,9 @@ impl Downlink {
         bytes: usize,
         patience: Duration,
     ) -> Option<Duration> {
-        let rate = self.rate();
+        let rate = self.rate() * self.bookable;
         let delay = self.calendar.delay(now, now + trip, bytes, rate);
-        self.second.pressed |= !delay.is_zero();
+        self.second.held |= !delay.is_zero();
         (delay <= patience).then(|| {
             self.calendar.book(now, now + trip + delay, bytes, rate);
             self.held_until = self.held_until.max(now + delay);
@@ -102,7 +110,7 @@ impl Downlink {
     /// Bytes a second for each of so many senders of long messages.
     pub fn grant(&mut self, now: Instant, senders: usize) -> f64 {
         self.advance(now);
-        self.second.pressed = true;
+        self.second.granting = true;
         let others = self.arrived.iter().sum::<usize>().saturating_sub(self.granted.iter().sum());
         let left = self.rate() - others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
         left.max(self.rate() * GRANT_SHARE_MIN) / senders.max(1) as f64
@@ -110,8 +118,15 @@ impl Downlink {
 
     /// Call it once a second. A full link shows as a steady rate with a standing queue.
     pub fn tick(&mut self) {
-        let Second { bytes, best_rate, pressed, acks, late_acks } = std::mem::take(&mut self.second);
-        if pressed && late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate {
+        let Second { bytes, granted_bytes, best_rate, held, granting, acks, late_acks } =
+            std::mem::take(&mut self.second);
+        let choked = late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate;
+        // A queue that has stood for long is taken for part of each round trip, so count the bytes too.
+        let flooded = choked && !granting || bytes.saturating_sub(granted_bytes) as f64 > self.rate();
+        let bookable =
+            if held && flooded { self.bookable * BOOKABLE_CUT } else { self.bookable + BOOKABLE_GAIN };
+        self.bookable = bookable.clamp(BOOKABLE_MIN, 1.0);
+        if choked && (held || granting) {
             self.estimate.choked(best_rate);
         } else {
             self.estimate.coped();

@@ -150,6 +150,30 @@ fn the_upload_limit_holds() {
     });
 }
 
+/// Calls all `hosts` in batches, as fast as the backlog allows. Returns the share that was answered,
+/// and the Mbps of the answers.
+async fn keep_busy(bed: &Testbed, trainer: &Node, hosts: &[Node], bytes: usize, seconds: f64) -> (f64, f64) {
+    let (began, turn) = (bed.now(), futures::lock::Mutex::new(()));
+    let lane = async |_| {
+        let mut outcomes = Vec::new();
+        while bed.now() < began + s(seconds) {
+            let held = turn.lock().await;
+            bed.sleep(s(0.01)).await;
+            while trainer.net.backlog(Class::Call) > s(0.15) {
+                bed.sleep(s(0.01)).await;
+            }
+            drop(held);
+            let calls = hosts.iter().map(|host| trainer.echo::<CALL>(host, bytes, bytes, s(2.6)));
+            outcomes.extend(join_all(calls).await);
+        }
+        outcomes
+    };
+    let outcomes = join_all((0..24).map(lane)).await.concat();
+    let answered = outcomes.iter().flatten().count();
+    let carried = mbps((answered * bytes) as u64) / (bed.now() - began).as_secs_f64();
+    (answered as f64 / outcomes.len() as f64, carried)
+}
+
 #[test]
 fn short_replies_can_fill_a_downlink_that_is_slower_than_the_uplink_without_flooding_it() {
     for bytes in [4200, 8500, 24_000] {
@@ -157,26 +181,23 @@ fn short_replies_can_fill_a_downlink_that_is_slower_than_the_uplink_without_floo
             let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 64));
             trainer.machine.set_mbps(45.0, 16.0);
             trainer.meet(&hosts).await;
-            let (began, turn) = (bed.now(), futures::lock::Mutex::new(()));
-            let lane = async |_| {
-                let mut outcomes = Vec::new();
-                while bed.now() < began + s(30.0) {
-                    let held = turn.lock().await;
-                    bed.sleep(s(0.01)).await;
-                    while trainer.net.backlog(Class::Call) > s(0.15) {
-                        bed.sleep(s(0.01)).await;
-                    }
-                    drop(held);
-                    let calls = hosts.iter().map(|host| trainer.echo::<CALL>(host, bytes, bytes, s(2.6)));
-                    outcomes.extend(join_all(calls).await);
-                }
-                outcomes
-            };
-            let outcomes = join_all((0..24).map(lane)).await.concat();
-            let answered = outcomes.iter().flatten().count();
-            let carried = mbps((answered * bytes) as u64) / (bed.now() - began).as_secs_f64();
-            assert!(answered * 200 >= outcomes.len() * 199, "{answered} of {} answered", outcomes.len());
-            assert!(carried > 8.0, "{carried} Mbps");
+            let (answered, carried) = keep_busy(&bed, &trainer, &hosts, bytes, 30.0).await;
+            assert!(answered >= 0.995 && carried > 8.0, "{answered} answered, {carried} Mbps");
         });
     }
+}
+
+#[test]
+fn a_downlink_that_was_flooded_recovers_though_its_callers_never_rest() {
+    run(2, |bed| async move {
+        let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 64));
+        trainer.machine.set_mbps(45.0, 24.0);
+        trainer.meet(&hosts).await;
+        let narrow = async {
+            bed.sleep(s(10.0)).await;
+            trainer.machine.set_mbps(45.0, 16.0);
+        };
+        let ((answered, carried), ()) = join(keep_busy(&bed, &trainer, &hosts, 8500, 70.0), narrow).await;
+        assert!(answered > 0.9 && carried > 8.0, "{answered} answered, {carried} Mbps");
+    });
 }
