@@ -49,9 +49,8 @@ class Call:
             return "busy"
         if swarm.clock.now > self.ticket_ends:
             return "expired"
-        if self.purpose == "calls":
-            self.host.answering += self.reply_bytes
-            swarm.tally["visits"] += self.rows * (self.op == "backward")
+        if self.op == "backward":
+            swarm.tally["visits"] += self.rows
         return "ok"
 
     def end(self, outcome):

@@ -18,6 +18,18 @@ class Link:
         self.rate = min(self.up_rate, self.down_rate)
         self.up, self.down, self.booked = Queue(clock), Queue(clock), Queue(clock)
         self.held_until, self.bulk_senders = 0.0, 0
+        # Up and down: the seconds of calls' bytes since the last tick, and their recent share of the time.
+        self.busy_s, self.used, self.readings = [0.0, 0.0], [0.0, 0.0], []
+
+    def tick(self):
+        pairs = zip(self.used, self.busy_s, strict=True)
+        self.used = [used + USAGE_NEWEST_SHARE * (busy_s - used) for used, busy_s in pairs]
+        self.busy_s = [0.0, 0.0]
+        self.readings.append(min(1.0, max(self.used)))
+
+    def take_mean_use(self):
+        readings, self.readings = self.readings, []
+        return sum(readings) / max(1, len(readings))
 
     def backlog(self):
         return max(self.up.wait(), self.held_until - self.clock.now)
@@ -45,6 +57,9 @@ class Link:
             taken_s = to.down.take(left / to.down_rate)
             overflow_s = min(max(0.0, taken_s - sending_s - ROUTER_QUEUE_S), left / to.down_rate)
             to.down.free_at -= overflow_s
+            if purpose != "saves":
+                self.busy_s[0] += sending_s
+                to.busy_s[1] += left / to.down_rate - overflow_s
             yield max(sending_s, taken_s - overflow_s)
             unlucky = self.rng.random() < GROUP_LOSS * left / PACKET_BYTES / PARITY_GROUP
             left, held_s = max(overflow_s * to.down_rate, 2 * PACKET_BYTES * unlucky), 0.0

@@ -32,7 +32,7 @@ class Swarm:
                 self.clock.start(activity, self.rng.random())
 
     def place(self, played_share):
-        """Experts and shards are each spread evenly. Spare shards go to the best uplinks."""
+        """Experts are spread evenly, and so are shards until links have been rated."""
         model, hosts = self.model, self.hosts
         experts = [hosts[index % len(hosts)] for index in range(round(model.experts * played_share))]
         self.rng.shuffle(experts)
@@ -40,11 +40,20 @@ class Swarm:
         for host in experts:
             host.expert_bytes += model.expert_params * EIGHT_BITS
 
-        owners = sorted(hosts, key=lambda host: -int(host.link.up_rate).bit_length())
-        owners = owners[: max(1, round(model.shards * played_share))]
+        owners = self.spread(max(1, round(model.shards * played_share)))
         self.owners = [owners[shard % len(owners)] for shard in range(model.shards)]
         for host in self.owners:
             host.shard_bytes += model.trunk_params / model.shards * EIGHT_BITS * played_share
+
+    def spread(self, shards):
+        """An owner for each shard, once no move to a faster link is worth making."""
+        counts = Counter(self.hosts[shard % len(self.hosts)] for shard in range(shards))
+        while True:
+            giver = max(counts, key=lambda host: counts[host] / host.capacity())
+            taker = min(self.hosts, key=lambda host: (counts[host] + 1) / host.capacity())
+            if (counts[taker] + 1) / taker.capacity() * RATED_GAIN_MIN >= counts[giver] / giver.capacity():
+                return list(counts.elements())
+            counts.update({giver: -1, taker: 1})
 
     def trip_s(self, one, other):
         return self._trips_s[frozenset((one, other))]

@@ -21,7 +21,9 @@ class Trainer:
         for_messages = messages * MESSAGE_BYTES_WANTED / token_bytes
         wanted = min(max(fitting, STEP_TOKENS_MIN, for_messages), STEP_TOKENS_MAX)
         tokens = max(1, int(wanted // model.context)) * model.context
-        sending_s = 2 * tokens * token_bytes / (link * LINK_SHARE)
+        at_best_s = 2 * tokens * token_bytes / (self.node.link.rate * LINK_SHARE)
+        at_worst_s = max(self.exchange.period_s / 3, BACKED_OFF_SPACING_S, at_best_s)
+        sending_s = min(at_best_s / self.confidence, at_worst_s)
         computing_s = tokens * self.swarm.token_s / self.swarm.training_cores
         messages_per_s = min(MESSAGES_PER_S * max(1, tokens / for_messages), FULL_MESSAGES_PER_S)
         lanes = LANES_MAX if tokens > wanted else 1
@@ -55,7 +57,8 @@ class Trainer:
             yield from self.round(calls, failed)
             yield 2 * stage_s
         self.exchange.end_step()
-        too_much = sum(failed) / len(failed) > FAILED_SHARE_MAX
+        used = self.node.link.take_mean_use()
+        too_much = sum(failed) / len(failed) > FAILED_SHARE_MAX or used > LINK_USED_MAX
         self.confidence = max(0.2, self.confidence * 0.8) if too_much else min(1.0, self.confidence + 0.05)
         self.in_flight -= 1
         self.swarm.tally["tokens"] += tokens
