@@ -24,7 +24,7 @@ showed two defects in the trainer, and we expected mending them to close the gap
 ## The second method
 
 `scripts/forecasting/` gives each node an uplink, a downlink with a router's queue, and a processor. Over them it plays the trainer's
-pace and rounds, the trunk's pulls and pushes, the host's admission and appetite, and the saves. Each file names the code that it
+pace and rounds, the trunk's pulls and pushes, the host's admission and pressure, and the saves. Each file names the code that it
 follows, and `figures.py` holds every number. Beyond 128 nodes it plays 128, whose calls each stand for several.
 
 It leaves out faults, routers that translate addresses, the DHT, handovers, staleness, and how links' rates are learned. Its saves
@@ -71,5 +71,27 @@ So a step now grows until its messages have 816 *bytes*, which for `tiny` is the
 At 1,000 nodes, 190 a second took 0.12 of a core with everything else included, so 400 should add at most a quarter of a core to what
 `full-size` takes. No scenario's steps change, and **no real run has exercised the new rule.**
 
-The last row (`--paced-rounds`) is not in the code. A trainer's own round is what makes its node refuse others, and in the forecast
+That table's last row (`--paced-rounds`) is not in the code. A trainer's own round is what makes its node refuse others, and in the forecast
 pacing it cuts refusals from 6% of calls to under 1%. It would change every `loom` run, and there was no time to measure it.
+
+## After the changes for slow links
+
+The method then took on [those rules](slow-links.md), with nothing fitted again. For three `full-size` runs that it had not been
+fitted to (seeds 301 to 303, 120 to 400 s) it gave 1.10, 0.94 and 0.90 of the measured rate on the old rules, and 1.06, 1.15 and 0.96 on nearly
+the new ones. Those runs had been made, so they are still no test. **The test is
+[a prediction for 60 nodes](../docs/results/forecast-before-the-fourth-loom-run.txt):** 1,243 useful tokens/s.
+
+| [4,000 volunteers](../docs/results/forecast-open-loom.txt), two plays each | useful tokens/s | a step, s | the trunk goes round in, s |
+| --- | --- | --- | --- |
+| **as the code stands** | **85,000** | 28 | 297 |
+| a trunk 20 times as fast, as a card might be | 89,000 | 20 | 301 |
+| `--paced-rounds` | 95,000 | 32 | 293 |
+| `TRUNK_BYTES_PER_S` halved | 103,000 | 28 | 603 |
+| both of those | 118,000 | 31 | 600 |
+
+The limit is now the links. The trunk takes a third of what a node sends, and a quarter of the tokens are wasted on calls that are
+refused or late. Halving the trunk's rate would reach 100,000, but tokens are not learning: the trunk would get half as many rounds of
+feedback, and what that costs is unmeasured. So we left it. Pacing the rounds is the change to try first.
+
+A wrong guess: when the new rules first cost the method a fifth of `full-size`, we blamed the reading of the link's use for the 16-layer
+figure too, and compared two different draws of links. On the same links the cost there was 13%, and that reading hardly mattered.
