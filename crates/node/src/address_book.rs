@@ -23,8 +23,19 @@ pub(crate) fn open_addresses(net: &Net, dht: &Dht) -> Vec<SocketAddr> {
     addresses
 }
 
+/// Unlike a node's other notes, this one isn't signed. Dialling a garbled address is not harmless: it may
+/// open our router to the very port from which a peer tests whether strangers can reach us.
+fn checksum(book: &[SocketAddr]) -> [u8; 32] {
+    blake3::hash(format!("{book:?}").as_bytes()).into()
+}
+
+async fn write(world: &World, book: &[SocketAddr]) {
+    notes::write_or_warn(world, FILE, &(book, checksum(book))).await;
+}
+
 pub(crate) async fn recall(world: &World) -> Vec<SocketAddr> {
-    let mut remembered: Vec<SocketAddr> = notes::read(world, FILE).await.unwrap_or_default();
+    let note: Option<(Vec<SocketAddr>, [u8; 32])> = notes::read(world, FILE).await;
+    let (mut remembered, _) = note.filter(|(book, sum)| checksum(book) == *sum).unwrap_or_default();
     remembered.truncate(REMEMBERED_PEERS_MAX);
     remembered
 }
@@ -56,10 +67,30 @@ pub(crate) async fn keep(net: Net, dht: Dht, mut remembered: Vec<SocketAddr>) {
         book.extend(missing);
         book.truncate(REMEMBERED_PEERS_MAX);
         if book.iter().any(|address| !remembered.contains(address)) {
-            notes::write_or_warn(net.world(), FILE, &book).await;
+            write(net.world(), &book).await;
             remembered = book;
         }
         net.world().sleep(gap).await;
         gap = (2 * gap).min(REMEMBER_EVERY);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flipped_bit_never_yields_another_address() {
+        hivemesh_testbed::run(1, async |bed| {
+            let machine = bed.machine();
+            let (world, _) = machine.boot();
+            let book = [bed.machine().address(), bed.machine().address()];
+            for _ in 0..50 {
+                machine.run(write(&world, &book)).await;
+                assert_eq!(machine.run(recall(&world)).await, Some(book.to_vec()));
+                machine.disk().corrupt();
+                assert_eq!(machine.run(recall(&world)).await, Some(Vec::new()));
+            }
+        });
     }
 }
