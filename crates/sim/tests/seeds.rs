@@ -104,3 +104,13 @@ fn a_crowd_that_comes_during_a_blackout_gets_in() {
 fn an_heir_that_slept_and_finds_no_leader_is_not_yet_an_owner() {
     pass([11370]);
 }
+
+#[test]
+fn an_heir_that_was_cut_off_does_not_begin_after_its_successor_has_saved() {
+    pass([14601]);
+}
+
+#[test]
+fn a_garbled_address_book_does_not_make_a_node_think_itself_reachable() {
+    pass([14137]);
+}

@@ -11,7 +11,7 @@ use super::{Member, Post};
 use crate::Deed;
 use crate::chair::{Duty, Task};
 use crate::checkpoint::Label;
-use crate::limits::RESTORE_RETRY;
+use crate::limits::{MEMBER_DEAD, RESTORE_RETRY};
 use crate::retrieve::retrieve;
 
 /// One epoch of one part. Briefs only move forward, so an epoch that has gone never comes back.
@@ -156,13 +156,15 @@ impl Member {
         self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
     }
 
-    /// A node that has slept since it was given a part may have lost it meanwhile. It could not serve it
-    /// before a leader has answered again, so it doesn't take it up.
+    /// A node that has slept since its leader last spoke, or has been out of its hearing long enough to be
+    /// taken for dead, may have lost the part meanwhile. It must not begin after its successor has saved.
     fn is_sure_of(&self, part: PartId) -> bool {
         let since = self.directory.net.in_touch_since();
         let state = self.posts[usize::from(self.layout.council_of(part))].state.lock();
         let given = state.parts.get(&part).map(|owned| owned.given);
-        state.brief.voters == [self.id()] || since.is_some() && since <= given.max(state.lease.granted())
+        let is_recent =
+            |word| since.is_some_and(|since| since <= word) && self.world().since(word) < MEMBER_DEAD;
+        state.brief.voters == [self.id()] || given.max(state.lease.granted()).is_some_and(is_recent)
     }
 
     /// Keeps leases in step with the council's word, and notes when parts first have something to save.

@@ -118,6 +118,15 @@ fn a_quarter_of_an_hour_on_bad_links_moves_nothing_and_grows_nothing() {
 
 #[test]
 fn an_heir_that_slept_takes_up_no_part_that_it_could_not_serve() {
+    an_heir_finds_a_holder_and_no_leader(true);
+}
+
+#[test]
+fn an_heir_that_has_long_had_no_word_from_its_leader_takes_up_no_part() {
+    an_heir_finds_a_holder_and_no_leader(false);
+}
+
+fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
     let story = async |bed| {
         let mut swarm = Swarm::training(bed, 12, 24).await;
         let (part, _) = swarm.ordinary_part();
@@ -140,9 +149,15 @@ fn an_heir_that_slept_takes_up_no_part_that_it_could_not_serve() {
             return false;
         }
 
-        // Whoever is waiting to start the part sleeps, and then finds a holder but no leader.
-        others.iter().for_each(|&node| swarm.machine(node).pause(false));
-        swarm.wait(6).await;
+        // Whoever is waiting to start the part loses its leader, and then finds a holder.
+        others
+            .iter()
+            .filter(|&&node| sleeps || node == leader)
+            .for_each(|&node| swarm.machine(node).pause(false));
+        if !sleeps {
+            others.chunks(3).for_each(|third| swarm.isolate(third));
+        }
+        swarm.wait(if sleeps { 6 } else { 8 }).await;
         swarm.bed.heal();
         for (&holder, third) in holders.iter().zip(others.chunks(3)) {
             swarm.isolate(&[third, &[holder]].concat());
