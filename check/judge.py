@@ -5,6 +5,7 @@ import json
 import sys
 from pathlib import Path
 
+import guides
 import promises
 import record
 from timeline import Timeline, grouped
@@ -47,13 +48,14 @@ SHORT_SHARE_MAX = 0.01
 
 def judge(events, slack_s=0.05):
     timeline = Timeline(events, slack_s)
-    return {name: getattr(promises, name)(events, timeline) for name in MUST_BE_SEEN}
+    rules = [*(getattr(promises, name) for name in MUST_BE_SEEN), guides.recovery, guides.farewells, guides.overload]
+    return {rule.__name__: rule(events, timeline) for rule in rules}
 
 
 def doubts(events, verdicts):
     """Why a record with no violation would still not be a pass."""
     for name, verdict in verdicts.items():
-        yield from (f"never happened: {what}" for what in MUST_BE_SEEN[name] if not verdict.seen[what])
+        yield from (f"never happened: {what}" for what in MUST_BE_SEEN.get(name, ()) if not verdict.seen[what])
         yield from (what for what in verdict.seen if what.startswith("STARVED"))
     saves = verdicts["saved"].seen
     if saves[promises.FIRST_SEEN_SHORT] > SHORT_SHARE_MAX * saves[promises.SAVES_SEEN]:

@@ -13,8 +13,6 @@ from contextlib import ExitStack, contextmanager, suppress
 import record
 
 REST_S = 12
-#: Every act at its longest, and a minute to recover from the last.
-LENGTH_S = 330
 #: Long enough for a node behind a router to give up on its relays and find others.
 RELAYS_AWAY_S = 14
 RELAY_ROUND_S = RELAYS_AWAY_S + 6
@@ -34,13 +32,21 @@ def together(action, items):
 
 
 class Plan:
-    def __init__(self, nodes, clients, links, log, options):
-        self.nodes, self.clients, self.links, self.log, self.options = nodes, clients, links, log, options
+    #: Every act at its longest, and a minute to recover from the last.
+    LENGTH_S = 330
+    STORMERS = 0
+
+    def __init__(self, nodes, callers, links, log, options):
+        self.nodes, self.callers, self.links, self.log, self.options = nodes, callers, links, log, options
         self.random, self.calm = random.Random(options.seed), threading.Event()
 
+    @classmethod
+    def present_at_first(cls, nodes):
+        return nodes
+
     def those(self, test):
-        """All the nodes, with those that pass the test first, in a random order."""
-        shuffled = self.random.sample(self.nodes, len(self.nodes))
+        """All the nodes that exist, with those that pass the test first, in a random order."""
+        shuffled = [node for node in self.random.sample(self.nodes, len(self.nodes)) if node.exists]
         return sorted(shuffled, key=lambda node: not (node.status and test(node.status)))
 
     def owner(self):
@@ -95,7 +101,7 @@ class Plan:
         """The owner, the leader, some others and half of the clients are on the small side."""
         first = dict.fromkeys([self.owner(), self.voters()[0], *self.those(lambda _: True)])
         small = [node.index for node in first][: round(len(self.nodes) * self.random.uniform(0.25, 0.5))]
-        small += self.clients[1::2]
+        small += self.callers.clients[1::2]
         large = [index for index in range(self.options.hosts) if index not in small]
         for index in small:
             self.log.write("fault", host=f"host{index}", kind="cut")

@@ -41,11 +41,16 @@ def highest_before(events):
 
 def three_holders(events, timeline, verdict):
     """The list names those that have a copy now, so it may be short only by as many as were struck since the save."""
+    forwards = grouped(with_version(events["forward"]), "part")
     for (part, _), reads in grouped(
         [{**e, "key": tuple(e["version"])} for e in with_version(events["saved"])], "part", "key"
     ).items():
         older = [e["t0"] for e in timeline.saves[part] if e["version"] < reads[0]["version"]]
         since_t, named = max(older, default=0), set()
+        version = reads[0]["version"]
+        made_after_t = max(
+            (e["t0"] for e in forwards[part] if epoch(e) == version[:-1] and e["version"] < version), default=0
+        )
         verdict.seen[SAVES_SEEN] += 1
         for e in reads:
             hosts = {timeline.host_of.get(name) for name in e["holders"]}
@@ -56,6 +61,8 @@ def three_holders(events, timeline, verdict):
             else:
                 # We never saw the full list, so anyone who crashed may have been on it. That excuse is weak.
                 gone = {host for host in timeline.host_of.values() if timeline.struck(host, since_t, e["t"], ("down",))}
+                # But one who was dead before the version was made can't have held it.
+                gone = {host for host in gone if not timeline.down_throughout(host, made_after_t, e["t"])}
                 verdict.seen[FIRST_SEEN_SHORT] += e is reads[0]
             verdict.seen["saves with under 3 holders left"] += len(hosts) < COPIES
             verdict.require(len(hosts | gone) >= COPIES, "a save has fewer than 3 holders", e)
@@ -86,7 +93,7 @@ def saved(events, timeline):
             if restored and (original := outputs.get(tuple(save["version"]))):
                 verdict.seen["restored weights compared with the saved ones"] += 1
                 verdict.require(same(original, restored), "restored weights aren't the saved ones", original, restored)
-    wipes = [f for f in timeline.faults if f.get("disk") in ("empty", "stale")]
+    wipes = [f for f in timeline.faults if f.get("disk") in ("empty", "stale", "corrupt")]
     for wipe in wipes:
         crash_t = max((a for a, _ in timeline.spells[wipe["host"], "down"] if a < wipe["t"]), default=0)
         held = {e["part"]: e["holders"] for e in with_version(events["saved"]) if e["t"] < crash_t}

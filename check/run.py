@@ -1,9 +1,7 @@
 """Runs the whole black-box check on one Linux machine, as root, and judges it."""
 
 import argparse
-import ipaddress
 import json
-import os
 import signal
 import subprocess
 import sys
@@ -13,10 +11,11 @@ from pathlib import Path
 
 import judge
 import plan
+from callers import Callers
+from forms import FORMS
 from record import Record
 from swarm import Links, Node
 
-HERE = Path(__file__).parent
 FORMING_S = 35
 WARM_UP_S = 15
 
@@ -27,6 +26,8 @@ def parse():
     parser.add_argument("--homelinks", required=True, help="the program")
     parser.add_argument("--out", required=True, type=Path, help="a new folder")
     parser.add_argument("--data", help="text to train on; without it, only the recorders' gradients move the weights")
+    parser.add_argument("--form", choices=FORMS, default="faults")
+    parser.add_argument("--gap-s", type=float, default=5, help="between the deaths of two founders")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--trainers", type=int, default=10)
@@ -41,16 +42,12 @@ def parse():
     parser.add_argument("--prefix", default="check", help="of the namespaces")
     parser.add_argument("--subnet", default="10.91.0.0/16")
     options = parser.parse_args()
-    options.hosts = options.nodes + options.clients + 1
+    options.hosts = options.nodes + options.clients + 1 + FORMS[options.form].STORMERS
     options.trainers *= bool(options.data)
-    options.length_s = plan.LENGTH_S
+    options.length_s = FORMS[options.form].LENGTH_S
     if options.relay_rounds:
         options.length_s += options.relay_rounds * plan.RELAY_ROUND_S + plan.REST_S
     return options
-
-
-def address(options, node):
-    return str(ipaddress.ip_network(options.subnet)[node.index + 1])
 
 
 def found(nodes, options):
@@ -61,7 +58,7 @@ def found(nodes, options):
         run,
         "--json",
         "--address",
-        address(options, nodes[0]),
+        nodes[0].address,
         "--set",
         f"grid={options.grid}",
     ]
@@ -77,33 +74,20 @@ def found(nodes, options):
     time.sleep(FORMING_S)
 
 
-def check(options, links, nodes, helpers, log):
-    ending = threading.Event()
+def check(options, links, nodes, callers, log):
+    ending, form = threading.Event(), FORMS[options.form]
     for node in nodes:
         threading.Thread(target=node.watch, args=(ending,), daemon=True).start()
-    found(nodes, options)
-
-    def start(index, script, *arguments):
-        common = ["--out", options.out / "record", "--host", f"host{index}", "--seconds", str(options.length_s)]
-        environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
-        command = [*links.inside(index), sys.executable, HERE / script, *arguments, *common]
-        helpers.append(subprocess.Popen(command, env=environment))
-
-    clients = list(range(options.nodes, options.hosts - 1))
-    for index in clients:
-        start(index, "recorder.py", options.invite)
-    # A node with a router in front of it is no way in, and one that moves leaves its old address dead.
-    table = links.control("links")["hosts"]
-    doors = [node for node in nodes if not node.roams and not table[node.index]["nat"]]
-    invites = [f"{node.host}={node.invite('--address', f'{address(options, node)}:{node.port}')}" for node in doors]
-    start(options.hosts - 1, "joiner.py", *invites, "--every-s", options.join_every_s)
+    found(form.present_at_first(nodes), options)
+    callers.start_recorders()
+    callers.start_joiner(form.present_at_first(nodes))
     time.sleep(WARM_UP_S)
-    faults = plan.Plan(nodes, clients, links, log, options)
+    faults = form(nodes, callers, links, log, options)
     faults.run()
-    for helper in helpers:
-        helper.wait()
+    for process in callers.processes:
+        process.wait()
     export = [options.hivemesh, "export", options.out / "record" / "model", "--invite", faults.fresh_invite()]
-    subprocess.run([*links.inside(options.hosts - 1), *export], check=False)
+    subprocess.run([*links.inside(callers.joiner), *export], check=False)
     log.write("lag", **links.control("lag"))
     ending.set()
 
@@ -123,15 +107,16 @@ def main():
         options.nat_pct,
     ]
     links = Links(options.homelinks, options.prefix, [*map(str, shape), "--threads", "2", "--realtime"])
-    log, helpers = Record(options.out / "record", "faults", "outside"), []
+    log, callers = Record(options.out / "record", "faults", "outside"), Callers(links, options)
     nodes = [Node(index, links, log, options) for index in range(options.nodes)]
     try:
-        check(options, links, nodes, helpers, log)
+        check(options, links, nodes, callers, log)
     finally:
         for node in nodes:
             process, node.process = node.process, None
-            helpers += [process] if process else []
-        for process in helpers:
+            if process:
+                process.kill()
+        for process in callers.processes:
             process.kill()
         links.process.terminate()
         links.process.wait()

@@ -1,5 +1,6 @@
 """Nodes in homelinks' namespaces, started by `init` and `join` alone, and what can be done to them."""
 
+import ipaddress
 import json
 import os
 import shutil
@@ -12,6 +13,17 @@ import watch
 
 PORT = 7423
 SNAPSHOT_EVERY_S = 30
+BLOCK = 4096
+
+
+def corrupt(folder):
+    """Flips a bit in every block of every file but the smallest, which say who the node is and where its swarm is."""
+    for path in folder.rglob("*"):
+        if path.is_file() and path.stat().st_size > BLOCK:
+            data = bytearray(path.read_bytes())
+            for offset in range(BLOCK // 2, len(data), BLOCK):
+                data[offset] ^= 1
+            path.write_bytes(data)
 
 
 class Links:
@@ -35,6 +47,9 @@ class Node:
         self.folder, self.log = options.out / "nodes" / self.host, options.out / "logs" / f"{self.host}.log"
         self.flags = [] if index < options.trainers else ["--host-only"]
         self.process, self.status, self.snapshots, self.port = None, None, [], PORT
+        self.address = str(ipaddress.ip_network(options.subnet)[index + 1])
+        #: From its first start until it is destroyed.
+        self.exists = False
         #: Whether it may come back at another port.
         self.roams = index % 2 == 1
         #: Held by whatever is acting on the node, so that two faults don't fight over it.
@@ -53,6 +68,8 @@ class Node:
             shutil.rmtree(self.folder)
             self.folder.mkdir()
             (self.folder / "node.key").write_bytes(key)
+        elif disk == "corrupt":
+            corrupt(self.folder)
         self.links.control("restore", self.index)
         command = [
             *self.hivemesh,
@@ -69,6 +86,7 @@ class Node:
             print(f"--- {time.time():.1f}: starts with its {disk} disk", file=log, flush=True)
             environment = {**os.environ, "HIVEMESH_NO_PORT_MAPPING": "1"}
             self.process = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+        self.exists = True
 
     def kill(self, warning_s=0):
         """A silent crash; with a warning, one in the middle of a handover."""
@@ -82,12 +100,39 @@ class Node:
         self.fault("down")
         process.wait()
 
+    def destroy(self):
+        with self.busy:
+            self.exists = False
+            self.kill()
+
     def pause(self, seconds):
         self.fault("paused")
         self.process.send_signal(signal.SIGSTOP)
         time.sleep(seconds)
         self.process.send_signal(signal.SIGCONT)
         self.fault("resumed")
+
+    def tell(self, command):
+        return subprocess.run([*self.hivemesh, command, "--dir", self.folder], capture_output=True).returncode
+
+    def farewell(self, command):
+        t0, parts = time.time(), self.status["parts"]
+        self.record.write("farewell", host=self.host, command=command, t0=t0, parts=parts, code=self.tell(command))
+
+    def rest(self, seconds):
+        self.fault("paused")
+        self.farewell("pause")
+        time.sleep(seconds)
+        self.tell("resume")
+        self.fault("resumed")
+
+    def leave(self):
+        process, self.process = self.process, None
+        self.fault("leaving")
+        self.farewell("leave")
+        process.wait()
+        self.fault("down")
+        self.status = None
 
     def blackhole(self, seconds):
         self.fault("cut")
@@ -125,7 +170,7 @@ class Node:
                 self.status = status
                 self.record.write("status", host=self.host, **status)
             if time.time() > due and self.busy.acquire(blocking=False):
-                if not ending.is_set():
+                if self.process and not ending.is_set():
                     self.snapshot()
                 self.busy.release()
                 due = time.time() + SNAPSHOT_EVERY_S

@@ -82,6 +82,10 @@ class Planted(unittest.TestCase):
         self.call("saved", 45, version=[0, 2, 6], holders=["B", "C"])
         self.finds("saved: a save has fewer than 3 holders")
 
+    def test_a_node_that_died_before_a_version_was_made_is_no_excuse(self):
+        self.call("saved", 40, version=[0, 2, 6], holders=["B", "C"])
+        self.finds("saved: a save has fewer than 3 holders")
+
     def test_a_save_is_forgotten(self):
         self.call("saved", 40, version=[0, 1, 3], holders=["B", "C", "D"])
         self.finds("saved: the saved version fell")
@@ -196,6 +200,40 @@ class Planted(unittest.TestCase):
         self.finds()
         last["tokens"] = 121
         self.finds("progress: training didn't resume")
+
+    def recovered(self, version):
+        """The council is founded anew at 121 s, after `c` has said that it was gone."""
+        self.events["status"] = [e for e in self.events["status"] if e["t"] < 110]
+        self.add("recover", 122, t0=121, code=0)
+        self.add("status", 130, "c", id="C", parts=[[0, version, True]], trains=False, troubles=[])
+        return self.add("status", 120, "c", id="C", parts=[], trains=False, troubles=["no council"])
+
+    def test_a_lost_council_goes_unmentioned(self):
+        said = self.recovered([1, 1, 5])
+        self.finds()
+        said["troubles"] = []
+        self.finds("recovery: a member didn't say that its council was gone")
+
+    def test_a_recovery_keeps_the_old_generation(self):
+        self.recovered([0, 3, 5])
+        self.finds("recovery: a part had no owner in the new generation")
+
+    def test_a_recovery_forgets_a_save(self):
+        self.recovered([1, 1, 0])
+        self.finds("saved: an owner started below a saved version")
+
+    def test_a_node_leaves_without_saving(self):
+        self.add("farewell", 20, "a", command="leave", code=0, parts=[[0, [0, 1, 5], True]])
+        self.finds()
+        self.forward(18, [0, 1, 6])
+        self.finds("farewells: a handover lost steps")
+
+    def test_a_storm_times_out_more_than_it_is_refused(self):
+        for outcome in ["ok", "TimedOut"] + ["Busy"] * 4:
+            self.call("forward", 60, outcome, storm=True)
+        self.finds()
+        self.call("forward", 60, "TimedOut", storm=True)
+        self.finds("overload: an overloaded owner didn't refuse")
 
     def test_a_swarm_that_stays_silent(self):
         self.roll_call["silent"] = [PART]

@@ -45,13 +45,17 @@ class Timeline:
         self.host_of = {status["id"]: status["host"] for status in events["status"]}
         self.saves = grouped(with_version(events["saved"]), "part")
         self.trained = any(status["trains"] for status in events["status"])
-        names = events["experts"][0]["names"] if events["experts"] else []
-        #: What owners said of each expert. `status` numbers the experts in grid order, and the shards after them.
+        self.experts = events["experts"][0]["names"] if events["experts"] else []
+        #: What owners said of each part.
         self.claims = defaultdict(list)
         for status in events["status"]:
             for index, version, _ in status["parts"]:
-                part = names[index] if index < len(names) else f"trunk.{index - len(names)}"
+                part = self.part_name(index)
                 self.claims[part].append({"part": part, "host": status["host"], "t": status["t"], "version": version})
+
+    def part_name(self, index):
+        """`status` numbers the experts in grid order, and the shards after them."""
+        return self.experts[index] if index < len(self.experts) else f"trunk.{index - len(self.experts)}"
 
     def struck(self, host, t0, t1, kinds=tuple(SPELLS)):
         spells = (spell for kind in kinds for spell in self.spells[host, kind])

@@ -1,0 +1,121 @@
+"""Other runs than a fixed swarm under passing faults. Each ends with the blackout, which shows what the disks hold."""
+
+import itertools
+import subprocess
+import time
+
+import record
+from plan import REST_S, Plan, claimed, together
+
+
+class Founders(Plan):
+    """A crowd joins, and then all the founders die for good, one after another."""
+
+    LENGTH_S = 280
+    FOUNDERS = 9
+    ALONE_S = 15
+
+    @classmethod
+    def present_at_first(cls, nodes):
+        return nodes[: cls.FOUNDERS]
+
+    def crowd_joins(self):
+        invite, crowd = self.fresh_invite(), self.nodes[self.FOUNDERS :]
+        together(lambda node: node.start(invite), crowd)
+        time.sleep(REST_S)
+        self.callers.start_joiner(crowd)
+
+    def founders_die(self):
+        """The leader goes whenever it is a founder, then the voters, so the council loses all that it can."""
+        while founders := [node for node in self.voters() if node.index < self.FOUNDERS]:
+            due = time.time() + self.options.gap_s
+            founders[0].destroy()
+            time.sleep(max(0, due - time.time()))
+
+    def run(self):
+        time.sleep(self.ALONE_S)
+        self.act(self.crowd_joins)
+        self.act(self.founders_die)
+        time.sleep(2 * REST_S)
+        self.act(self.blackout)
+
+
+class Recovery(Plan):
+    """Twice the council loses its majority and is founded anew. The second time, the dead return afterwards."""
+
+    LENGTH_S = 350
+    #: Time for the members to see that they have no council, and say so.
+    HEADLESS_S = 45
+    REBUILDING_S = 35
+
+    def majority(self):
+        """The leader and enough other voters, chosen so that every save seen so far keeps as many copies as can be."""
+        leader, *others = [node for node in self.voters() if node.status and 0 in node.status["votes"]]
+        saves = record.read([self.options.out / "record"])["saved"]
+        holders = {e["part"]: set(e["holders"]) for e in saves if "holders" in e}.values()
+
+        def copies_left(victims):
+            ids = {node.status["id"] for node in victims}
+            return min(len(names - ids) for names in holders)
+
+        choices = [(leader, *rest) for rest in itertools.combinations(others, (len(others) + 1) // 2)]
+        return max(choices, key=copies_left)
+
+    def recover(self):
+        """On any node at all, which may never have had a seat."""
+        time.sleep(self.HEADLESS_S)
+        node, t0 = self.those(lambda _: True)[0], time.time()
+        order = [*node.hivemesh, "order", "--key", self.options.out / "run", "--dir", node.folder, "recover", "0"]
+        self.log.write("recover", t0=t0, on=node.host, code=subprocess.run(order, check=False).returncode)
+        time.sleep(self.REBUILDING_S)
+
+    def majority_is_destroyed(self):
+        together(lambda node: node.destroy(), self.majority())
+        self.recover()
+
+    def majority_returns_after_recovery(self):
+        victims = self.majority()
+        together(lambda node: node.destroy(), victims)
+        self.recover()
+        together(lambda node: node.start(), victims)
+        time.sleep(REST_S)
+
+    def run(self):
+        self.act(self.majority_is_destroyed)
+        self.act(self.majority_returns_after_recovery)
+        self.act(self.blackout)
+
+
+class Strain(Plan):
+    """The busiest owner is stormed, has its disk corrupted, is told to pause, and is told to leave."""
+
+    LENGTH_S = 330
+    #: At 8 Mbps each, more than any home link carries.
+    STORMERS = 8
+    STORM_S = 30
+
+    def owner_is_stormed(self):
+        self.callers.storm(self.fresh_invite(), self.STORM_S)
+
+    def owner_and_holder_are_corrupted(self):
+        owner = self.owner()
+        self.crash([owner, next(node for node in self.holders() if node is not owner)], (1, 3), ("corrupt", "corrupt"))
+
+    def owner_pauses(self):
+        with claimed([owner := self.owner()]):
+            owner.rest(30)
+
+    def owner_leaves(self):
+        with claimed([owner := self.owner()]):
+            owner.leave()
+            time.sleep(35)
+            owner.start()
+
+    def run(self):
+        acts = [self.owner_is_stormed, self.owner_and_holder_are_corrupted, self.owner_pauses, self.owner_leaves]
+        for act in self.random.sample(acts, len(acts)):
+            self.act(act)
+        self.act(self.blackout)
+
+
+FORMS = {"faults": Plan, "founders": Founders, "recovery": Recovery, "strain": Strain}
