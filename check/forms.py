@@ -11,7 +11,7 @@ from plan import REST_S, Plan, claimed, together
 class Founders(Plan):
     """A crowd joins, and then all the founders die for good, one after another."""
 
-    LENGTH_S = 280
+    LENGTH_S = 250
     FOUNDERS = 9
     ALONE_S = 15
 
@@ -26,15 +26,17 @@ class Founders(Plan):
         self.callers.start_joiner(crowd)
 
     def founders_die(self):
-        """The leader goes whenever it is a founder, then the voters, so the council loses all that it can."""
-        while founders := [node for node in self.voters() if node.index < self.FOUNDERS]:
+        """The one who founded the run goes first, and the rest by lot or with each new leader in front."""
+        order = self.voters if self.options.hunt_leader else lambda: self.those(lambda _: True)
+        while founders := [node for node in order() if node.index < self.FOUNDERS]:
             due = time.time() + self.options.gap_s
-            founders[0].destroy()
+            (self.nodes[0] if self.nodes[0].exists else founders[0]).destroy()
             time.sleep(max(0, due - time.time()))
 
     def run(self):
         time.sleep(self.ALONE_S)
         self.act(self.crowd_joins)
+        time.sleep(self.options.settle_s)
         self.act(self.founders_die)
         time.sleep(2 * REST_S)
         self.act(self.blackout)

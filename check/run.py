@@ -28,6 +28,8 @@ def parse():
     parser.add_argument("--data", help="text to train on; without it, only the recorders' gradients move the weights")
     parser.add_argument("--form", choices=FORMS, default="faults")
     parser.add_argument("--gap-s", type=float, default=5, help="between the deaths of two founders")
+    parser.add_argument("--hunt-leader", action="store_true", help="a founder that leads is always the next to die")
+    parser.add_argument("--settle-s", type=float, default=0, help="more time between the crowd and the first death")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--trainers", type=int, default=10)
@@ -44,7 +46,7 @@ def parse():
     options = parser.parse_args()
     options.hosts = options.nodes + options.clients + 1 + FORMS[options.form].STORMERS
     options.trainers *= bool(options.data)
-    options.length_s = FORMS[options.form].LENGTH_S
+    options.length_s = FORMS[options.form].LENGTH_S + options.settle_s
     if options.relay_rounds:
         options.length_s += options.relay_rounds * plan.RELAY_ROUND_S + plan.REST_S
     return options
