@@ -27,9 +27,9 @@ class Callers:
         for index in self.clients:
             self.start(index, "recorder.py", self.options.invite)
 
-    def storm(self, invite, seconds):
+    def storm(self, *arguments):
         for index in self.stormers:
-            self.start(index, "storm.py", invite, "--seconds", seconds)
+            self.start(index, "storm.py", *arguments)
         for process in self.processes[-len(self.stormers) :]:
             process.wait()
 

@@ -63,12 +63,15 @@ class Recovery(Plan):
         choices = [(leader, *rest) for rest in itertools.combinations(others, (len(others) + 1) // 2)]
         return max(choices, key=copies_left)
 
-    def recover(self):
+    def order(self, ev):
         """On any node at all, which may never have had a seat."""
-        time.sleep(self.HEADLESS_S)
         node, t0 = self.those(lambda _: True)[0], time.time()
         order = [*node.hivemesh, "order", "--key", self.options.out / "run", "--dir", node.folder, "recover", "0"]
-        self.log.write("recover", t0=t0, on=node.host, code=subprocess.run(order, check=False).returncode)
+        self.log.write(ev, t0=t0, on=node.host, code=subprocess.run(order, check=False).returncode)
+
+    def recover(self):
+        time.sleep(self.HEADLESS_S)
+        self.order("recover")
         time.sleep(self.REBUILDING_S)
 
     def majority_is_destroyed(self):
@@ -83,21 +86,31 @@ class Recovery(Plan):
         time.sleep(REST_S)
 
     def run(self):
+        self.order("needless_recover")
         self.act(self.majority_is_destroyed)
         self.act(self.majority_returns_after_recovery)
         self.act(self.blackout)
 
 
 class Strain(Plan):
-    """The busiest owner is stormed, has its disk corrupted, is told to pause, and is told to leave."""
+    """An owner is stormed, one has its disk corrupted, one is told to pause and one to leave."""
 
-    LENGTH_S = 330
-    #: At 8 Mbps each, more than any home link carries.
+    LENGTH_S = 290
     STORMERS = 8
     STORM_S = 30
+    #: As in the lab's `hot`. Calls that don't fit the downlink never arrive, so they can't be refused.
+    DOWNLINK_SHARE = 0.7
 
     def owner_is_stormed(self):
-        self.callers.storm(self.fresh_invite(), self.STORM_S)
+        """The one whose uplink can answer least of what its downlink brings."""
+        table = self.links.control("links")["hosts"]
+        experts = len(record.read([self.options.out / "record"])["experts"][0]["names"])
+        owned = [(table[node.index], part) for node in self.nodes if node.status for part, *_ in node.status["parts"]]
+        link, part = min(
+            (pair for pair in owned if pair[1] < experts), key=lambda pair: pair[0]["up_mbps"] / pair[0]["down_mbps"]
+        )
+        mbps = self.DOWNLINK_SHARE * link["down_mbps"] / self.STORMERS
+        self.callers.storm(self.fresh_invite(), "--expert", part, "--mbps", mbps, "--seconds", self.STORM_S)
 
     def owner_and_holder_are_corrupted(self):
         owner = self.owner()

@@ -10,11 +10,14 @@ from verdict import Verdict
 RECOVERED_WITHIN_S = 45
 #: The share of a storm's failed calls that must be refusals. It is what the lab asks of `hot`.
 REFUSED_SHARE_MIN = 0.8
+STORM_TOO_WEAK = "storms of which no call was refused"
 
 
 def recovery(events, timeline):
     """Members say that their council is gone, and one order takes every part into a higher generation."""
     verdict, statuses = Verdict(), grouped(events["status"], "host")
+    for order in events["needless_recover"]:
+        verdict.require(order["code"] != 0, "a council that still answered was founded anew", order)
     for order in events["recover"]:
         verdict.seen["councils founded anew"] += 1
         verdict.require(order["code"] == 0, "the order was refused", order)
@@ -49,6 +52,7 @@ def overload(events, timeline):
     verdict, outcomes = Verdict(), Counter(e["outcome"] for e in events["forward"] if e.get("storm"))
     verdict.seen.update({f"calls of a storm that ended {outcome}": count for outcome, count in outcomes.items()})
     if outcomes:
+        verdict.seen[STORM_TOO_WEAK] += outcomes["Busy"] == 0
         failed = outcomes.total() - outcomes["ok"]
         verdict.require(outcomes["ok"], "a storm got no answer at all", outcomes)
         verdict.require(outcomes["Busy"] >= REFUSED_SHARE_MIN * failed, "an overloaded owner didn't refuse", outcomes)

@@ -57,6 +57,8 @@ def doubts(events, verdicts):
     for name, verdict in verdicts.items():
         yield from (f"never happened: {what}" for what in MUST_BE_SEEN.get(name, ()) if not verdict.seen[what])
         yield from (what for what in verdict.seen if what.startswith("STARVED"))
+    if verdicts["overload"].seen[guides.STORM_TOO_WEAK]:
+        yield guides.STORM_TOO_WEAK
     saves = verdicts["saved"].seen
     if saves[promises.FIRST_SEEN_SHORT] > SHORT_SHARE_MAX * saves[promises.SAVES_SEEN]:
         yield f"too many {promises.FIRST_SEEN_SHORT}"

@@ -1,4 +1,4 @@
-"""Calls the first expert with large batches at a fixed rate, and never slows down."""
+"""Calls one expert with large batches at a fixed rate, and never slows down."""
 
 import argparse
 import os
@@ -21,13 +21,14 @@ if __name__ == "__main__":
     parser.add_argument("--out", required=True, help="the record's folder")
     parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
     parser.add_argument("--seconds", type=float, default=30)
-    parser.add_argument("--mbps", type=float, default=8, help="under any home uplink, so that the owner is what fills")
+    parser.add_argument("--mbps", type=float, default=4)
+    parser.add_argument("--expert", type=int, default=0, help="its place in the grid's order")
     options = parser.parse_args()
     record = Record(options.out, "storm", options.host)
     record.note_stalls()
     swarm = hivemesh.connect(options.invite, bits=32)
     recorder, rows = Recorder(swarm, record, SimpleNamespace()), np.ones((ROWS, swarm.run.expert_width), np.float32)
-    part, end = recorder.experts[0], time.time() + options.seconds
+    part, end = recorder.experts[options.expert], time.time() + options.seconds
     while time.time() < end:
         call = ("forward", part, lambda: swarm.forward(part, rows), lambda _: {})
         threading.Thread(target=recorder.ask, args=call, kwargs={"storm": True}, daemon=True).start()

@@ -214,6 +214,15 @@ class Planted(unittest.TestCase):
         said["troubles"] = []
         self.finds("recovery: a member didn't say that its council was gone")
 
+    def test_a_sound_council_is_founded_anew(self):
+        self.add("needless_recover", 15, code=0)
+        self.finds("recovery: a council that still answered was founded anew")
+
+    def test_a_storm_that_overloads_nobody_is_no_pass(self):
+        self.call("forward", 60, storm=True)
+        self.finds()
+        self.assertIn("no call was refused", self.doubts())
+
     def test_a_recovery_keeps_the_old_generation(self):
         self.recovered([0, 3, 5])
         self.finds("recovery: a part had no owner in the new generation")
