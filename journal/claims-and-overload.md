@@ -57,6 +57,7 @@ Our first guess was the tickets, which `CROWDING_DIVISOR` had already dealt with
 is the price of refusing promptly. A stream's credit takes two round trips to come back, so with fewer streams a storm's calls would time
 out in its own queue, unrefused. But the count showed that the streams were bounded only for each connection: 4,608 callers
 could have taken 1.6 GB. They now have a bound in all, of 23 MB, beyond which a caller keeps its first 56.
+That changes nothing in `hot`, whose host went from 82 to 92 MB and from 92 to 104 in two runs since.
 
 ## Balance
 

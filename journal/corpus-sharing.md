@@ -53,6 +53,12 @@ The test has 8 volunteers with room for half of the corpus each, and then kills 
 
 The last rule needs no fresh information: the three nearest holders can never see three who are nearer.
 
+## Saying that text is lost
+
+A piece that none of 24 peers holds may only have been missed: in a large swarm about 1% are, at any time. So `status` counts a piece as lost only
+after enough censuses in a row to have asked every peer, or 96 of them, and not while the run's URL answers. Where caches are too small for the corpus,
+as below, it will also count pieces that some far node has, which is why it says "no member in touch". This was reasoned, and tested only in small swarms.
+
 ## Not done
 
 A node judges rarity from 24 peers. In a swarm of thousands with a corpus far larger than any cache,

@@ -47,6 +47,25 @@ believed 89% to 103% of their uplinks, and 90% to 96% of their downlinks.
 Those with farthest to go leave first. For 64 calls of 10 KB at 20 Mbps, that shortens a round from 1.23
 to 1.01 s.
 
+## A flooded downlink
+
+[The Python benchmark](python.md#the-visits-that-were-not-learned-from) found this, since its trainers use all of a link. Replies were booked with
+a sixteenth for parity, but it costs a whole packet, which is a third of a reply of 4 KB. So a node whose downlink was its narrower way asked
+for more than it carried. Worse, what the router then dropped was sent again unbooked, so booking at even the right rate kept the flood going for
+good. After 10 s the standing queue was taken for part of each round trip, and no longer showed. Now each second in which requests were held back
+and the link was flooded all the same cuts what replies may book by a fifth, and each other second gives back 4%.
+
+Calls that failed, with 64 hosts asked for 8.5 KB each as fast as the backlog allows, on virtual time:
+
+| | a steady 16 Mbps | 20 to 60 s after 24 Mbps falls to 16; answers' Mbps |
+| --- | --- | --- |
+| as it was | 57% | not run |
+| a whole packet of parity | 0 | 52%; 5.9 |
+| **and a cut of a fifth** | under 0.5%, the test's limit | 0; 9.7 |
+| or of a tenth | not run | 0; 10.2 |
+
+With replies of 30 KB the milder cut lost up to 1.2% of calls, against 0.45%, so we kept the other. `measure mixed` is the same with and without.
+
 ## Long transfers
 
 Three transfers of 6 MB at 1% loss, starting with no connection and no knowledge of the link:
@@ -77,10 +96,6 @@ debt stalled saves (p99 76 s, against 37).
   worse (180 of 800 calls missed, against 111), because a request that had been held back went to the end
   of the uplink's queue and missed its booking. With those going first it was 60, and 7 once
   [lost last packets](tail-loss.md) were mended.
-- **That parity costs a sixteenth.** It costs a whole packet, which is a third of a reply of 4 KB. Replies were booked as smaller than they were,
-  and a node whose downlink was its narrower way could ask for more than it carried; what the router dropped was sent again, unbooked,
-  and made it worse. [The Python benchmark](python.md) showed it. At 45 Mbps up and 16 down, with replies of 4 or 8 KB asked for as fast as the
-  backlog allowed, 54 and 57% of calls failed, and now none do. Booking is still open loop: it relies on knowing what a reply costs.
 - **That a message may be accepted if its bytes fit before its deadline.** Headers and parity add 11%, so
   an overloaded link ran just late for everyone: of 2,000 calls, 229 were answered and 765 timed out. It
   now counts them, keeps 200 ms in hand, and checks again as each message reaches the front.

@@ -35,8 +35,8 @@ With 8 batches of 2,048 tokens in flight, which is the script's default. The see
 The rate is met throughout. **The bytes are met only after the first 100 s.** Trainers send 330 bytes a visit in every
 window, of which 264 are numbers, so the difference is the hosts'; we put it down to the frequent saves of young
 experts. The four trainers made about 5,700, 2,900, 2,400 and 6,800 tokens/s, on links whose slower direction has 33,
-15, 16 and 39 Mbps. About 1% of calls timed out, and 4 to 6% of visits were not learned from, even in calm; we didn't
-find out why. The emulator delivered at most 336 of 4 million packets more than 10 ms late.
+15, 16 and 39 Mbps. About 1% of calls timed out, and 4 to 6% of visits were not learned from, even in calm; the next
+section says why. The emulator delivered at most 336 of 4 million packets more than 10 ms late.
 
 Every earlier run, on an earlier commit. These measured seconds 20 to 80, and the machine was shared with other work:
 
@@ -50,6 +50,31 @@ All three missed the bytes, and the second missed everything; we blame the load,
 the first table (load 18 to 54), but didn't prove it. That bytes were higher before the crash than after it, in two of
 them, is what made us measure the young swarm apart. We expect 4 bits to save about a third of the bytes, and didn't
 measure it.
+
+## The visits that were not learned from
+
+We guessed that hosts were dropping tickets, but no call ended as `expired`: they timed out. There were three faults.
+
+1. **Waiting batches all left together.** Each waited for the same backlog to shrink, and all woke before any had added to it. They now
+   pass a turnstile. That ended the `congested` calls of the first 100 s (921, then 0), and left the timeouts as they were.
+2. **All the timeouts were one trainer's,** as a line for each call showed: the one with 39 Mbps up and 16 down. Its router dropped a quarter of
+   its packets. Replies were [booked as smaller than they are](pacer.md#a-flooded-downlink). Mending that cured a test on virtual time, and
+   not the benchmark (918 timeouts in the calm minute).
+3. **A flooded downlink never recovered,** and one high estimate of the link was enough to flood it.
+
+With all three mended. The machine was shared; the first row is the old code on the same day.
+
+| seed | load average | first 100 s: tokens/s, bytes | next 60 s | calls that failed in it | 6 hosts gone | kept |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1, before | 57 | 4,142, 829 | 4,457, 756 | 798 of 66,904 | 4,294, 758 | 96% |
+| 1 | 55 | 4,084, 797 | **4,644, 728** | 2 of 69,915 | 4,441, 735 | 96% |
+| 2 | 117 | 3,875, 842 | **3,231, 836** | 1,664 of 49,602 | 3,746, 813 | 116% |
+| 3 | 65 | 4,176, 792 | **4,561, 721** | 0 of 67,936 | 4,433, 741 | 97% |
+| 2, again | 36 | 4,023, 789 | **4,435, 728** | 0 of 66,621 | 4,331, 726 | 98% |
+
+The first run of seed 2 was worse than the old code, on all four trainers, and missed the bytes. We blame the load, as the last row
+suggests, but didn't prove it. Trust the failed calls over the script's `learned_share`: batches in flight at a window's ends move that
+by 2% either way, and it read 1.015 for seed 3.
 
 ## Wrong guesses, and what is untested
 
