@@ -8,6 +8,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Optimizer](optimizer.md): how much an asynchronous swarm can learn from one turnaround of a gradient.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against the top 3% and against local steps.
 - [Pulling the trunk](pulling-the-trunk.md): when a trainer pulls and pushes small shards, and large ones.
+- [Slow links](slow-links.md): a full downlink that nobody could see, and a trunk that goes round twice as fast.
 - [Rounds](rounds.md): what it costs for several layers to call their experts together.
 - [Wire precision](wire-precision.md): 4 bits a number against 8.
 - [Step size](step-size.md): how a trainer sizes and spaces its steps without being told its link.

@@ -71,3 +71,4 @@ the penalty by which slow hosts shed load. A host under pressure now scales down
 That came too late, because saves and the trunk starve on a slow link before any call is refused. So a host also asks for less once
 its experts' answers take 17% of its link. In whole runs of `full-size`, on different seeds, timeouts fell from 5.0% to 2.2% and the
 worst gap in the trunk's exchange from 296 s to 126 s. The unsaved age did not improve (125 s, then 137).
+That rule could not see a full downlink, and [was replaced](slow-links.md).

@@ -10,7 +10,8 @@ stay still, since a trained part takes no gradients for the few seconds that it 
 - **The leader counts.** It gives each part to the host that would be least burdened, and moves one only when that strictly lowers the greater burden. Built.
 
 Experts and shards are counted separately, since a shard is called by every trainer: shards go to distinct, reachable hosts with fast links, and not to the leader.
-A host that stays over 85% busy for 20 s, while most have room, is asked to bear less.
+A host that stays over 85% busy for 20 s, while most have room, is asked to bear less. Full-size shards and their copies have since been given
+[in proportion to links](slow-links.md).
 
 ## Not giving the founder everything
 

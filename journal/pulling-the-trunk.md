@@ -27,7 +27,7 @@ look very old, which would have slowed the owners' pace; a push now says how lon
 
 ## Large shards: a fixed share of the slowest link
 
-Each shard gets an equal part of 250 KB/s, so `full-size`'s large ones go round every 40 s and its
+Each shard gets an equal part of 250 KB/s, so `full-size`'s large ones went round every 40 s and its
 small ones every step. The rate is fixed and not a share of the trainer's own link, because owners
 serve as much as trainers pull and may have the slowest link themselves.
 
@@ -35,7 +35,7 @@ Pushes were at first sent once and forgotten. In `full-size` 4% of calls timed o
 doubled a gap, and the median trainer's worst gap was 120 s against a limit of 60. Large pushes are
 now resent, which the ticket makes safe. That was not enough for the whole `loom`: one step completes dozens of shards, all were
 pushed at once, 22% of all calls were turned away by the trainers' own links, and some shards never got through in 720 s. With 7
-pushes in flight at most, it was 0.2%. The limit of 60 s is still missed: the figures are in [docs/performance.md](../docs/performance.md).
+pushes in flight at most, it was 0.2%. The limit of 60 s was still missed. [Slow links](slow-links.md) tells how it was met, and why the period is now 22 s.
 
 ## A bug on the way
 

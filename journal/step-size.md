@@ -69,4 +69,4 @@ One sequence of `loom` is already too large to be free, and one step at a time w
 idle while the trainer computes or waits. So up to 3 steps overlap, spaced to fill 30% of the link.
 The rest is for hosting, the trunk and saves. The share falls when a fifth of a step's rows fail,
 and no step starts while the link is 200 ms behind. At first a step was judged by its worst round. With the 8 rounds of the whole
-`loom` one of them nearly always looked bad.
+`loom` one of them nearly always looked bad. The fixed 30% has since [given way to feedback](slow-links.md).
