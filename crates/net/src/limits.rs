@@ -123,6 +123,8 @@ pub const BOOKING_HORIZON: Duration = s(10);
 pub const BOOKABLE_CUT: f64 = 0.8;
 pub const BOOKABLE_GAIN: f64 = 0.04;
 pub const BOOKABLE_MIN: f64 = 0.4;
+/// Of a downlink: more than the DHT asks of a node, and less than one full-size call a second.
+pub const REQUESTS_SHARE_SLIGHT: f64 = 0.02;
 /// Shares of a full link for control, calls and bulk.
 pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 1.0];
 /// So that a peer which delays its acknowledgements can't buy the front of the queue.

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use super::calendar::Calendar;
 use super::estimate::Estimate;
-use crate::limits::{BOOKABLE_CUT, BOOKABLE_GAIN, BOOKABLE_MIN, GRANT_SHARE_MIN, RATE_USED};
+use crate::limits::{
+    BOOKABLE_CUT, BOOKABLE_GAIN, BOOKABLE_MIN, GRANT_SHARE_MIN, RATE_USED, REQUESTS_SHARE_SLIGHT,
+};
 
 const SLOT: Duration = Duration::from_millis(32);
 const SLOTS: usize = 16;
@@ -35,6 +37,8 @@ pub struct Downlink {
 struct Second {
     bytes: usize,
     granted_bytes: usize,
+    /// Of others' requests.
+    request_bytes: usize,
     best_rate: f64,
     /// A request was held back.
     held: bool,
@@ -104,6 +108,7 @@ impl Downlink {
 
     /// A request has begun to arrive.
     pub fn book_request(&mut self, now: Instant, bytes: usize) {
+        self.second.request_bytes += bytes;
         self.calendar.book(now, now, bytes, self.rate());
     }
 
@@ -118,13 +123,18 @@ impl Downlink {
 
     /// Call it once a second. A full link shows as a steady rate with a standing queue.
     pub fn tick(&mut self) {
-        let Second { bytes, granted_bytes, best_rate, held, granting, acks, late_acks } =
+        let Second { bytes, granted_bytes, request_bytes, best_rate, held, granting, acks, late_acks } =
             std::mem::take(&mut self.second);
         let choked = late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate;
         // A queue that has stood for long is taken for part of each round trip, so count the bytes too.
         let flooded = choked && !granting || bytes.saturating_sub(granted_bytes) as f64 > self.rate();
-        let bookable =
-            if held && flooded { self.bookable * BOOKABLE_CUT } else { self.bookable + BOOKABLE_GAIN };
+        // Others' requests take whatever room is left, so among them booking less would only starve our replies.
+        let is_ours = request_bytes as f64 <= self.rate() * REQUESTS_SHARE_SLIGHT;
+        let bookable = if held && flooded && is_ours {
+            self.bookable * BOOKABLE_CUT
+        } else {
+            self.bookable + BOOKABLE_GAIN
+        };
         self.bookable = bookable.clamp(BOOKABLE_MIN, 1.0);
         if choked && (held || granting) {
             self.estimate.choked(best_rate);
@@ -157,4 +167,27 @@ fn rate_over(slots: &[usize]) -> f64 {
         slots.iter().fold((0, 0), |(most, next), &bytes| (bytes.max(most), bytes.min(most).max(next)));
     let bytes = slots.iter().sum::<usize>() - most + next;
     bytes as f64 / (SLOT * slots.len() as u32 + MARGIN).as_secs_f64()
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+mod tests {
+    use super::*;
+
+    fn bookable_after_a_flood(request_bytes: usize) -> f64 {
+        let now = Instant::now();
+        let mut link = Downlink::new(now);
+        let full = link.rate() as usize;
+        link.book_request(now, request_bytes);
+        (0..2).for_each(|_| _ = link.book_reply(now, Duration::ZERO, full, Duration::MAX));
+        link.arrived(now, full + 1000);
+        link.tick();
+        link.bookable
+    }
+
+    #[test]
+    fn replies_book_less_after_a_flood_of_their_own_but_not_to_make_room_for_requests() {
+        assert!(bookable_after_a_flood(2000) < 1.0);
+        assert_eq!(bookable_after_a_flood(200_000), 1.0);
+    }
 }
