@@ -46,7 +46,7 @@ which was a gap by itself; it now stops at 8 s, or a third of the trunk's period
 **Changes.** An owner remembers the last 16 versions that it served, and sends a caller who has one the difference, at 4 bits. Every eighth pull is
 whole, to clear the rounding errors. A pull costs 0.56 bytes a weight and not 1.03, so the trunk goes round in 22 s and not 39 at the same rate of
 pulling. Pushes double. For `tiny` it was a loss: tokens fell by 17% in `home`'s first minute, we think because the smaller pulls showed less of
-the downlink's speed. Small shards therefore come whole.
+the downlink's speed. Small shards therefore come whole, and in the simulator `home` is as it was (2.58 and 2.59 bits at 20 s, against 2.59 and 2.60).
 
 **A new owner** is pulled as soon as its deed is seen, and again as soon as a step has begun, so that this one step's gradient goes at once.
 
@@ -86,6 +86,8 @@ against 2.61. Over a third of the forward calls to experts failed in both. That 
 
 - **Leaving a quarter of the downlink unbooked,** for bursts. Calls were held back until they timed out: the worst gap was 99 s against 64 in one seed, and
   56 against 57 in the other.
+  The same came back by another door. `202354b` books less after each flooded second, which ends a flood of a client's own replies. Here it made
+  the worst gaps 78 and 68 s (seeds 301 and 302, 240 s). It now acts only while others' requests are few, and they were 56 and 56 (stopped at 205 s, after the crash).
 - **A fourth step in flight.** No more tokens, and 240 MB more memory.
 
 ## Not built
