@@ -5,9 +5,10 @@
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PartId;
+use hivemesh_net::Class;
 
 use crate::directory::{self, Claim};
-use crate::limits::REREAD_EVERY;
+use crate::limits::{BACKLOG_MAX, REREAD_EVERY};
 use crate::{CallError, Client};
 
 impl Client {
@@ -36,7 +37,8 @@ impl Client {
             let mut due = world.now() + if has_refused || is_doubted { Duration::ZERO } else { REREAD_EVERY };
             while due < deadline {
                 world.sleep_until(due).await;
-                if is_unpromising() {
+                // On a link that is behind, the host may well be waiting for us, and reads would go ahead of it.
+                if is_unpromising() && net.backlog(Class::Call) < BACKLOG_MAX {
                     let _in_the_cache = self.claims(part, true, deadline).await;
                 }
                 due = world.now().max(due + REREAD_EVERY);
