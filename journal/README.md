@@ -35,6 +35,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Tail loss](tail-loss.md): lost packets at a round trip of one second.
 - [NAT](nat.md): getting through home routers with no server.
 - [Finding experts](finding-experts.md): keeping every trainer's view of the DHT fresh, cheaply.
+- [Late joins](late-joins.md): why one join in thousands missed its 10 s, and why it wasn't slowness.
 
 ## Volunteers, organisers and researchers
 

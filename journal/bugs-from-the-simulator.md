@@ -109,22 +109,41 @@ asked that of every part, and seed 55, kept from the first bug, failed at once.
 *Seeds 1411 and 1723.* So that an impostor can't hide an owner by stalling, a client that has had no answer from the newest claimant tries a rival. But a rival's claim is nearly always the record of an earlier owner. In 1723 the first, cold
 call timed out, and the next two spent 2.6 s each on nodes that had left. A rival now gets a handshake in the background, and a call only once it has answered that.
 
+## Councils that shrank before a blackout
+
+*Seeds 4295, 6160, 7030 and 13448.* A council shrank, lost voters for good, and then had too few to start again. See [keeping a majority](keeping-a-majority.md).
+
+## Joins that were stuck
+
+*Seeds 6453, 6881, 7512, 10450 and 11370.* Here we stopped mending one seed at a time, and measured all joins. See [late joins](late-joins.md).
+
+## Two newcomers that invited each other
+
+*Seeds 7451 and 20984.* We had suspected an invite with no address. In 7451 it had one: two of a crowd came during a blackout, and each was dealt the other's. In 20984 the inviters had been up for 10 s, all of it in a blackout,
+and soon left. A node that has never got in can't print an invite, so the fault was in the director, which the simulator and the lab share. A node that came while no member was running now invites nobody, so the next
+newcomer gets members' addresses, dead as they are, and must get in when they return. Join probes are dealt what they were before.
+
+## An heir that began after its successor had saved
+
+*Seed 14601.* This broke the first promise's wording, as 4569 had, and needed no sleep. A node was given a shard and then cut off. It finished fetching it 8 s later, a quarter of a second after its successor had saved, and served it
+under a lease that was still good. Nothing saved was lost. An heir now takes up a part only if its leader has spoken within 7.5 s, the silence after which the part would be given away. That rests on a clock, so it narrows the
+gap and doesn't close it; what keeps the saves safe is still that such an owner can't save.
+
+## A flipped bit made a node think that strangers could reach it
+
+*Seed 14137.* A node behind a router restarted with a corrupt disk, passed the test of reachability, took no relays, and was out of every newcomer's reach for good. Its router admits the test only if the node has written to the port
+that it comes from, 4001, which is one bit from the 4000 in its address book. We got there by elimination, and didn't see the packet. The book was the one note with no signature, and now has a checksum.
+
 ## Still open
 
-None of these loses a save or gives a wrong answer. They aren't among the tests, because they still fail.
+No seed that we know of fails. These could make one:
 
-*Seed 4295.* Three of nine nodes were paused, and with nobody to replace them the council shrank to six. One of the six died for good, and 11 s later everything lost power. A council of six needs all six to start after a blackout, so it
-waits for the organiser's key, though eight nodes are running. That is the design's rule, but a council that didn't shrink would have survived. Small swarms are the ones exposed.
-
-The last batch of new seeds found six more, which have not been diagnosed. This is only what they print:
-
-- *6160 and 7030:* a council that had shrunk to six and to five voters, one of them gone for good, has no leader after healing. They look like 4295.
-- *6453, 6881 and 7512:* joins that missed their 10 s with no excuse, which breaks the fifth promise.
-- *7451:* a newcomer never got into a healthy swarm. It started while every node was without power, so we suspect that the invite it was dealt had no address in it.
+- An owner that wakes to a council with no leader refuses calls for 6 s or more. In seed 16188 it was 12 s, and the join took 9.8 ([late joins](late-joins.md#what-is-left)).
+- A node that has once passed the test of reachability tests again only when its address or its port mapping changes.
 
 ## The tally
 
-Any change to the node reshuffles every seed, so a batch that passes once says less than the rate over all batches, which since the first fixes has been between one and six failures in each 2,000 new seeds.
+Any change to the node reshuffles every seed, so a batch that passes once says less than the rate over all batches, which since the first fixes has been between none and six failures in each 2,000 new seeds.
 
 | code | seeds | failed |
 | --- | --- | --- |
@@ -139,9 +158,16 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | 294c1f5 | 0 to 1,999 | 0 |
 | 294c1f5 | 6,000 to 7,999, new | 6: 6160, 6453, 6881, 7030, 7451, 7512 |
 | 1cb8aee | 8,000 to 8,999, new | 5: 8399, 8649, 8799, 8849, 8949 |
+| 296f4fe | 10,000 to 10,599, new | 1: 10450 |
+| the new councils, before the fixes to joins | 20,000 to 20,999, new | 1: 20984 |
+| 1e10132 | 10,250 to 10,899, with a join every 2 s | 0 |
+| 059d0e0 | 11,000 to 12,499, new | 1: 11370 |
+| d03746f | 13,000 to 14,999, new | 3: 13448, 14137, 14601 |
+| bd03f75 | 15,000 to 16,999, new | 0 |
+| 76ee089 | 17,000 to 18,999, new | 0 |
 
-Those five had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
+The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.
-They pass now and are kept as tests; no new batch has been run since.
+They pass now and are kept as tests.
 
-The batches of d772998 and dbfedce were built from those changes before a rebase, so not from exactly those commits.
+The batches of d772998, dbfedce and bd03f75 were built from those changes before a rebase, so not from exactly those commits.

@@ -63,7 +63,7 @@ tail. The 1,000-node column is from before the last fixes below; a repeat after 
 2.2 cores, 12.5 KB/s a watcher, and newcomers' lookups of 1.3 and 2.6 s.
 
 Two aims were missed. We wanted a newcomer's lookups within 4 s even when every round trip is 1 s; half are, but the
-slowest take 8, which would break promise 5 in such a swarm. And the 48 keepers of the first-axis keys each hold a
+slowest took 8, which would break promise 5 in such a swarm ([since halved](late-joins.md#two-misses-that-we-knew-of)). And the 48 keepers of the first-axis keys each hold a
 connection to some 230 writers, above the 150 that we wanted for a node that doesn't train.
 
 ## What went wrong
@@ -96,7 +96,7 @@ connection to some 230 writers, above the 150 that we wanted for a node that doe
   renew, every 7 s. With 120 nodes, a tenth crashing and 72 newcomers starting at that instant, the slowest newcomer had
   every live writer of its key after 10.8, 8.9 and 9.4 s when every calendar jumped (seeds 11 to 13), and after 3.2,
   4.6 and 9.2 s when a quarter did; the call to the owner comes on top. Without a jump it took 2.8 s (seed 11). No answer
-  is wrong. This is not mended, and no test covers it: a keeper that wakes should ask its writers to renew at once.
+  is wrong. A keeper that wakes now [asks its writers](late-joins.md#two-misses-that-we-knew-of) at once.
 
 ## What is not defended
 
