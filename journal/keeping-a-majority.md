@@ -47,4 +47,4 @@ The outside check then tried `order recover`, and found a wrong answer: for 4 to
 have only one survivor and no voter who remembers it. But the newest may also be a checkpoint that its owner had just begun to send. Taking only copies on three peers could lose a real save, so the part still goes on from the newest. The ledger now marks it as
 salvaged, and `saved` waits until it has been saved again.
 
-One test was replaced on the way. It counted the forgeries that a holder *accepted*, and failed with eight for four when the new timing put an audit, which rightly clears them away, among its calls. It now counts what is on the disk after each call, and fails if the limit is one too high.
+One test was replaced on the way. It counted the forgeries that a holder *accepted*, and failed with eight for four when the new timing put an audit, which rightly clears them away, among its calls. It now counts what is on the disk after each call. A second reader found our first replacement looser in two ways, and it now has both of their conditions: more is accepted only after a clearing, and none is left at the end.

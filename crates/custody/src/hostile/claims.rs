@@ -108,17 +108,22 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
         let store = |checkpoint| Store { deposits: vec![Deposit { checkpoint, serial: 1, keep: None }] };
         let in_epoch = |epoch| forgery(part, Version { epoch, ..saved });
 
-        // An audit may clear the forgeries away meanwhile, and make room for as many again.
         let disk = swarm.life(holder).net.world().disk();
-        let (mut accepted, mut most_held) = (0, 0);
-        for epoch in (100..120).rev() {
-            accepted += usize::from(call(&swarm, villain, holder, &store(in_epoch(epoch))).await);
+        let forgeries_held = async || {
             let reads =
                 (100..120).map(|epoch| crate::read_checkpoint(disk, part, Version { epoch, ..saved }));
-            most_held = join_all(reads).await.iter().flatten().count().max(most_held);
+            join_all(reads).await.iter().flatten().count()
+        };
+        // Only an audit, which clears the forgeries away, makes room for as many again.
+        let (mut accepted, mut held, mut clearings) = (0, 0, 0);
+        for epoch in (100..120).rev() {
+            accepted += usize::from(call(&swarm, villain, holder, &store(in_epoch(epoch))).await);
+            let before = std::mem::replace(&mut held, forgeries_held().await);
+            clearings += usize::from(held < before);
+            assert!(held <= COPIES_PER_SENDER_AND_PART_MAX);
         }
-        assert_eq!(most_held, COPIES_PER_SENDER_AND_PART_MAX);
-        assert!(accepted <= 2 * most_held);
+        assert!(clearings <= 1);
+        assert_eq!(accepted, COPIES_PER_SENDER_AND_PART_MAX * (1 + clearings));
         let other = PartId(part.0 + 1);
         let misfits = [
             Checkpoint { part: other, ..in_epoch(5) },
@@ -132,6 +137,6 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
 
         swarm.wait(70).await;
         assert!(crate::read_checkpoint(disk, part, saved).await.is_some());
-        assert!(crate::read_checkpoint(disk, part, in_epoch(119).label.version).await.is_none());
+        assert_eq!(forgeries_held().await, 0);
     });
 }
