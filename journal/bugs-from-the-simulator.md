@@ -134,6 +134,11 @@ gap and doesn't close it; what keeps the saves safe is still that such an owner 
 *Seed 14137.* A node behind a router restarted with a corrupt disk, passed the test of reachability, took no relays, and was out of every newcomer's reach for good. Its router admits the test only if the node has written to the port
 that it comes from, 4001, which is one bit from the 4000 in its address book. We got there by elimination, and didn't see the packet. The book was the one note with no signature, and now has a checksum.
 
+## An owner that slept just after starting
+
+*Seed 30462.* The guard of seed 4569 was too wide. An heir began serving, was paused a tenth of a second later, and woke to a council with no leader. No leader had answered it since its start, so it would not be a caretaker,
+and refused calls for 19 s. But that start hadn't spanned the sleep. A part that has once served is now treated like any other.
+
 ## Still open
 
 No seed that we know of fails. These could make one:
@@ -165,6 +170,8 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | d03746f | 13,000 to 14,999, new | 3: 13448, 14137, 14601 |
 | bd03f75 | 15,000 to 16,999, new | 0 |
 | 76ee089 | 17,000 to 18,999, new | 0 |
+| b9ad42c | 21,000 to 22,499, new | 0 |
+| d08e5a1 | part of 30,000 to 31,999, new, stopped early | 1: 30462 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.

@@ -46,3 +46,8 @@ spot remains in a milder form: the lab doesn't measure how long heavy jobs wait 
 On a Linux machine with `sched_autogroup_enabled`, processor time is first shared between login sessions, and `nice` acts only
 inside one. Beside niced compilers in other sessions, our 1,000 processes got 13% of the machine. Run large scenarios on an
 otherwise idle machine.
+
+## A miss that wasn't called void
+
+One run of `hot` (`296f4fe`, seed 211, 260 s) shared its 32 cores with a load of about 130. It broke the 3 s deadline 20 times, at least some of them during the scenario's `cpu` fault, and was not
+declared void. Its record was not kept, so we don't know whether that was the blind spot above. No run on a machine with room has done it.

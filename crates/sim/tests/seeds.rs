@@ -114,3 +114,8 @@ fn an_heir_that_was_cut_off_does_not_begin_after_its_successor_has_saved() {
 fn a_garbled_address_book_does_not_make_a_node_think_itself_reachable() {
     pass([14137]);
 }
+
+#[test]
+fn an_owner_that_sleeps_just_after_its_start_serves_on_as_a_caretaker() {
+    pass([30462]);
+}

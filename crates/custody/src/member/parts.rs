@@ -32,6 +32,8 @@ pub(super) struct Owned {
     given: Instant,
     began: Option<Instant>,
     leased_until: Option<Instant>,
+    /// Once it has served, a later sleep casts no doubt on how it began.
+    has_served: bool,
 }
 
 pub(super) enum Phase {
@@ -66,6 +68,7 @@ impl Owned {
             given,
             began: None,
             leased_until: None,
+            has_served: false,
         }
     }
 
@@ -179,9 +182,11 @@ impl Member {
         let lease =
             state.lease.until(&Circumstances { now, in_touch_since, polled: state.polled, answered, alone });
         for (&part, owned) in state.parts.iter_mut().filter(|(_, owned)| owned.is_running()) {
-            let covered = in_touch_since.is_some_and(|since| since <= owned.given)
+            let covered = owned.has_served
+                || in_touch_since.is_some_and(|since| since <= owned.given)
                 || owned.began.is_some_and(|began| state.lease.covers(began));
             let until = lease.filter(|_| covered && owned.generation == generation);
+            owned.has_served |= until.is_some_and(|until| now < until);
             if until != std::mem::replace(&mut owned.leased_until, until) {
                 self.tenant.lease(part, until.unwrap_or(now));
             }
