@@ -81,11 +81,16 @@ impl Swarm {
 
     /// What keeps the swarm from being whole and at work: every part must have saved a later version than
     /// it had in `since`, three running nodes must really have those bytes, and every expert must answer.
+    /// Only if every trainer has gone for good may a shard stay at the version that it had.
     pub async fn stalled(&self, since: &[Option<Version>]) -> Option<String> {
         let spec = &self.witness().setup().spec;
+        let has_trainer =
+            self.plan().members.iter().any(|member| member.trains() && self.machine(member.host).is_up());
         for (part, before) in (0..).map(PartId).zip(since) {
             let (name, save) = (spec.part_name(part), self.view().saved(part).cloned());
-            let Some(save) = save.filter(|save| Some(save.version) > *before) else {
+            let may_rest = !spec.is_expert(part) && !has_trainer;
+            let has_moved_on = |version| version > *before || (may_rest && version == *before);
+            let Some(save) = save.filter(|save| has_moved_on(Some(save.version))) else {
                 return Some(format!("{name} has saved nothing since {before:?}"));
             };
             let mut copies = 0;
