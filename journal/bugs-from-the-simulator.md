@@ -139,6 +139,15 @@ that it comes from, 4001, which is one bit from the 4000 in its address book. We
 *Seed 30462.* The guard of seed 4569 was too wide. An heir began serving, was paused a tenth of a second later, and woke to a council with no leader. No leader had answered it since its start, so it would not be a caretaker,
 and refused calls for 19 s. But that start hadn't spanned the sleep. A part that has once served is now treated like any other.
 
+## An heir that died with its council
+
+*Seed 32987.* A part was handed over, and a second later the heir and most of the council lost power. The old owner answered for its 6 s and stopped. The part then had no running owner, which would excuse a join, but a handover writes no line to say so.
+We could have added that line. Instead the old owner, which has exactly the saved weights, now goes on answering forward calls until it finds a newer claim in the DHT, for up to 10 minutes.
+
+## A swarm with no trainers
+
+*Seed 33634* was the simulator's own. Both trainers died for good, and it still demanded newer versions of the trunk. In exactly that case a shard may now stay at its version; it must still have three good copies, and experts must still move on.
+
 ## Still open
 
 No seed that we know of fails. These could make one:
@@ -172,6 +181,8 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | 76ee089 | 17,000 to 18,999, new | 0 |
 | b9ad42c | 21,000 to 22,499, new | 0 |
 | d08e5a1 | part of 30,000 to 31,999, new, stopped early | 1: 30462 |
+| cdde51b | 30,000 to 31,999 | 0 |
+| cdde51b | 32,000 to 33,999, new | 2: 32987, 33634 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.

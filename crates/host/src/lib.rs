@@ -4,6 +4,7 @@ mod admission;
 mod editions;
 mod limits;
 mod part;
+mod parting;
 mod processor;
 mod serve;
 mod tenant;
@@ -55,6 +56,7 @@ pub struct Host {
     this: Weak<Host>,
     world: World,
     net: Net,
+    dht: Dht,
     spec: Arc<ModelSpec>,
     schedule: Mutex<Schedule>,
     parts: Mutex<BTreeMap<PartId, Tenancy>>,
@@ -100,10 +102,11 @@ impl Host {
             notice_turn: Mutex::default(),
             world,
             net,
+            dht,
             spec,
         });
         host.listen();
-        host.world.spawn(host.clone().keep_announcing(dht));
+        host.world.spawn(host.clone().keep_announcing());
         host.world.spawn(host.clone().keep_up());
         host
     }
@@ -138,7 +141,7 @@ impl Host {
     }
 
     /// A part stays listed through a lapse of its lease, which is usually brief.
-    async fn keep_announcing(self: Arc<Self>, dht: Dht) {
+    async fn keep_announcing(self: Arc<Self>) {
         loop {
             self.changed.notified().await;
             // Parts come and go several at a time.
@@ -151,7 +154,7 @@ impl Host {
                 self.parts.lock().values().filter_map(|held| listed(&held.part)).collect();
             parts.extend(self.parting.lock().values().filter_map(listed));
             parts.sort();
-            dht.announce(listing::announcement(&self.spec, &parts));
+            self.dht.announce(listing::announcement(&self.spec, &parts));
         }
     }
 

@@ -88,6 +88,10 @@ impl Tenant for Host {
             if !was_frozen {
                 self.world.record(Event::Deposed { part: id, version: summary.version });
             }
+            // Untrained parts move by the thousand while a swarm forms, and nobody is calling them.
+            if let Some(host) = self.this.upgrade().filter(|_| was_frozen && summary.version.step > 0) {
+                self.world.spawn(host.await_heir(part.clone()));
+            }
             drop(summary);
             self.parting.lock().insert(id, part);
             self.changed.notify_one();

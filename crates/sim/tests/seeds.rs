@@ -119,3 +119,13 @@ fn a_garbled_address_book_does_not_make_a_node_think_itself_reachable() {
 fn an_owner_that_sleeps_just_after_its_start_serves_on_as_a_caretaker() {
     pass([30462]);
 }
+
+#[test]
+fn a_part_whose_heir_dies_with_the_council_is_still_answered_for() {
+    pass([32987]);
+}
+
+#[test]
+fn a_swarm_that_has_lost_every_trainer_still_keeps_its_trunk() {
+    pass([33634]);
+}
