@@ -148,6 +148,11 @@ We could have added that line. Instead the old owner, which has exactly the save
 
 *Seed 33634* was the simulator's own. Both trainers died for good, and it still demanded newer versions of the trunk. In exactly that case a shard may now stay at its version; it must still have three good copies, and experts must still move on.
 
+## A node that everyone could reach, and that couldn't get in
+
+*Seed 40987.* Corruption took a node's papers and its address book, and the one address in its invite moved. Four members remembered it and were connected to it, while it knocked at the dead address for ever.
+It now also knocks on those who have called.
+
 ## Still open
 
 No seed that we know of fails. These could make one:
@@ -183,6 +188,7 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | d08e5a1 | part of 30,000 to 31,999, new, stopped early | 1: 30462 |
 | cdde51b | 30,000 to 31,999 | 0 |
 | cdde51b | 32,000 to 33,999, new | 2: 32987, 33634 |
+| 28da400 | 40,000 to 42,047, new | 1: 40987 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.

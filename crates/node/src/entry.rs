@@ -13,7 +13,7 @@ use hivemesh_run::limits::CHARTER_BYTES_MAX;
 use hivemesh_run::{Charter, CharterError, RunFile, SignedOrder};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{BOOK_BYTES_MAX, KNOCK_AGAIN_AFTER, KNOCK_TIMEOUT};
+use crate::limits::{BOOK_BYTES_MAX, CALLERS_KNOCKED_MAX, KNOCK_AGAIN_AFTER, KNOCK_TIMEOUT};
 
 #[derive(Debug, thiserror::Error)]
 pub enum JoinError {
@@ -66,8 +66,11 @@ pub(crate) async fn enter(
     loop {
         let round_ends = world.now() + KNOCK_TIMEOUT;
         let round_ends = deadline.map_or(round_ends, |deadline| deadline.min(round_ends));
-        let knock = |&address| knock(net, dht, organiser, address, round_ends);
-        let mut knocks: FuturesUnordered<_> = addresses.iter().map(knock).collect();
+        let knock = |address| knock(net, dht, organiser, address, round_ends);
+        // Members who remember this node call on it, even if it has forgotten them and its invite is out of date.
+        let callers = net.peers().into_iter().filter_map(|peer| net.contact_of(peer)?.address());
+        let callers = callers.filter(|address| !addresses.contains(address)).take(CALLERS_KNOCKED_MAX);
+        let mut knocks: FuturesUnordered<_> = addresses.iter().copied().chain(callers).map(knock).collect();
         let mut refusal = None;
         while let Some(answer) = knocks.next().await {
             match answer {

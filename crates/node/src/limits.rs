@@ -8,6 +8,8 @@ pub const KNOCK_TIMEOUT: Duration = Duration::from_secs(8);
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(16);
 /// Between knocks on a door that failed at once, such as a node that is itself still starting.
 pub const KNOCK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// Of the peers that have dialled a node which is still outside. One that answers is enough.
+pub const CALLERS_KNOCKED_MAX: usize = 4;
 /// For small calls that nobody's deadline hangs on.
 pub const ASK_TIMEOUT: Duration = Duration::from_secs(6);
 

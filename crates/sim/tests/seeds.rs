@@ -129,3 +129,8 @@ fn a_part_whose_heir_dies_with_the_council_is_still_answered_for() {
 fn a_swarm_that_has_lost_every_trainer_still_keeps_its_trunk() {
     pass([33634]);
 }
+
+#[test]
+fn a_node_with_a_corrupt_disk_and_a_dead_invite_gets_in_through_those_who_call_it() {
+    pass([40987]);
+}
