@@ -200,9 +200,14 @@ the unsynced file came back empty from 13 of 15 power cuts, and the export score
 gradient sent twice, as `home` has none) and for a real `split` (seed 42; 1.0 million calls, 1,908 gradients sent again). That `split` was cut to 440 s for want of
 time, so it ended during its power cut, with no expert callable, and says nothing of the recovery. On `home`, `rescore.py` gave 1.931 ± 0.013 bits per byte against a reported 1.963.
 
+### The last commit
+
+c13585b changed how a node gets in, so the same programs were run again on it, by the author of that change, each on an idle machine of 8 cores. Seed 51 had the usual faults, 52 the same with 40% behind NAT, and 53 lost its founders.
+All three held: 75,490 calls, and 1,598 joins in time. In 53 some of the text died with the founders, as before.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
-- Commits after 28da400; and on that one, NAT and the forms `founders` and `strain`. c13585b, which changes how a node gets in, came after every run here.
+- Real machines after 28da400, and the forms `recovery` and `strain` on homelinks after d08e5a1.
 - Hostile members, wrong clocks, full disks, a loss of every copy, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.

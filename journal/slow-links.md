@@ -82,6 +82,11 @@ With all 16 layers on 15 nodes (seed 6, stopped after 230 s, one run each), trai
 save was 175 s against 215. Training began some 25 s later, because a hundred shards moved while the trunk was first being fetched; the loss at 220 s was 2.66
 against 2.61. Over a third of the forward calls to experts failed in both. That is not mended.
 
+## On other seeds
+
+Alternating with the old code on an idle machine (seeds 411 to 413, 420 s) showed that we had underrated the price. The worst gaps fell from 70, 80 and 160 s to 49, 48 and 64, and the unsaved age p99 from 88, 123 and 124 s to 82, 87 and 89. But **every seed lost 15 to 18% of
+its tokens and 0.08 to 0.13 bits,** and two fell under half of the link limit, where the old code had one. We kept the new code because full links had broken a promise. We haven't separated what the doubled pushes cost from what backing off does.
+
 ## Tried and dropped
 
 - **Leaving a quarter of the downlink unbooked,** for bursts. Calls were held back until they timed out: the worst gap was 99 s against 64 in one seed, and

@@ -81,6 +81,8 @@ fitted to (seeds 301 to 303, 120 to 400 s) it gave 1.10, 0.94 and 0.90 of the me
 the new ones. Those runs had been made, so they are still no test. **The test is
 [a prediction for 60 nodes](../docs/results/forecast-before-the-fourth-loom-run.txt):** 1,243 useful tokens/s.
 
+**It passed.** The run made 1,449, so the prediction was 14% low. Steps took 28.0 s against 25.3, and 84% of calls succeeded, as predicted. The rate rose from about 1,300 to over 1,500 during the run, which the method doesn't show.
+
 | [4,000 volunteers](../docs/results/forecast-open-loom.txt), two plays each | useful tokens/s | a step, s | the trunk goes round in, s |
 | --- | --- | --- | --- |
 | **as the code stands** | **85,000** | 28 | 297 |

@@ -8,11 +8,11 @@ import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parent.parent / "docs"
 CURVES = {
-    "home-*": "home: 64 trainers",
-    "one-round-a-layer-*": "home, one round a layer",
-    "solo-home-*": "one core, no network",
-    "thousand-*": "thousand: 100 trainers",
-    "many-1000-*": "thousand: 1,000 trainers",
+    "home-4*": "home: 64 trainers",
+    "one-round-a-layer-4*": "home, one round a layer",
+    "solo-home-4*": "one core, no network",
+    "thousand-4*": "thousand: 100 trainers",
+    "many-1000-4*": "thousand: 1,000 trainers",
 }
 
 
@@ -40,7 +40,7 @@ def loss_against_time():
 
 def throughput_against_nodes():
     _, axes = plt.subplots(figsize=(8, 4.2))
-    points = sorted((report["nodes"], report["useful_tokens_per_s"]) for report in reports("many-*"))
+    points = sorted((report["nodes"], report["useful_tokens_per_s"]) for report in reports("many-*-4*"))
     nodes, rates = zip(*points)
     axes.loglog(nodes, rates, "o", label="measured, every node training")
     axes.loglog(nodes, [rates[0] / nodes[0] * count for count in nodes], "--", color="grey", label="linear")
