@@ -1,6 +1,5 @@
 """Every few seconds, starts a new process that has one address and must reach some experts."""
 
-import argparse
 import json
 import os
 import random
@@ -11,7 +10,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from record import Record
+from record import Record, writer_arguments
 from verdict import JOIN_S
 
 EXPERTS = 8
@@ -63,11 +62,8 @@ def probe(record, bootstrap, invite):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = writer_arguments(__doc__, seconds=300)
     parser.add_argument("doors", nargs="+", metavar="HOST=INVITE", help="invites that each hold only HOST's address")
-    parser.add_argument("--out", required=True, help="the record's folder")
-    parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
-    parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--every-s", type=float, default=4)
     options = parser.parse_args()
     record, end = Record(options.out, "joiner", options.host), time.time() + options.seconds

@@ -1,5 +1,6 @@
 """The black-box record: a folder of files with one JSON event a line, timed by the Unix clock."""
 
+import argparse
 import json
 import os
 import threading
@@ -34,6 +35,15 @@ class Record:
                     self.write("stall", t0=due)
 
         threading.Thread(target=watch, daemon=True).start()
+
+
+def writer_arguments(description, seconds):
+    """A parser with the options of every program that writes to a record."""
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--out", required=True, help="the record's folder")
+    parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
+    parser.add_argument("--seconds", type=float, default=seconds)
+    return parser
 
 
 def read(folders):

@@ -1,6 +1,5 @@
 """One client of a swarm, which writes down all that it asks and all that it is told."""
 
-import argparse
 import hashlib
 import itertools
 import os
@@ -12,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import hivemesh
 import numpy as np
 
-from record import Record
+from record import Record, writer_arguments
 from verdict import STALENESS_MAX
 
 #: Every client favours the first few experts, so that their versions move fast and are seen closely.
@@ -127,11 +126,8 @@ class Recorder:
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = writer_arguments(__doc__, seconds=300)
     parser.add_argument("invite")
-    parser.add_argument("--out", required=True, help="the record's folder")
-    parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
-    parser.add_argument("--seconds", type=float, default=300)
     parser.add_argument("--calls-per-s", type=float, default=25)
     parser.add_argument("--backward-share", type=float, default=0.1, help="for all but the hot experts")
     parser.add_argument("--shards", type=int, default=4, help="how many trunk shards to ask about")

@@ -1,6 +1,5 @@
 """Calls one expert with large batches at a fixed rate, and never slows down."""
 
-import argparse
 import os
 import threading
 import time
@@ -9,18 +8,15 @@ from types import SimpleNamespace
 import hivemesh
 import numpy as np
 
-from record import Record
+from record import Record, writer_arguments
 from recorder import Recorder
 from verdict import DEADLINE_S
 
 ROWS = 128
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = writer_arguments(__doc__, seconds=30)
     parser.add_argument("invite")
-    parser.add_argument("--out", required=True, help="the record's folder")
-    parser.add_argument("--host", required=True, help="this machine's name in the fault lines")
-    parser.add_argument("--seconds", type=float, default=30)
     parser.add_argument("--mbps", type=float, default=4)
     parser.add_argument("--expert", type=int, default=0, help="its place in the grid's order")
     options = parser.parse_args()

@@ -3,13 +3,12 @@
 The judge needs this to tell which machine an id belongs to, and whether an expert had an owner.
 """
 
-import argparse
 import json
 import os
 import subprocess
 import time
 
-from record import Record
+from record import Record, writer_arguments
 
 EVERY_S = 2
 
@@ -40,12 +39,9 @@ def status(hivemesh, folder):
 
 
 if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+    parser = writer_arguments(__doc__, seconds=300)
     parser.add_argument("dir", help="the node's folder")
     parser.add_argument("--hivemesh", default="hivemesh", help="the program")
-    parser.add_argument("--out", required=True, help="the record's folder")
-    parser.add_argument("--host", required=True, help="this node's name in the fault lines")
-    parser.add_argument("--seconds", type=float, default=300)
     options = parser.parse_args()
     record, end = Record(options.out, "watch", options.host), time.time() + options.seconds
     while time.time() < end:
