@@ -46,12 +46,6 @@ impl Model {
         Ok(self.set(part, saved.weights, saved.bias)?)
     }
 
-    /// Puts one part back as it was before training.
-    pub fn reset(&mut self, part: PartId) {
-        // The only error is a part that doesn't exist, which leaves nothing to reset.
-        let _ = self.set(part, self.spec().initial_weights(part), 0.0);
-    }
-
     /// Puts every expert back at its initial weights. Routing stays as it is.
     pub fn reset_experts(&mut self) {
         let spec = self.spec();

@@ -85,7 +85,7 @@ pub const WINDOW_FIRST_BYTES: u32 = 1 << 20;
 pub const WINDOW_BYTES: u32 = 16 << 20;
 /// All connections together: twice what a gigabit link has in flight.
 pub const WIDENED_BYTES: usize = 256 << 20;
-/// Requests being read or served, and replies waiting to leave. A full expert with Adam is 35 MB.
+/// Requests being read or served, and replies waiting to leave. Room for the largest checkpoint, of 32 MB.
 pub const HELD_BYTES_PER_PEER: usize = 48 << 20;
 pub const HELD_BYTES: usize = 192 << 20;
 /// What each peer may hold even when others have taken all of that: a few small requests.

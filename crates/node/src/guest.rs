@@ -1,6 +1,5 @@
 //! A pure client: it hosts nothing, keeps nothing and needs no disk.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
@@ -8,12 +7,12 @@ use hivemesh_client::Client;
 use hivemesh_custody::Archive;
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_net::{Identity, Net, NetConfig};
-use hivemesh_run::{Invite, Order, OrderBook, Organiser, RunFile};
+use hivemesh_run::{Invite, Order, Organiser, RunFile};
 use hivemesh_world::{Socket, World};
 
 use crate::bulletin::Bulletin;
 use crate::limits::{CONNECT_TIMEOUT, ORDER_FANOUT};
-use crate::{JoinError, address_book, entry};
+use crate::{JoinError, entry};
 
 pub struct Guest {
     pub run: RunFile,
@@ -45,11 +44,6 @@ pub async fn connect(
 }
 
 impl Guest {
-    /// As they stood when this guest came in, with those that it has given since.
-    pub fn orders(&self) -> OrderBook {
-        self.bulletin.read(OrderBook::clone)
-    }
-
     /// Signs an order and hands it to a few members, who pass it on. Returns how many took it.
     pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
         let now = self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default();
@@ -61,10 +55,5 @@ impl Guest {
     /// Hands all the orders known here to a few members. Returns how many now have them.
     pub async fn repeat_orders(&self) -> usize {
         self.bulletin.exchange(ORDER_FANOUT).await
-    }
-
-    /// Where members can be reached now.
-    pub fn open_addresses(&self) -> Vec<SocketAddr> {
-        address_book::open_addresses(&self.net, &self.dht)
     }
 }

@@ -101,10 +101,6 @@ impl OrderBook {
         self.newest.values().cloned().collect()
     }
 
-    pub fn orders(&self) -> impl Iterator<Item = Order> {
-        self.newest.values().map(SignedOrder::order)
-    }
-
     /// Equal for equal books.
     pub fn digest(&self) -> [u8; 16] {
         let mut hasher = blake3::Hasher::new();
