@@ -125,9 +125,10 @@ fn from_outside(home: &Home) -> Vec<Check> {
             "Check that your firewall lets UDP out, and ask a member for a fresh invite.",
         )];
     };
+    let invite = guest::freshened(&invite, home).unwrap_or(invite);
     let visit = guest::block_on(async { guest::connect(&invite).await.map(|guest| guest.net.close()) });
     match visit.map_err(|error| error.downcast::<JoinError>()) {
-        Ok(()) => vec![Check::of("swarm", "the invite's addresses answer"), version(None)],
+        Ok(()) => vec![Check::of("swarm", "a member answers"), version(None)],
         Err(Ok(JoinError::Refused(_, refusal @ DialError::WrongVersion { .. }))) => {
             vec![version(Some(refusal))]
         }

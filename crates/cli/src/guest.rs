@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hivemesh_net::Identity;
-use hivemesh_node::Guest;
+use hivemesh_node::{Guest, remembered_members};
 use hivemesh_run::Invite;
-use hivemesh_world::real::{self, NoDisk, Udp};
+use hivemesh_world::real::{self, Folder, NoDisk, Udp};
 
 use crate::control::Control;
+use crate::files;
 use crate::home::Home;
 
 /// Which swarm to visit.
@@ -23,14 +24,24 @@ pub struct Target {
 }
 
 impl Target {
-    /// The one given, or else one through the local node, or else the one that it joined with.
+    /// The one given, or else one through the local node, or else through the members that it last knew.
     pub fn invite(&self) -> Result<Option<Invite>> {
         if let Some(invite) = &self.invite {
             return Ok(Some(invite.parse()?));
         }
-        let through_node = Control::find(&self.home).and_then(|control| control.local_invite());
-        Ok(through_node.ok().or(self.home.settings()?.invite()))
+        if let Ok(invite) = Control::find(&self.home).and_then(|control| control.local_invite()) {
+            return Ok(Some(invite));
+        }
+        self.home.settings()?.invite().map(|invite| freshened(&invite, &self.home)).transpose()
     }
+}
+
+/// Those who invited a node may be long gone. The first keeps its place, since it is often the organiser.
+pub fn freshened(invite: &Invite, home: &Home) -> Result<Invite> {
+    let store = Folder::open(home.store()).map_err(|error| files::unwritable(&home.dir, error))?;
+    let known = block_on(async { Ok(remembered_members(&real::world(Arc::new(store))).await) })?;
+    let invited = invite.addresses();
+    Ok(invite.with_addresses(invited.iter().take(1).chain(&known).chain(invited).copied()))
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -33,7 +33,8 @@ async fn write(world: &World, book: &[SocketAddr]) {
     notes::write_or_warn(world, FILE, &(book, checksum(book))).await;
 }
 
-pub(crate) async fn recall(world: &World) -> Vec<SocketAddr> {
+/// The members that the node on this disk last knew to be reachable, the likeliest first.
+pub async fn recall(world: &World) -> Vec<SocketAddr> {
     let note: Option<(Vec<SocketAddr>, [u8; 32])> = notes::read(world, FILE).await;
     let (mut remembered, _) = note.filter(|(book, sum)| checksum(book) == *sum).unwrap_or_default();
     remembered.truncate(REMEMBERED_PEERS_MAX);

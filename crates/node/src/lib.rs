@@ -13,6 +13,7 @@ mod node;
 mod notes;
 mod papers;
 
+pub use address_book::recall as remembered_members;
 pub use card::{Card, LossPoint};
 pub use config::{Allowance, Founding, MirrorMaker, NodeConfig};
 pub use entry::JoinError;

@@ -28,6 +28,20 @@ fn a_run_outlives_its_founder_and_a_newcomer_exports_it() {
 }
 
 #[test]
+fn a_stopped_node_leads_commands_to_the_members_it_knew_when_its_invite_is_dead() {
+    let desk = Desk::new();
+    let mut nodes = desk.swarm(4);
+    until_all_five_vote(&nodes);
+    until("the founder has noted a member", || desk.path("founder/store/peers").exists());
+    nodes.remove(0);
+
+    desk.run("order --key run --dir founder rate 0.5");
+    nodes[0].until("it obeys", |status| status["node"]["rate_scale"] == 0.5);
+    let doctor = String::from_utf8(desk.output("doctor --dir founder").stdout).unwrap();
+    assert!(doctor.contains("a member answers"), "{doctor}");
+}
+
+#[test]
 fn neither_the_key_nor_an_old_copy_of_it_founds_a_second_run() {
     let desk = Desk::new();
     let invite = desk.init("");
