@@ -115,7 +115,7 @@ pub fn members(args: Args) -> Result<()> {
     let status: Status = control.get("status")?;
     ensure!(status.node.is_some(), "only a node that is in the swarm knows its members. {}", status.summary);
     let mut view: SwarmView = control.get("swarm")?;
-    while view.unheard > 0 && began.elapsed() < MEMBERS_PATIENCE {
+    while view.unheard + view.outdated > 0 && began.elapsed() < MEMBERS_PATIENCE {
         sleep(TICK);
         view = control.get("swarm")?;
     }
@@ -125,7 +125,11 @@ pub fn members(args: Args) -> Result<()> {
         table += &format!("{}  {tokens:>7} {answers:>8} {:>5}  {}\n", member.id, member.parts, member.name);
     }
     if view.unheard > 0 {
-        table += &format!("{} more have not answered yet.", view.unheard);
+        table += &format!("{} more have not answered yet.\n", view.unheard);
+    }
+    if view.outdated > 0 {
+        table +=
+            &format!("The figures of {} are from an earlier look.", words::some(view.outdated, "member"));
     }
     args.print(&view.members, table)
 }

@@ -19,6 +19,8 @@ pub struct SwarmView {
     pub members: Vec<Member>,
     /// Members who have not been asked yet.
     pub unheard: usize,
+    /// Members whose figures are from the last time that somebody looked.
+    pub outdated: usize,
     pub tokens_per_s: f32,
     /// This node's training loss, and that of the member who has been in the run longest.
     pub own_curve: Vec<LossPoint>,
@@ -57,6 +59,7 @@ pub struct Onlooker(Mutex<Seen>);
 
 #[derive(Default)]
 struct Seen {
+    watched_since: Option<Instant>,
     watched_at: Option<Instant>,
     asked: BTreeMap<PeerId, Asked>,
     elder_curve: Option<(Instant, Vec<LossPoint>)>,
@@ -71,6 +74,21 @@ struct Asked {
 }
 
 impl Seen {
+    fn is_watched(&self, now: Instant) -> bool {
+        self.watched_at.is_some_and(|at| now - at <= WATCHED_FOR)
+    }
+
+    fn watch(&mut self, now: Instant) {
+        if !self.is_watched(now) {
+            self.watched_since = Some(now);
+        }
+        self.watched_at = Some(now);
+    }
+
+    fn outdated(&self) -> usize {
+        self.asked.values().filter(|asked| asked.answered && Some(asked.at) < self.watched_since).count()
+    }
+
     fn members(&self, node: &Node) -> BTreeSet<PeerId> {
         let owners = self.survey.iter().filter_map(|part| part.owner);
         let answering = self.asked.iter().filter(|(_, asked)| asked.answered).map(|(&peer, _)| peer);
@@ -104,7 +122,7 @@ impl Onlooker {
     }
 
     async fn watched(&self) {
-        while self.0.lock().watched_at.is_none_or(|at| at.elapsed() > WATCHED_FOR) {
+        while !self.0.lock().is_watched(Instant::now()) {
             tokio::time::sleep(TICK).await;
         }
     }
@@ -141,7 +159,7 @@ impl Onlooker {
 
     pub fn view(&self, node: Option<&Node>) -> SwarmView {
         let mut seen = self.0.lock();
-        seen.watched_at = Some(Instant::now());
+        seen.watch(Instant::now());
         let Some(node) = node else { return SwarmView::default() };
         let (me, own, spec) = (node.net().id(), node.card(), &node.run().model);
 
@@ -184,6 +202,7 @@ impl Onlooker {
         let members: Vec<_> = cards.iter().map(member).collect();
         SwarmView {
             unheard: seen.members(node).iter().filter(|peer| !seen.asked.contains_key(peer)).count(),
+            outdated: seen.outdated(),
             tokens_per_s: members.iter().map(|member| member.tokens_per_s).sum(),
             members,
             own_curve: own.curve.clone(),
@@ -191,5 +210,22 @@ impl Onlooker {
             grid: spec.grid.clone(),
             parts: seen.survey.iter().map(part).collect(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cards_are_outdated_by_a_break_in_watching_and_not_by_a_long_watch() {
+        let (mut seen, began) = (Seen::default(), Instant::now());
+        seen.watch(began);
+        seen.note(PeerId([1; 32]), Some(Card::default()));
+        seen.note(PeerId([2; 32]), None);
+        (1..100).for_each(|look| seen.watch(began + WATCHED_FOR * look));
+        assert_eq!(seen.outdated(), 0);
+        seen.watch(began + WATCHED_FOR * 101);
+        assert_eq!(seen.outdated(), 1);
     }
 }
