@@ -18,6 +18,7 @@ use crate::words;
 
 /// In a large swarm `members` prints what it has by then.
 const MEMBERS_PATIENCE: Duration = Duration::from_secs(8);
+const HANDING_OVER: &str = "Saving and handing over, which can take a minute or two...";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -67,7 +68,7 @@ pub fn status(args: Args) -> Result<()> {
 pub fn pause(args: Args) -> Result<()> {
     let control = Control::find(&args.home)?;
     let mut status: Status = control.post("pause", &())?;
-    args.say("Saving and handing over...");
+    args.say(HANDING_OVER);
     while status.paused && status.state != State::Paused {
         sleep(TICK);
         status = control.get("status")?;
@@ -87,7 +88,7 @@ pub fn resume(args: Args) -> Result<()> {
 
 pub fn leave(args: Args) -> Result<()> {
     let _: Status = Control::find(&args.home)?.post("leave", &())?;
-    args.say("Saving and handing over...");
+    args.say(HANDING_OVER);
     while args.home.is_locked() {
         sleep(TICK);
     }

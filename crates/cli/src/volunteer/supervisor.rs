@@ -100,7 +100,10 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
         never = notice_refusals(volunteer, life, &node) => never,
     };
     volunteer.state.lock().phase = Phase::HandingOver(reason);
-    hand_over(life, node, plan.config.corpus_originals.is_some()).await;
+    // Nobody would take anything from a node that is turned away, and asking takes a minute.
+    if !node.status().banned && volunteer.state.lock().refusal.is_none() {
+        hand_over(life, node, plan.config.corpus_originals.is_some()).await;
+    }
     Ok(())
 }
 
