@@ -40,6 +40,7 @@ pub fn main(args: Args) -> ExitCode {
             checks.push(Check::of("swarm", format!("in touch with {}", words::some(node.peers, "peer"))));
             checks.extend([version(None), reach(status, node), link(status, node)]);
         }
+        None if status.is_none() && !args.home.store().exists() => {}
         _ => checks.extend(from_outside(&args.home)),
     }
 

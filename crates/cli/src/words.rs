@@ -2,7 +2,7 @@
 
 /// `1234` is `1.2k`.
 pub fn count(number: f64) -> String {
-    let units = [(1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")];
+    let units = [(1e12, "T"), (1e9, "B"), (1e6, "M"), (1e3, "k")];
     match units.into_iter().find(|&(size, _)| number >= size) {
         Some((size, unit)) => format!("{:.1}{unit}", number / size),
         None => format!("{number:.0}"),

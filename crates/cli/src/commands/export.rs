@@ -14,7 +14,7 @@ use indicatif::ProgressBar;
 use crate::guest::{self, Target};
 use crate::limits::{EXPORT_BYTES_AT_ONCE, EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
 use crate::tokens::{TOKENIZER_FILE, Tokenizer};
-use crate::{files, mirror};
+use crate::{files, mirror, words};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -85,8 +85,11 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
         );
     } else {
         println!("Wrote {}: {saved} of {parts} parts from their last saves.", args.out.display());
-        if saved < parts as usize {
-            println!("The rest have their initial weights; {} of those could not be fetched.", missed.len());
+        let unsaved = parts as usize - saved - missed.len();
+        for (count, why) in [(unsaved, "not yet saved"), (missed.len(), "out of reach")] {
+            if count > 0 {
+                println!("Left at their initial weights, being {why}: {}.", words::some(count, "part"));
+            }
         }
     }
     Ok(())

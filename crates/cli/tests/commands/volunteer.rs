@@ -68,3 +68,9 @@ fn the_doctor_passes_a_sound_node_and_has_a_remedy_for_each_failure() {
     nodes.clear();
     assert_eq!(failures(), ["\"node\"", "\"swarm\""]);
 }
+
+#[test]
+fn the_doctor_does_not_blame_the_firewall_where_no_node_has_run() {
+    let report = String::from_utf8(Desk::new().output("doctor").stdout).unwrap();
+    assert!(report.contains("hivemesh join") && !report.contains("firewall"), "{report}");
+}

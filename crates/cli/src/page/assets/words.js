@@ -1,7 +1,7 @@
 // Numbers as people say them, and elements made without ever parsing a string as HTML.
 
 export function count(number) {
-  const unit = [[1e12, "T"], [1e9, "G"], [1e6, "M"], [1e3, "k"]].find(([size]) => number >= size);
+  const unit = [[1e12, "T"], [1e9, "B"], [1e6, "M"], [1e3, "k"]].find(([size]) => number >= size);
   return unit ? (number / unit[0]).toFixed(1) + unit[1] : number.toFixed(0);
 }
 
