@@ -88,7 +88,7 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
         let unsaved = parts as usize - saved - missed.len();
         for (count, why) in [(unsaved, "not yet saved"), (missed.len(), "out of reach")] {
             if count > 0 {
-                println!("Left at their initial weights, being {why}: {}.", words::some(count, "part"));
+                println!("Initial weights stand in for {} {why}.", words::some(count, "part"));
             }
         }
     }
