@@ -76,6 +76,13 @@ The first run of seed 2 was worse than the old code, on all four trainers, and m
 suggests, but didn't prove it. Trust the failed calls over the script's `learned_share`: batches in flight at a window's ends move that
 by 2% either way, and it read 1.015 for seed 3.
 
+Again at `494bc1c`, on 14 cores shared with other work. Both runs met every target, the bytes of the first 100 s included.
+
+| seed | first 100 s: tokens/s, bytes | next 60 s | calls that failed in it | 6 hosts gone | kept |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 3,999, 782 | **4,468, 726** | 0 of 67,080 | 4,319, 722 | 97% |
+| 2 | 4,190, 794 | **4,510, 724** | 0 of 67,692 | 4,373, 716 | 97% |
+
 ## Wrong guesses, and what is untested
 
 - We guessed that 4 bits would keep every gradient within 40%. The gate's was off by 53%: a layer's experts start as

@@ -39,14 +39,14 @@ and signatures stay in.
 
 `scripts/mutate` takes one safeguard out, and runs seeds from 0 until one fails. Those seeds pass with the safeguard in.
 
-| taken out | seeds to catch it | what the checker said |
-| --- | --- | --- |
-| the ticket check | 1 | one gradient was applied in both 0.1.19 and 0.1.20 |
-| the fsync of a checkpoint | 4 | an owner began from initial weights, without the saved 0.1.75 |
-| the epoch check on saves | 6 | an owner began 0.2.9 from 0.1.9, without the saved 0.1.11 |
-| the fsync of a council's log | 8 | an owner began 0.3.39 from 0.2.39, without the saved 0.2.40 |
-| the staleness limit (33 let through) | 2 | 0.1.338 applied a gradient from 0.1.304 |
-| the client's floor on versions | 1 | a client was shown 0.2.225 after 0.2.227 |
+| taken out | seeds to catch it, at first | at `494bc1c` | what the checker said there |
+| --- | --- | --- | --- |
+| the ticket check | 1 | 1 | one gradient was applied twice in 0.1.7 |
+| the fsync of a checkpoint | 4 | 4 | an owner began from initial weights, without the saved 0.1.49 |
+| the epoch check on saves | 6 | 6 | an owner began 0.2.3 from 0.1.3, without the saved 0.1.7 |
+| the fsync of a council's log | 8 | 5 | an owner began 0.2.29 from 0.1.29, without the saved 0.1.44 |
+| the staleness limit (33 let through) | 2 | 3 | 0.1.67 applied a gradient from 0.1.33 |
+| the client's floor on versions | 1 | 1 | a client was shown 0.2.191 after 0.2.192 |
 
 The bugs that nobody planted are in [bugs-from-the-simulator.md](bugs-from-the-simulator.md).
 
