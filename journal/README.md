@@ -54,4 +54,5 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Simulator](simulator.md): the real node code on virtual time.
 - [Bugs from the simulator](bugs-from-the-simulator.md): what its seeds found.
 - [Twenty volunteers](twenty-volunteers.md): a swarm outside the lab, from `init` and `join` alone.
+- [Following the guides](following-the-guides.md): what a new user met, from a fresh clone.
 - [Outside check](outside-check.md): a second judge, written without reading the implementation.
