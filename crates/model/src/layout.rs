@@ -167,6 +167,12 @@ impl ModelSpec {
         let shards_wanted = (self.experts() as usize / 40).clamp(16, 128);
         let params_each = (self.trunk_params() / shards_wanted).clamp(SHARD_PARAMS_MIN, SHARD_PARAMS_MAX);
         self.trunk_weights().into_iter().map(move |weight| {
+            let finer = match weight {
+                Weight::Head => crate::recipe::knob("HEAD_CUT", 1.0),
+                Weight::Embedding => crate::recipe::knob("EMB_CUT", 1.0),
+                _ => 1.0,
+            };
+            let params_each = params_each / finer as usize;
             let rows_that_fit = (params_each / weight.shape(self)[1]).max(1);
             (weight, 1 << rows_that_fit.ilog2())
         })

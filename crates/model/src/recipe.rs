@@ -39,7 +39,16 @@ pub fn rate(block: &Block) -> f32 {
     // The first factor makes a step change a matrix's output equally at any width. The second allows
     // for panels that, being whitened apart, all push the same way.
     let unit = ((block.columns * block.columns.div_ceil(PANEL_COLUMNS)) as f32).sqrt().recip();
-    match block.weight {
+    let trial = match block.weight {
+        Weight::Embedding => knob("EMB", 1.0),
+        Weight::Query(_) | Weight::Key(_) | Weight::Value(_) | Weight::Output(_) => knob("ATT", 1.0),
+        Weight::Gate(_) => knob("GATE", 1.0),
+        Weight::Down(_) | Weight::Up(_) => knob("PROJ", 1.0),
+        Weight::ExpertInput | Weight::ExpertOutput => knob("EXP", 1.0),
+        Weight::Head => knob("HEAD", 1.0),
+        _ => 1.0,
+    };
+    trial * match block.weight {
         Weight::Embedding => 0.05,
         Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
         Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
@@ -64,4 +73,9 @@ pub fn schedule(turnarounds: f32, progress: f32) -> f32 {
 /// Of a shard's saved average, in turnarounds: short while it learns fast, longer once it mostly jitters.
 pub fn average_memory(turnarounds: f32) -> f32 {
     (turnarounds / 8.0).clamp(1.0, 3.0)
+}
+
+/// A rival design's setting, from the environment.
+pub fn knob(name: &str, usual: f32) -> f32 {
+    std::env::var(format!("HM_{name}")).ok().and_then(|text| text.parse().ok()).unwrap_or(usual)
 }

@@ -68,7 +68,7 @@ struct Timing {
     /// The mean age of a pulled shard when a step starts with it.
     #[arg(long, default_value_t = 0.8)]
     pull_s: f64,
-    /// The time between a trainer's exchanges of a shard; 0 for every step.
+    /// The time between a trainer's exchanges of the largest shard, and less for smaller ones; 0 for every step.
     #[arg(long, default_value_t = 0.0)]
     exchange_s: f64,
     /// The share of calls that fail.

@@ -44,6 +44,7 @@ struct Trainer {
 struct Shard {
     ticket: Option<Ticket>,
     feedback: Feedback,
+    period_s: f64,
     exchange_due_s: f64,
 }
 
@@ -60,9 +61,12 @@ impl<'a> Swarm<'a> {
         let mut rng = ChaCha8Rng::seed_from_u64(spec.seed);
         let (trunk, routes) = (Trunk::initial(&spec), Routes::full(&spec));
         let owner = |part| Owner::new(Learner::initial(&spec, part), !spec.is_expert(part));
+        let largest = spec.shard_parts().map(|part| spec.shard_len(part)).max().unwrap_or(1);
         let trainer = |_| {
-            let shard =
-                |_| Shard { exchange_due_s: rng.random::<f64>() * timing.exchange_s, ..Shard::default() };
+            let shard = |part| {
+                let period_s = timing.exchange_s * spec.shard_len(part) as f64 / largest as f64;
+                Shard { period_s, exchange_due_s: rng.random::<f64>() * period_s, ..Shard::default() }
+            };
             let shards = spec.shard_parts().map(shard).collect();
             let due_s = rng.random::<f64>() * timing.round_s;
             Trainer {
@@ -213,7 +217,7 @@ impl<'a> Swarm<'a> {
             if shard.exchange_due_s <= self.now_s
                 && let (Some(ticket), Some((gradient, tokens))) = (shard.ticket.take(), shard.feedback.take())
             {
-                shard.exchange_due_s += self.timing.exchange_s;
+                shard.exchange_due_s += shard.period_s;
                 if !self.rng.random_bool(self.timing.lost) {
                     self.pushes.push((self.now_s + PUSH_S, part, ticket, gradient, tokens));
                 }
