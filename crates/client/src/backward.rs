@@ -8,22 +8,36 @@ use hivemesh_world::history::{Event, Op};
 
 use crate::limits::GIVE_UP_AFTER;
 use crate::message::{Destination, Message};
-use crate::{Arrival, CallError, Client, Gradient, Receipt, Replies, Ticket};
+use crate::{Arrival, CallError, Client, Gradient, Receipt, Replies, Ticket, Valve};
 
 impl Client {
     /// Sends each gradient to the host that issued its ticket.
     pub fn backward_packed(&self, calls: Vec<Gradient>) -> Replies<Receipt<Option<Packed>>> {
-        let (count, asked) = (calls.len(), self.world().now());
-        let addressed = calls.into_iter().map(|call| {
-            let Ticket { part, id, host, .. } = call.ticket;
-            self.world().record(Event::Ask { part, op: Op::Backward, id });
-            (self.destination(part, host), call.rows.wire_bytes(), call)
-        });
-        let send = |message| {
-            let client = self.clone();
-            async move { client.send_backward(message, asked).await }
+        self.backward_through(None, calls)
+    }
+
+    /// The same, but each host's calls are made only when `valve` lets them through.
+    pub fn backward_through(
+        &self,
+        valve: Option<&Valve>,
+        calls: Vec<Gradient>,
+    ) -> Replies<Receipt<Option<Packed>>> {
+        let count = calls.len();
+        let address = |call: Gradient| {
+            (self.destination(call.ticket.part, call.ticket.host), call.rows.wire_bytes(), call)
         };
-        Replies::spawn(self.world(), count, self.messages(addressed).into_iter().map(send))
+        self.send_all(valve, count, self.messages(calls.into_iter().map(address)), Self::ask_backward)
+    }
+
+    fn ask_backward(
+        self,
+        message: Message<Gradient>,
+    ) -> impl Future<Output = Arrival<Receipt<Option<Packed>>>> {
+        let asked = self.world().now();
+        for (_, Gradient { ticket: Ticket { part, id, .. }, .. }) in &message.calls {
+            self.world().record(Event::Ask { part: *part, op: Op::Backward, id: *id });
+        }
+        async move { self.send_backward(message, asked).await }
     }
 
     async fn send_backward(

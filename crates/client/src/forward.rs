@@ -9,42 +9,57 @@ use hivemesh_world::history::{Event, Op};
 
 use crate::limits::*;
 use crate::message::{Destination, Message};
-use crate::{Answer, Arrival, CallError, Client, Replies, Ticket};
+use crate::{Answer, Arrival, CallError, Client, Replies, Ticket, Valve};
 
 impl Client {
     /// Calls experts with their input rows, and shards with `None`.
     pub fn forward_packed(&self, calls: Vec<(PartId, Option<Packed>)>) -> Replies<Answer<Packed>> {
-        self.forward_items(calls.into_iter().map(|(part, input)| ForwardItem { part, input, held: None }))
+        self.forward_through(None, calls)
+    }
+
+    /// The same, but each host's calls are made only when `valve` lets them through.
+    pub fn forward_through(
+        &self,
+        valve: Option<&Valve>,
+        calls: Vec<(PartId, Option<Packed>)>,
+    ) -> Replies<Answer<Packed>> {
+        self.forward_items(
+            valve,
+            calls.into_iter().map(|(part, input)| ForwardItem { part, input, held: None }),
+        )
     }
 
     /// Pulls shards, naming the version that the caller has of each. An answer at 4 bits is the change
     /// since then; any other is the whole weights.
     pub fn pull(&self, shards: Vec<(PartId, Option<Version>)>) -> Replies<Answer<Packed>> {
-        self.forward_items(shards.into_iter().map(|(part, held)| ForwardItem { part, input: None, held }))
+        self.forward_items(
+            None,
+            shards.into_iter().map(|(part, held)| ForwardItem { part, input: None, held }),
+        )
     }
 
-    fn forward_items(&self, items: impl ExactSizeIterator<Item = ForwardItem>) -> Replies<Answer<Packed>> {
-        let (count, asked) = (items.len(), self.world().now());
+    fn forward_items(
+        &self,
+        valve: Option<&Valve>,
+        items: impl ExactSizeIterator<Item = ForwardItem>,
+    ) -> Replies<Answer<Packed>> {
+        let (count, now) = (items.len(), self.world().now());
         let addressed = items.map(|item| {
             let part = item.part;
-            let owner = self.0.knowledge.lock().owner(part, asked);
+            let owner = self.0.knowledge.lock().owner(part, now);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
             let pulled_bytes = || self.spec().shard_len(part) / if item.held.is_some() { 2 } else { 1 };
             (to, item.input.as_ref().map_or_else(pulled_bytes, Packed::wire_bytes), item)
         });
-        let send = |message: Message<ForwardItem>| {
-            let first = self.take_numbers(message.calls.len());
-            for (number, (_, item)) in (first..).zip(&message.calls) {
-                self.world().record(Event::Ask {
-                    part: item.part,
-                    op: Op::Forward,
-                    id: self.call_id(number),
-                });
-            }
-            let client = self.clone();
-            async move { client.send_forward(message, first, asked).await }
-        };
-        Replies::spawn(self.world(), count, self.messages(addressed).into_iter().map(send))
+        self.send_all(valve, count, self.messages(addressed), Self::ask_forward)
+    }
+
+    fn ask_forward(self, message: Message<ForwardItem>) -> impl Future<Output = Arrival<Answer<Packed>>> {
+        let (first, asked) = (self.take_numbers(message.calls.len()), self.world().now());
+        for (number, (_, item)) in (first..).zip(&message.calls) {
+            self.world().record(Event::Ask { part: item.part, op: Op::Forward, id: self.call_id(number) });
+        }
+        async move { self.send_forward(message, first, asked).await }
     }
 
     async fn send_forward(

@@ -15,6 +15,7 @@ mod replies;
 mod rows;
 mod ticket;
 mod turnstile;
+mod valve;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -31,6 +32,7 @@ pub use error::CallError;
 pub use replies::{Arrival, Replies};
 pub use ticket::{Answer, Gradient, Receipt, Ticket};
 pub use turnstile::Turnstile;
+pub use valve::Valve;
 
 use knowledge::Knowledge;
 

@@ -47,3 +47,8 @@ pub const PRESSURE_PENALTY: f32 = 3.0;
 /// Between readings of a part's record while its host doesn't answer: just over the longest round trip, so
 /// that a handshake with a live one is over first.
 pub const REREAD_EVERY: Duration = Duration::from_millis(1200);
+
+/// The share of the link at which a valve lets calls through. The rest is for the calls that the node answers.
+pub const VALVE_LINK_SHARE: f64 = 0.5;
+/// This much goes at once, so that a round of `tiny`, which is sized to take 120 ms of the link, never waits.
+pub const VALVE_BURST: Duration = Duration::from_millis(300);

@@ -8,7 +8,7 @@ use hivemesh_protocol::calls::ITEMS_MAX;
 use hivemesh_world::history::{Event, Op};
 
 use crate::limits::BATCH_BYTES;
-use crate::{CallError, Client};
+use crate::{Arrival, CallError, Client, Replies, Valve, valve};
 
 /// A message is all for experts or all for shards, since their bytes are counted apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +63,24 @@ impl Client {
         let round_trip = |message: &Message<T>| self.net().round_trip(message.to.host()?);
         messages.sort_by_cached_key(|message| std::cmp::Reverse(round_trip(message)));
         messages
+    }
+
+    /// Gives each message to `ask` when its turn comes. They hold `count` calls in all.
+    pub(crate) fn send_all<T: Send + 'static, R: Send + 'static, F>(
+        &self,
+        valve: Option<&Valve>,
+        count: usize,
+        messages: Vec<Message<T>>,
+        ask: fn(Self, Message<T>) -> F,
+    ) -> Replies<R>
+    where
+        F: Future<Output = Arrival<R>> + Send + 'static,
+    {
+        let send = |message: Message<T>| {
+            let (client, wait) = (self.clone(), valve.map(|valve| valve.book(self, message.bytes)));
+            valve::after(self.world().clone(), wait.unwrap_or_default(), move || ask(client, message))
+        };
+        Replies::spawn(self.world(), count, messages.into_iter().map(send))
     }
 
     pub(crate) fn returned(

@@ -54,3 +54,4 @@ pub use whole::Model;
 
 /// Written into checkpoints and exported folders. Raise it whenever the same weights come to mean another model.
 pub const FORMAT: u8 = 1;
+pub use recipe::knob;

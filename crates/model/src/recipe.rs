@@ -48,19 +48,20 @@ pub fn rate(block: &Block) -> f32 {
         Weight::Head => knob("HEAD", 1.0),
         _ => 1.0,
     };
-    trial * match block.weight {
-        Weight::Embedding => 0.05,
-        Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
-        Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
-        Weight::Gate(_) => 0.025 * unit,
-        Weight::Down(_) | Weight::Up(_) | Weight::ExpertInput => 0.1 * unit,
-        Weight::ExpertOutput => 0.14 * unit,
-        Weight::Head => 0.4 * unit,
-        // Fast, so that it and not the residual stream learns which tokens are common.
-        Weight::HeadBias => 0.8,
-        // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
-        Weight::Dense => 0.003,
-    }
+    trial
+        * match block.weight {
+            Weight::Embedding => 0.05,
+            Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
+            Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
+            Weight::Gate(_) => 0.025 * unit,
+            Weight::Down(_) | Weight::Up(_) | Weight::ExpertInput => 0.1 * unit,
+            Weight::ExpertOutput => 0.14 * unit,
+            Weight::Head => 0.4 * unit,
+            // Fast, so that it and not the residual stream learns which tokens are common.
+            Weight::HeadBias => 0.8,
+            // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
+            Weight::Dense => 0.003,
+        }
 }
 
 /// The factor on all rates, for a part of this age that has done `progress` of its run, from 0 to 1.

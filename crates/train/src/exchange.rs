@@ -222,6 +222,10 @@ impl Exchange {
     fn period_if_whole(&self, index: usize) -> Duration {
         let bytes = self.sizes[index] * self.parts.len();
         let link = self.client.net().downlink_bytes_per_s() as f64;
-        Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * TRUNK_LINK_SHARE_MAX))
+        Duration::from_secs_f64(
+            bytes as f64
+                / (TRUNK_BYTES_PER_S * f64::from(hivemesh_model::knob("TRUNK", 1.0)))
+                    .min(link * TRUNK_LINK_SHARE_MAX),
+        )
     }
 }

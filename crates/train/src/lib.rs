@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hivemesh_client::Client;
+use hivemesh_client::{Client, Valve};
 use hivemesh_corpus::Batches;
 use hivemesh_model::{Batch, Bits};
 use hivemesh_net::Class;
@@ -74,6 +74,7 @@ struct Shared {
     batches: Arc<dyn Batches>,
     bits: Bits,
     pace: Mutex<Pace>,
+    valve: Valve,
     cores: Mutex<f32>,
     running: AtomicBool,
     resumed: Notify,
@@ -87,6 +88,7 @@ impl Trainer {
         let bits = if client.spec().expert_width >= FOUR_BIT_WIDTH_MIN { Bits::Four } else { Bits::Eight };
         let shared = Arc::new(Shared {
             pace: Mutex::new(Pace::new(client.spec(), bits, config.step_tokens_max)),
+            valve: Valve::default(),
             cores: Mutex::new(1.0),
             running: AtomicBool::new(false),
             resumed: Notify::new(),

@@ -78,7 +78,7 @@ impl Step<'_> {
             calls.iter().flat_map(|(_, input)| input).map(|input| input.rows(width)).collect();
         client.count_visits(calls.iter().map(|(part, _)| *part).zip(rows.iter().copied()), offered);
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
-        let answers = self.gather(client.forward_packed(calls), &rows).await;
+        let answers = self.gather(client.forward_through(Some(&self.trainer.valve), calls), &rows).await;
 
         self.compute(move || {
             let read = |answer: Option<hivemesh_client::Answer<Packed>>| {
@@ -111,7 +111,7 @@ impl Step<'_> {
 
         let tickets: Vec<Ticket> = calls.iter().map(|call| call.ticket.clone()).collect();
         let rows: Vec<usize> = tickets.iter().map(|ticket| ticket.len / width).collect();
-        let receipts = self.gather(client.backward_packed(calls), &rows).await;
+        let receipts = self.gather(client.backward_through(Some(&self.trainer.valve), calls), &rows).await;
         let applied =
             rows.iter().zip(&receipts).filter_map(|(rows, receipt)| receipt.as_ref().and(Some(rows)));
         client.world().meter().count("visits", "applied", applied.sum::<usize>() as u64);
