@@ -29,7 +29,11 @@ impl Feedback {
         if self.tokens == 0 {
             return None;
         }
-        let push = Packed::pack(&self.unsent, self.unsent.len(), Bits::Four);
+        let push = Packed::pack(
+            &self.unsent,
+            self.unsent.len(),
+            if self.unsent.len() > crate::knob("PUSH2_ABOVE", 1e9) as usize { Bits::Two } else { Bits::Four },
+        );
         add_scaled(&mut self.unsent, -1.0, &push.values());
         Some((push, std::mem::take(&mut self.tokens)))
     }

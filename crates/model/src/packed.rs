@@ -7,23 +7,26 @@ use half::bf16;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAGNITUDE_MAX;
-use crate::matrix::add_scaled;
+use crate::matrix::{add_scaled, dot, root_mean_square};
 
 /// Numbers that share a step. Its two bytes add 3% at 8 bits, and 6% at 4.
 const GROUP: usize = 64;
 
 /// Precision of each number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bits {
     Four,
     Eight,
     /// Exact: 32 bits.
     Full,
+    /// Wrong by a third of the numbers' size, so only for what a later message makes good.
+    Two,
 }
 
 impl Bits {
     fn group_bytes(self, numbers: usize) -> usize {
         match self {
+            Self::Two => 2 + numbers.div_ceil(4),
             Self::Four => 2 + numbers.div_ceil(2),
             Self::Eight => 2 + numbers,
             Self::Full => 4 * numbers,
@@ -68,6 +71,11 @@ impl Packed {
                     let pairs = counts.as_chunks().0.iter().take(group.len().div_ceil(2));
                     bytes.extend(pairs.map(|[low, high]| low & 0xf | high << 4));
                 }
+                Bits::Two => {
+                    let levels = four_levels(group, &mut bytes);
+                    let fours = levels.as_chunks().0.iter().take(group.len().div_ceil(4));
+                    bytes.extend(fours.map(|[a, b, c, d]| a | b << 2 | c << 4 | d << 6));
+                }
             }
         }
         let whole_rows = values.len().is_multiple_of(width);
@@ -102,7 +110,11 @@ impl Packed {
     pub fn change_from(&self, earlier: &Self) -> Self {
         let mut change = self.values();
         add_scaled(&mut change, -1.0, &earlier.values());
-        Self::pack(&change, self.width as usize, Bits::Four)
+        Self::pack(
+            &change,
+            self.width as usize,
+            if crate::knob("CHANGE", 4.0) == 2.0 { Bits::Two } else { Bits::Four },
+        )
     }
 
     /// How many whole rows of `width` its bytes would hold.
@@ -162,6 +174,21 @@ fn quantize(group: &[f32], count_max: f32, bytes: &mut Vec<u8>) -> [u8; GROUP] {
     counts
 }
 
+/// Writes the group's step, and returns each number as one of 0 to 3, for -1.5 to 1.5 steps. The step is
+/// fitted by least squares, so the error is always smaller than the numbers, and feeding it back converges.
+fn four_levels(group: &[f32], bytes: &mut Vec<u8>) -> [u8; GROUP] {
+    let outer_from = root_mean_square(group);
+    let mut levels = [0; GROUP];
+    let mut units = [0.0; GROUP];
+    for ((level, unit), value) in levels.iter_mut().zip(&mut units).zip(group) {
+        *unit = if value.abs() > outer_from { 1.5f32 } else { 0.5 }.copysign(*value);
+        *level = (*unit + 1.5) as u8;
+    }
+    let units = &units[..group.len()];
+    bytes.extend(bf16::from_f32(dot(group, units) / dot(units, units)).to_le_bytes());
+    levels
+}
+
 fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
     let (step, counts) = (bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32(), &bytes[2..]);
     match bits {
@@ -180,6 +207,13 @@ fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
                 *pair = [f32::from((byte << 4) as i8 >> 4) * step, f32::from(byte as i8 >> 4) * step];
             }
             group.copy_from_slice(&pairs.as_flattened()[..group.len()]);
+        }
+        Bits::Two => {
+            let mut fours = [[0.0; 4]; GROUP / 4];
+            for (four, &byte) in fours.iter_mut().zip(counts) {
+                *four = [0, 2, 4, 6].map(|shift| (f32::from(byte >> shift & 3) - 1.5) * step);
+            }
+            group.copy_from_slice(&fours.as_flattened()[..group.len()]);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Every limit and period of this crate, with where it came from.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 const fn ms(milliseconds: u64) -> Duration {
@@ -126,7 +127,7 @@ pub const BOOKABLE_MIN: f64 = 0.4;
 /// Of a downlink: more than the DHT asks of a node, and less than one full-size call a second.
 pub const REQUESTS_SHARE_SLIGHT: f64 = 0.02;
 /// Shares of a full link for control, calls and bulk.
-pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 1.0];
+pub static CLASS_WEIGHTS: LazyLock<[f64; 3]> = LazyLock::new(|| [16.0, 6.0, 6.0 * *BULK / (1.0 - *BULK)]);
 /// So that a peer which delays its acknowledgements can't buy the front of the queue.
 pub const HEAD_START_MAX: Duration = s(1);
 /// What one message may send in a turn: one parity group.
@@ -137,7 +138,13 @@ pub const GRANT_PERIOD: Duration = ms(250);
 /// Smooths the link's use over about 4 s, so that one round of calls is not taken for a full link.
 pub const USAGE_NEWEST_SHARE: f64 = 0.25;
 /// Of a downlink, what long transfers get however many calls there are.
-pub const GRANT_SHARE_MIN: f64 = 0.15;
+pub static BULK: LazyLock<f64> = LazyLock::new(|| knob("BULK", 0.15));
+pub static GRANT_UP_TO: LazyLock<f64> = LazyLock::new(|| knob("GRANT_UP_TO", 1.0));
+
+/// A rival design's setting, from the environment.
+fn knob(name: &str, usual: f64) -> f64 {
+    std::env::var(format!("HM_{name}")).ok().and_then(|text| text.parse().ok()).unwrap_or(usual)
+}
 
 // Routers (journal/nat.md).
 

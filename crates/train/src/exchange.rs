@@ -77,7 +77,7 @@ impl Exchange {
         let load = move || {
             for (part, weights) in parts.into_iter().zip(fresh) {
                 let take_in = |served: Packed| match served.bits() {
-                    Bits::Four => trunk.shift_shard(part, &served),
+                    Bits::Four | Bits::Two => trunk.shift_shard(part, &served),
                     _ => trunk.load_shard(part, &served),
                 };
                 if let Some(Err(error)) = weights.map(take_in) {

@@ -71,6 +71,9 @@ struct Timing {
     /// The time between a trainer's exchanges of the largest shard, and less for smaller ones; 0 for every step.
     #[arg(long, default_value_t = 0.0)]
     exchange_s: f64,
+    /// Pulls in a row that bring only a shard's change, if it is not exchanged at every step.
+    #[arg(long, default_value_t = 0)]
+    changes: usize,
     /// The share of calls that fail.
     #[arg(long, default_value_t = 0.03)]
     lost: f64,

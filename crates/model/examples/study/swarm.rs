@@ -44,6 +44,9 @@ struct Trainer {
 struct Shard {
     ticket: Option<Ticket>,
     feedback: Feedback,
+    /// The edition last pulled, and how many there have been.
+    held: Option<Packed>,
+    pulls: usize,
     period_s: f64,
     exchange_due_s: f64,
 }
@@ -170,7 +173,13 @@ impl<'a> Swarm<'a> {
         {
             let age_s = self.timing.pull_s * self.rng.random_range(0.375..1.625);
             let (ticket, weights) = self.owners[part.0 as usize].pulled(self.now_s - age_s);
-            trainer.trunk.load_shard(part, weights).expect("training has not diverged");
+            shard.pulls += 1;
+            let wants_change = self.timing.exchange_s > 0.0 && shard.pulls % (self.timing.changes + 1) != 0;
+            match shard.held.replace(weights.clone()).filter(|_| wants_change) {
+                Some(held) => trainer.trunk.shift_shard(part, &weights.change_from(&held)),
+                None => trainer.trunk.load_shard(part, weights),
+            }
+            .expect("training has not diverged");
             shard.ticket = Some(ticket);
         }
         let length = self.timing.length.unwrap_or(self.spec.context);
