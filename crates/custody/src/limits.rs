@@ -192,6 +192,10 @@ pub const SAVE_UPLINK_SHARE_NEWBORN: f64 = 0.3;
 pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
 /// A full-size node's shards are a quarter of its bytes, so they can be saved twice as often.
 pub const SAVE_AGE_SHARE_NEWBORN_SMALL: f64 = 0.3;
+/// However slow the link, a large part's first save begins by then: it has made four steps, which are its best.
+pub const FIRST_SAVE_AFTER_MAX: Duration = seconds(10);
+/// Shards under this size are exchanged, and so learn, at nearly every step.
+pub const SMALL_CHECKPOINT_BYTES_MAX: usize = 64 << 10;
 /// Leaves slack under the 120 s that full-size parts are allowed.
 pub const UNSAVED_AGE_AIM: Duration = seconds(85);
 /// How long a save that has its three copies waits for the rest, beyond half the time they took.

@@ -4,11 +4,24 @@ use std::time::Duration;
 
 use crate::limits::*;
 
-/// Large checkpoints are saved apart, so that small ones don't wait for them.
+/// Checkpoints of each size are saved apart, so that smaller ones don't wait for larger.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Size {
     Small,
+    Medium,
     Large,
+}
+
+impl Size {
+    pub const ALL: [Self; 3] = [Self::Small, Self::Medium, Self::Large];
+
+    pub fn of(checkpoint_bytes: usize) -> Self {
+        match checkpoint_bytes {
+            bytes if bytes <= SMALL_CHECKPOINT_BYTES_MAX => Self::Small,
+            bytes if bytes <= BUNDLE_BYTES_MAX => Self::Medium,
+            _ => Self::Large,
+        }
+    }
 }
 
 /// Of the parts that this node saves together.
@@ -28,11 +41,12 @@ impl Workload {
         let age_s = age.as_secs_f64();
         let grown_s = (self.all_upload_s / SAVE_UPLINK_SHARE).max(SAVE_EVERY.as_secs_f64());
         let young_s = (self.all_upload_s / SAVE_UPLINK_SHARE_YOUNG).max(age_s * SAVE_AGE_SHARE);
-        let age_share = match self.size {
-            Size::Small => SAVE_AGE_SHARE_NEWBORN_SMALL,
-            Size::Large => SAVE_AGE_SHARE_NEWBORN,
+        let (upload_s, age_share) = match self.size {
+            Size::Small => (self.upload_s, SAVE_AGE_SHARE_NEWBORN_SMALL),
+            Size::Medium => (self.all_upload_s, SAVE_AGE_SHARE_NEWBORN),
+            Size::Large => (self.upload_s, SAVE_AGE_SHARE_NEWBORN),
         };
-        let newborn_s = (self.upload_s / SAVE_UPLINK_SHARE_NEWBORN).max(age_s * age_share);
+        let newborn_s = (upload_s / SAVE_UPLINK_SHARE_NEWBORN).max(age_s * age_share);
         // Parts that are seldom called learn little, and shouldn't cost more to save than to serve.
         let worthwhile_s = self.upload_s / (f64::from(self.load) * SAVE_LOAD_SHARE);
         let quiet_s = worthwhile_s.min(age_s * SAVE_AGE_SHARE_QUIET).min(SAVE_EVERY_QUIET.as_secs_f64());

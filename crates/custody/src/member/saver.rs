@@ -16,7 +16,7 @@ use crate::limits::*;
 #[derive(Default)]
 pub(super) struct Saving {
     /// One for each [`Size`].
-    lanes: [Lane; 2],
+    lanes: [Lane; Size::ALL.len()],
     /// For partners that have failed: how often in a row, and when last.
     pub misses: BTreeMap<PeerId, (u8, Instant)>,
 }
@@ -70,6 +70,8 @@ impl Lane {
             self.began.get_or_insert(now);
         }
         let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
+        let is_first = self.born.is_some() && self.began == self.born && workload.size == Size::Large;
+        let interval = if is_first { interval.min(FIRST_SAVE_AFTER_MAX) } else { interval };
         if leaving || self.began.is_none_or(|began| now >= began + interval) {
             self.began = Some(now);
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.wants_saving());
@@ -109,12 +111,11 @@ impl Owned {
 
 impl Member {
     pub(super) fn tend_saves(self: &Arc<Self>, post: &Post) {
-        self.tend_lane(post, Size::Small);
-        self.tend_lane(post, Size::Large);
+        Size::ALL.into_iter().for_each(|size| self.tend_lane(post, size));
     }
 
     fn size_of(&self, part: PartId) -> Size {
-        if self.config.checkpoint_bytes_of(part) > BUNDLE_BYTES_MAX { Size::Large } else { Size::Small }
+        Size::of(self.config.checkpoint_bytes_of(part))
     }
 
     fn tend_lane(self: &Arc<Self>, post: &Post, size: Size) {

@@ -82,6 +82,9 @@ impl Link {
     }
 
     pub fn report(&mut self, meter: &Meter) {
+        meter.set("uplink_bytes_per_s", self.up.rate());
+        meter.set("downlink_bytes_per_s", self.down.rate());
+        meter.set("link_used", self.used_share());
         for (name, totals) in [("bytes_sent", &mut self.sent), ("bytes_received", &mut self.received)] {
             for (purpose, bytes) in Purpose::ALL.into_iter().zip(std::mem::take(totals)) {
                 if bytes > 0 {
