@@ -194,6 +194,8 @@ pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
 pub const SAVE_AGE_SHARE_NEWBORN_SMALL: f64 = 0.3;
 /// However slow the link, a large part's first save begins by then: it has made four steps, which are its best.
 pub const FIRST_SAVE_AFTER_MAX: Duration = seconds(10);
+/// Until then a full-size expert's saves follow one another with no pause.
+pub const NEWBORN_FOR: Duration = seconds(50);
 /// Shards under this size are exchanged, and so learn, at nearly every step.
 pub const SMALL_CHECKPOINT_BYTES_MAX: usize = 64 << 10;
 /// Leaves slack under the 120 s that full-size parts are allowed.

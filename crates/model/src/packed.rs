@@ -106,8 +106,12 @@ impl Packed {
         }
     }
 
-    /// What to add to `earlier` to come close to these numbers, at 4 bits. Both are this process's own.
+    /// What to add to `earlier` to come close to these numbers, at 4 bits. It is empty if they are the same.
+    /// Both are this process's own.
     pub fn change_from(&self, earlier: &Self) -> Self {
+        if self == earlier {
+            return Self::pack(&[], 1, Bits::Two);
+        }
         let mut change = self.values();
         add_scaled(&mut change, -1.0, &earlier.values());
         Self::pack(

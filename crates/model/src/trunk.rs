@@ -51,6 +51,9 @@ impl Trunk {
 
     /// The same, for a change to the weights that it has.
     pub fn shift_shard(&mut self, part: PartId, change: &Packed) -> Result<(), UnpackError> {
+        if change.wire_bytes() == 0 {
+            return Ok(());
+        }
         self.update_shard(part, change, |old, change| old + change)
     }
 

@@ -139,6 +139,7 @@ pub const GRANT_PERIOD: Duration = ms(250);
 pub const USAGE_NEWEST_SHARE: f64 = 0.25;
 /// Of a downlink, what long transfers get however many calls there are.
 pub static BULK: LazyLock<f64> = LazyLock::new(|| knob("BULK", 0.15));
+pub static OWED: LazyLock<f64> = LazyLock::new(|| knob("OWED", 0.0));
 pub static GRANT_UP_TO: LazyLock<f64> = LazyLock::new(|| knob("GRANT_UP_TO", 1.0));
 
 /// A rival design's setting, from the environment.

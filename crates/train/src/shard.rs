@@ -54,9 +54,11 @@ impl Shard {
         self.arrived.is_none() && self.loaded.is_some()
     }
 
-    /// The version from which the next pull may be a change.
+    /// The version from which the next pull may be a change. A trunk begins with the initial weights.
     pub fn held(&self) -> Option<Version> {
-        self.loaded.filter(|_| self.arrived.is_none() && self.changes_left > 0)
+        let held =
+            self.loaded.map_or(Some(Version::default()), |loaded| (self.changes_left > 0).then_some(loaded));
+        held.filter(|_| self.arrived.is_none())
     }
 
     /// Its owner has changed if `epoch` is later than that of its weights. Their ticket is then void,

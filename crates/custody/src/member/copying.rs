@@ -6,6 +6,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 
+use super::pace::Haste;
 use super::round::Draft;
 use super::{Member, Post};
 use crate::limits::*;
@@ -18,7 +19,7 @@ type Bundle = (PeerId, Vec<usize>);
 impl Member {
     /// Sends each keeper its share in few bundles, and notes who has synced what. If so many fail or fall
     /// silent that a checkpoint would be short of three copies, spares are asked, and the rest go on.
-    pub(super) async fn spread_copies(&self, post: &Post, drafts: &mut [Draft]) {
+    pub(super) async fn spread_copies(&self, post: &Post, drafts: &mut [Draft], haste: Haste) {
         let (keepers, world) = (self.keepers(post), self.world());
         let mut bundles =
             ask(drafts, &keepers, |draft| self.layout.copies_wanted(draft.deposit.checkpoint.part));
@@ -45,7 +46,7 @@ impl Member {
                 Some(None) | None => break,
             }
             if !enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
-                (deadline, enough) = (world.now() + STRAGGLER_WAIT + world.since(began) / 2, true);
+                (deadline, enough) = (world.now() + haste.straggler_wait(world.since(began)), true);
             }
             let is_lost = |peer: &PeerId| failed.contains(peer) || self.directory.net.is_silent(*peer);
             let lost: Vec<PeerId> = keepers.iter().copied().filter(is_lost).collect();

@@ -24,6 +24,23 @@ impl Size {
     }
 }
 
+/// A newborn part is saved again almost at once, so a spare copy is not worth a long wait.
+#[derive(Clone, Copy)]
+pub(super) enum Haste {
+    Little,
+    Much,
+}
+
+impl Haste {
+    /// How long a save whose three copies `took` this long waits for the rest.
+    pub fn straggler_wait(self, took: Duration) -> Duration {
+        match self {
+            Self::Little => STRAGGLER_WAIT + took / 2,
+            Self::Much => STRAGGLER_WAIT,
+        }
+    }
+}
+
 /// Of the parts that this node saves together.
 pub(super) struct Workload {
     /// How long its uplink would take to save them all once.

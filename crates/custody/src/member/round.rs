@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
+use super::pace::Haste;
 use super::parts::Phase;
 use super::saver::Job;
 use super::{Member, Post};
@@ -24,12 +25,12 @@ pub(super) struct Draft {
 
 impl Member {
     /// Returns the parts that did not reach three peers.
-    pub(super) async fn run_round(&self, post: &Post, jobs: &[Job]) -> Vec<PartId> {
+    pub(super) async fn run_round(&self, post: &Post, jobs: &[Job], haste: Haste) -> Vec<PartId> {
         let mut drafts = Vec::new();
         for job in jobs {
             drafts.extend(self.draft(job).await);
         }
-        self.spread_copies(post, &mut drafts).await;
+        self.spread_copies(post, &mut drafts, haste).await;
         let failed: Vec<PartId> = drafts
             .extract_if(.., |draft| draft.holders.len() < COPIES_MIN)
             .map(|draft| draft.deposit.checkpoint.part)

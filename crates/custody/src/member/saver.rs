@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-use super::pace::{Size, Workload};
+use super::pace::{Haste, Size, Workload};
 use super::parts::{Owned, Phase};
 use super::post::State;
 use super::{Member, Post};
@@ -158,7 +158,10 @@ impl Member {
         });
         if !jobs.is_empty() {
             lane.under_way = true;
-            self.world().spawn(self.clone().save(post.council, size, jobs));
+            let is_newborn = lane.born.is_some_and(|born| now < born + NEWBORN_FOR);
+            let haste =
+                if is_newborn && jobs.iter().all(|job| !job.handover) { Haste::Much } else { Haste::Little };
+            self.world().spawn(self.clone().save(post.council, size, jobs, haste));
         }
     }
 
@@ -180,9 +183,9 @@ impl Member {
         }
     }
 
-    async fn save(self: Arc<Self>, council: u16, size: Size, jobs: Vec<Job>) {
+    async fn save(self: Arc<Self>, council: u16, size: Size, jobs: Vec<Job>, haste: Haste) {
         let post = &self.posts[usize::from(council)];
-        let failed = self.run_round(post, &jobs).await;
+        let failed = self.run_round(post, &jobs, haste).await;
         let mut was_due = false;
         for job in jobs.iter().filter(|job| !failed.contains(&job.part)) {
             self.with_owned(job.part, job.epoch, |owned| was_due |= std::mem::take(&mut owned.is_due));

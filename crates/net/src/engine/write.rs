@@ -136,8 +136,9 @@ impl Engine {
             Err(WriteError::Blocked) => {}
             Err(_) => self.stopped(key),
         }
-        if class != Class::Bulk {
-            self.link.up_used.count(with_parity(bytes));
+        self.link.up_used.count(with_parity(bytes));
+        if class == Class::Bulk {
+            self.link.up_used.discount(with_parity(bytes));
         }
         self.queue.served(now, class, bytes + limits::HEADER_BYTES * 2);
         Some(bytes)
