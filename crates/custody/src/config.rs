@@ -1,5 +1,8 @@
 //! What custody must know of a run.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use hivemesh_ids::{PartId, PeerId};
 
 use crate::Warrant;
@@ -12,6 +15,8 @@ pub struct CustodyConfig {
     pub vital_from: u32,
     /// The largest checkpoint of an expert, and of a shard.
     pub checkpoint_bytes: (usize, usize),
+    /// The shards whose checkpoints are smaller than that, with their sizes.
+    pub smaller_shards: Arc<BTreeMap<PartId, usize>>,
     /// The key that founds councils.
     pub organiser: PeerId,
     /// Given only in the founder's first life. It does nothing on a disk that has known a council.
@@ -27,7 +32,9 @@ impl CustodyConfig {
     }
 
     pub(crate) fn checkpoint_bytes_of(&self, part: PartId) -> usize {
-        if self.layout().is_vital(part) { self.checkpoint_bytes.1 } else { self.checkpoint_bytes.0 }
+        let (expert, shard) = self.checkpoint_bytes;
+        let usual = if self.layout().is_vital(part) { shard } else { expert };
+        self.smaller_shards.get(&part).copied().unwrap_or(usual)
     }
 }
 

@@ -192,7 +192,7 @@ pub const SAVE_UPLINK_SHARE_NEWBORN: f64 = 0.3;
 pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
 /// A full-size node's shards are a quarter of its bytes, so they can be saved twice as often.
 pub const SAVE_AGE_SHARE_NEWBORN_SMALL: f64 = 0.3;
-/// However slow the link, a large part's first save begins by then: it has made four steps, which are its best.
+/// However slow the link, a part's first save begins by then: an expert has made four steps, which are its best.
 pub const FIRST_SAVE_AFTER_MAX: Duration = seconds(10);
 /// Until then a full-size expert's saves follow one another with no pause.
 pub const NEWBORN_FOR: Duration = seconds(50);

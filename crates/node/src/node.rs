@@ -265,12 +265,13 @@ fn custody_config(
     caches_corpus: bool,
 ) -> CustodyConfig {
     let spec = &run.model;
-    let largest_shard =
-        (spec.experts()..spec.parts()).map(|shard| spec.checkpoint_bytes(PartId(shard))).max();
+    let shards: Vec<_> = spec.shard_parts().map(|shard| (shard, spec.checkpoint_bytes(shard))).collect();
+    let largest_shard = shards.iter().map(|&(_, bytes)| bytes).max().unwrap_or_default();
     CustodyConfig {
         parts: spec.parts(),
         vital_from: spec.experts(),
-        checkpoint_bytes: (spec.checkpoint_bytes(PartId(0)), largest_shard.unwrap_or_default()),
+        checkpoint_bytes: (spec.checkpoint_bytes(PartId(0)), largest_shard),
+        smaller_shards: Arc::new(shards.into_iter().filter(|&(_, bytes)| bytes < largest_shard).collect()),
         organiser: config.invite.organiser(),
         found,
         disk_bytes_max: config.allowance.saves_disk_bytes(caches_corpus),

@@ -70,7 +70,7 @@ impl Lane {
             self.began.get_or_insert(now);
         }
         let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
-        let is_first = self.born.is_some() && self.began == self.born && workload.size == Size::Large;
+        let is_first = self.born.is_some() && self.began == self.born;
         let interval = if is_first { interval.min(FIRST_SAVE_AFTER_MAX) } else { interval };
         if leaving || self.began.is_none_or(|began| now >= began + interval) {
             self.began = Some(now);

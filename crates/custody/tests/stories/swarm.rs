@@ -49,6 +49,7 @@ impl Swarm {
             parts,
             vital_from: parts - 2,
             checkpoint_bytes: (2000, 2000),
+            smaller_shards: Arc::default(),
             organiser: organiser.id(),
             found: None,
             disk_bytes_max: None,
