@@ -29,7 +29,7 @@ impl Client {
         )
     }
 
-    /// Pulls shards, naming the version that the caller has of each. An answer at 4 bits is the change
+    /// Pulls shards, naming the version that the caller has of each. An answer at 2 bits is the change
     /// since then; any other is the whole weights.
     pub fn pull(&self, shards: Vec<(PartId, Option<Version>)>) -> Replies<Answer<Packed>> {
         self.forward_items(
@@ -48,7 +48,7 @@ impl Client {
             let part = item.part;
             let owner = self.0.knowledge.lock().owner(part, now);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
-            let pulled_bytes = || self.spec().shard_len(part) / if item.held.is_some() { 2 } else { 1 };
+            let pulled_bytes = || pulled_bytes(self.spec().shard_len(part), item.held);
             (to, item.input.as_ref().map_or_else(pulled_bytes, Packed::wire_bytes), item)
         });
         self.send_all(valve, count, self.messages(addressed), Self::ask_forward)

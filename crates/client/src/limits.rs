@@ -49,6 +49,6 @@ pub const PRESSURE_PENALTY: f32 = 3.0;
 pub const REREAD_EVERY: Duration = Duration::from_millis(1200);
 
 /// The share of the link at which a valve lets calls through. The rest is for the calls that the node answers.
-pub const VALVE_LINK_SHARE: f64 = 0.5;
+pub const VALVE_LINK_SHARE: f64 = 0.75;
 /// This much goes at once, so that a round of `tiny`, which is sized to take 120 ms of the link, never waits.
 pub const VALVE_BURST: Duration = Duration::from_millis(300);

@@ -22,8 +22,10 @@ impl Valve {
     /// How long a message must wait. Its reply is as large, so the narrower direction counts.
     pub(crate) fn book(&self, client: &Client, bytes: usize) -> Duration {
         let link = client.net().uplink_bytes_per_s().min(client.net().downlink_bytes_per_s());
-        let share = f64::from(hivemesh_model::knob("VALVE", VALVE_LINK_SHARE as f32));
-        self.book_at(client.world().now(), Duration::from_secs_f64(bytes as f64 / (link as f64 * share)))
+        self.book_at(
+            client.world().now(),
+            Duration::from_secs_f64(bytes as f64 / (link as f64 * VALVE_LINK_SHARE)),
+        )
     }
 
     fn book_at(&self, now: Instant, takes: Duration) -> Duration {

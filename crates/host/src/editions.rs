@@ -53,14 +53,24 @@ mod tests {
     }
 
     #[test]
-    fn a_change_is_half_the_size_and_brings_the_old_weights_close_to_the_new() {
+    fn a_change_is_a_quarter_of_the_size_and_brings_the_old_weights_close_to_the_new() {
         let mut editions = Editions::default();
         let whole = editions.serve(version(0), None, || weights(0));
         let change = editions.serve(version(5), Some(version(0)), || weights(5));
-        assert!(change.wire_bytes() * 100 < whole.wire_bytes() * 52);
+        assert!(change.wire_bytes() * 100 < whole.wire_bytes() * 28);
 
         let [old, change, new] = [whole, change, weights(5)].map(|packed| packed.unpack_row(LEN).unwrap());
-        assert!((0..LEN).all(|index| (old[index] + change[index] - new[index]).abs() < 0.01));
+        let squares = |miss: &dyn Fn(usize) -> f32| (0..LEN).map(|index| miss(index).powi(2)).sum::<f32>();
+        let (before, after) =
+            (squares(&|at| old[at] - new[at]), squares(&|at| old[at] + change[at] - new[at]));
+        assert!(after < 0.12 * before, "{after} of {before}");
+    }
+
+    #[test]
+    fn a_caller_that_has_made_the_initial_weights_is_sent_nothing_until_they_change() {
+        let (mut editions, initial) = (Editions::default(), Some(Version::default()));
+        assert_eq!(editions.serve(version(0), initial, || weights(0)).wire_bytes(), 0);
+        assert_eq!(editions.serve(version(1), initial, || weights(1)), weights(1).change_from(&weights(0)));
     }
 
     #[test]

@@ -138,8 +138,10 @@ impl Host {
 
     fn forward_cost(&self, item: &ForwardItem) -> Cost {
         let cost = self.cost(item.part, Op::Forward, item.input.as_ref());
-        let wants_change = item.input.is_none() && item.held.is_some();
-        Cost { reply_bytes: cost.reply_bytes / if wants_change { 2 } else { 1 }, ..cost }
+        match item.input {
+            Some(_) => cost,
+            None => Cost { reply_bytes: pulled_bytes(cost.reply_bytes, item.held), ..cost },
+        }
     }
 
     fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>) -> Cost {

@@ -5,7 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::BIAS_MAX;
 use crate::optimizer::Age;
-use crate::{Bits, FORMAT, ModelSpec, Packed, UnpackError};
+use crate::{Bits, ModelSpec, Packed, UnpackError};
+
+/// Raise it with [`crate::FORMAT`], and whenever the trunk is cut into shards differently.
+const FORMAT: u8 = 2;
 
 /// The most that a checkpoint takes beside its weights.
 const HEADER_BYTES_MAX: usize = 40;

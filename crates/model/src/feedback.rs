@@ -5,7 +5,7 @@ use crate::matrix::add_scaled;
 use crate::packed::largest;
 use crate::{Bits, Packed};
 
-/// Sums a shard's gradients until they are pushed, at 4 bits. What rounding loses stays behind and
+/// Sums a shard's gradients until they are pushed. What rounding loses stays behind and
 /// goes with the next push, so the errors don't add up.
 #[derive(Clone, Debug, Default)]
 pub struct Feedback {
@@ -25,15 +25,11 @@ impl Feedback {
     }
 
     /// The push, and the tokens that it sums; `None` if nothing was added since the last.
-    pub fn take(&mut self) -> Option<(Packed, u32)> {
+    pub fn take(&mut self, bits: Bits) -> Option<(Packed, u32)> {
         if self.tokens == 0 {
             return None;
         }
-        let push = Packed::pack(
-            &self.unsent,
-            self.unsent.len(),
-            if self.unsent.len() > crate::knob("PUSH2_ABOVE", 1e9) as usize { Bits::Two } else { Bits::Four },
-        );
+        let push = Packed::pack(&self.unsent, self.unsent.len(), bits);
         add_scaled(&mut self.unsent, -1.0, &push.values());
         Some((push, std::mem::take(&mut self.tokens)))
     }

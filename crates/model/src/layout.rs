@@ -8,7 +8,7 @@ use std::ops::Range;
 use hivemesh_ids::PartId;
 use rand::Rng;
 
-use crate::limits::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN};
+use crate::limits::{SHARD_PARAMS_MAX, SHARD_PARAMS_MIN, VOCABULARY_SHARD_PARAMS_MIN, VOCABULARY_SHARDS};
 use crate::{Bits, ModelSpec, Packed};
 
 /// Names a matrix. The number is its layer.
@@ -167,13 +167,15 @@ impl ModelSpec {
         let shards_wanted = (self.experts() as usize / 40).clamp(16, 128);
         let params_each = (self.trunk_params() / shards_wanted).clamp(SHARD_PARAMS_MIN, SHARD_PARAMS_MAX);
         self.trunk_weights().into_iter().map(move |weight| {
-            let finer = match weight {
-                Weight::Head => crate::recipe::knob("HEAD_CUT", 1.0),
-                Weight::Embedding => crate::recipe::knob("EMB_CUT", 1.0),
-                _ => 1.0,
+            let [rows, columns] = weight.shape(self);
+            // Smaller shards are exchanged and saved more often, and these two matrices gain most by that.
+            let params_each = match weight {
+                Weight::Embedding | Weight::Head => {
+                    params_each.min((rows * columns / VOCABULARY_SHARDS).max(VOCABULARY_SHARD_PARAMS_MIN))
+                }
+                _ => params_each,
             };
-            let params_each = params_each / finer as usize;
-            let rows_that_fit = (params_each / weight.shape(self)[1]).max(1);
+            let rows_that_fit = (params_each / columns).max(1);
             (weight, 1 << rows_that_fit.ilog2())
         })
     }

@@ -52,6 +52,5 @@ pub use spec::{ModelSpec, SpecError};
 pub use trunk::Trunk;
 pub use whole::Model;
 
-/// Written into checkpoints and exported folders. Raise it whenever the same weights come to mean another model.
+/// Written into exported folders. Raise it whenever the same weights come to mean another model.
 pub const FORMAT: u8 = 1;
-pub use recipe::knob;

@@ -47,6 +47,11 @@ pub const SHARD_PARAMS_MAX: usize = 1 << 17;
 /// Under this, a message's headers would be a large share of a shard.
 pub const SHARD_PARAMS_MIN: usize = 1 << 10;
 
+/// The embedding and the head are each cut into at least this many shards (journal/full-links.md)...
+pub const VOCABULARY_SHARDS: usize = 8;
+/// ...unless that makes them smaller than this, which is exchanged at every step anyway.
+pub const VOCABULARY_SHARD_PARAMS_MIN: usize = 1 << 12;
+
 /// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
 pub const BEAM_PER_CHOICE: usize = 4;
 

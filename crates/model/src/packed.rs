@@ -1,6 +1,6 @@
 //! Rows of numbers as they travel and as they are saved.
 //!
-//! At 4 and 8 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step,
+//! Below 32 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step,
 //! then each number as a signed count of steps, so one token's outlier costs no other its precision.
 
 use half::bf16;
@@ -106,7 +106,7 @@ impl Packed {
         }
     }
 
-    /// What to add to `earlier` to come close to these numbers, at 4 bits. It is empty if they are the same.
+    /// What to add to `earlier` to come close to these numbers, at 2 bits. It is empty if they are the same.
     /// Both are this process's own.
     pub fn change_from(&self, earlier: &Self) -> Self {
         if self == earlier {
@@ -114,11 +114,7 @@ impl Packed {
         }
         let mut change = self.values();
         add_scaled(&mut change, -1.0, &earlier.values());
-        Self::pack(
-            &change,
-            self.width as usize,
-            if crate::knob("CHANGE", 4.0) == 2.0 { Bits::Two } else { Bits::Four },
-        )
+        Self::pack(&change, self.width as usize, Bits::Two)
     }
 
     /// How many whole rows of `width` its bytes would hold.

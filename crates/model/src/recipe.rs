@@ -39,29 +39,19 @@ pub fn rate(block: &Block) -> f32 {
     // The first factor makes a step change a matrix's output equally at any width. The second allows
     // for panels that, being whitened apart, all push the same way.
     let unit = ((block.columns * block.columns.div_ceil(PANEL_COLUMNS)) as f32).sqrt().recip();
-    let trial = match block.weight {
-        Weight::Embedding => knob("EMB", 1.0),
-        Weight::Query(_) | Weight::Key(_) | Weight::Value(_) | Weight::Output(_) => knob("ATT", 1.0),
-        Weight::Gate(_) => knob("GATE", 1.0),
-        Weight::Down(_) | Weight::Up(_) => knob("PROJ", 1.0),
-        Weight::ExpertInput | Weight::ExpertOutput => knob("EXP", 1.0),
-        Weight::Head => knob("HEAD", 1.0),
-        _ => 1.0,
-    };
-    trial
-        * match block.weight {
-            Weight::Embedding => 0.05,
-            Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
-            Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
-            Weight::Gate(_) => 0.025 * unit,
-            Weight::Down(_) | Weight::Up(_) | Weight::ExpertInput => 0.1 * unit,
-            Weight::ExpertOutput => 0.14 * unit,
-            Weight::Head => 0.4 * unit,
-            // Fast, so that it and not the residual stream learns which tokens are common.
-            Weight::HeadBias => 0.8,
-            // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
-            Weight::Dense => 0.003,
-        }
+    match block.weight {
+        Weight::Embedding => 0.05,
+        Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
+        Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
+        Weight::Gate(_) => 0.025 * unit,
+        Weight::Down(_) | Weight::Up(_) | Weight::ExpertInput => 0.1 * unit,
+        Weight::ExpertOutput => 0.14 * unit,
+        Weight::Head => 0.4 * unit,
+        // Fast, so that it and not the residual stream learns which tokens are common.
+        Weight::HeadBias => 0.8,
+        // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
+        Weight::Dense => 0.003,
+    }
 }
 
 /// The factor on all rates, for a part of this age that has done `progress` of its run, from 0 to 1.
@@ -74,9 +64,4 @@ pub fn schedule(turnarounds: f32, progress: f32) -> f32 {
 /// Of a shard's saved average, in turnarounds: short while it learns fast, longer once it mostly jitters.
 pub fn average_memory(turnarounds: f32) -> f32 {
     (turnarounds / 8.0).clamp(1.0, 3.0)
-}
-
-/// A rival design's setting, from the environment.
-pub fn knob(name: &str, usual: f32) -> f32 {
-    std::env::var(format!("HM_{name}")).ok().and_then(|text| text.parse().ok()).unwrap_or(usual)
 }

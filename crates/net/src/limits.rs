@@ -1,6 +1,5 @@
 //! Every limit and period of this crate, with where it came from.
 
-use std::sync::LazyLock;
 use std::time::Duration;
 
 const fn ms(milliseconds: u64) -> Duration {
@@ -127,7 +126,7 @@ pub const BOOKABLE_MIN: f64 = 0.4;
 /// Of a downlink: more than the DHT asks of a node, and less than one full-size call a second.
 pub const REQUESTS_SHARE_SLIGHT: f64 = 0.02;
 /// Shares of a full link for control, calls and bulk.
-pub static CLASS_WEIGHTS: LazyLock<[f64; 3]> = LazyLock::new(|| [16.0, 6.0, 6.0 * *BULK / (1.0 - *BULK)]);
+pub const CLASS_WEIGHTS: [f64; 3] = [16.0, 6.0, 2.0];
 /// So that a peer which delays its acknowledgements can't buy the front of the queue.
 pub const HEAD_START_MAX: Duration = s(1);
 /// What one message may send in a turn: one parity group.
@@ -137,15 +136,10 @@ pub const UNSCHEDULED_BYTES: [usize; 3] = [256 << 10, 256 << 10, 40 << 10];
 pub const GRANT_PERIOD: Duration = ms(250);
 /// Smooths the link's use over about 4 s, so that one round of calls is not taken for a full link.
 pub const USAGE_NEWEST_SHARE: f64 = 0.25;
-/// Of a downlink, what long transfers get however many calls there are.
-pub static BULK: LazyLock<f64> = LazyLock::new(|| knob("BULK", 0.15));
-pub static OWED: LazyLock<f64> = LazyLock::new(|| knob("OWED", 0.0));
-pub static GRANT_UP_TO: LazyLock<f64> = LazyLock::new(|| knob("GRANT_UP_TO", 1.0));
-
-/// A rival design's setting, from the environment.
-fn knob(name: &str, usual: f64) -> f64 {
-    std::env::var(format!("HM_{name}")).ok().and_then(|text| text.parse().ok()).unwrap_or(usual)
-}
+/// Of a link, what long transfers get however many calls there are.
+pub const TRANSFER_SHARE: f64 = CLASS_WEIGHTS[2] / (CLASS_WEIGHTS[1] + CLASS_WEIGHTS[2]);
+/// Calls come in bursts, so grants leave them this much more than they have just taken.
+pub const CALLS_HEADROOM: f64 = 1.25;
 
 // Routers (journal/nat.md).
 

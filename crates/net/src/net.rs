@@ -185,7 +185,7 @@ impl Net {
         self.0.shared.engine().link_rates().1 as u64
     }
 
-    /// The share of the link that calls have lately taken, in its fuller direction. Transfers get the rest.
+    /// The share of the link that has lately been taken, in its fuller direction, less what transfers would give up.
     pub fn link_used(&self) -> f64 {
         self.0.shared.engine().link_used()
     }

@@ -5,7 +5,7 @@
 
 use hivemesh_custody::Deed;
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
-use hivemesh_model::Packed;
+use hivemesh_model::{Bits, Packed};
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -41,8 +41,14 @@ pub struct ForwardItem {
     /// `None` for a shard.
     pub input: Option<Packed>,
     /// The version of a shard that the caller has. If the owner remembers it, the answer is the change
-    /// since then, at 4 bits. Whole weights always come at 8.
+    /// since then, at 2 bits, and empty if there is none. Whole weights always come at 8. Any version
+    /// of step 0 names the initial weights.
     pub held: Option<Version>,
+}
+
+/// The likely size of the answer to a pull of a shard with `len` weights.
+pub fn pulled_bytes(len: usize, held: Option<Version>) -> usize {
+    Packed::bytes_for(1, len, if held.is_some() { Bits::Two } else { Bits::Eight })
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

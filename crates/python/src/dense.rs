@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use hivemesh_client::{Gradient, Ticket};
 use hivemesh_ids::PartId;
-use hivemesh_model::Feedback;
+use hivemesh_model::{Bits, Feedback};
 use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
 
@@ -69,7 +69,7 @@ impl Dense {
         let call = |shard: &mut Shard| {
             let ticket = shard.ticket.take()?;
             shard.feedback.add(&gradient[shard.range.clone()], tokens);
-            shard.feedback.take().map(|(rows, tokens)| Gradient { ticket, rows, tokens })
+            shard.feedback.take(Bits::Four).map(|(rows, tokens)| Gradient { ticket, rows, tokens })
         };
         let calls = py.detach(|| self.shards.iter_mut().filter_map(call).collect());
         drop(self.connection.get().client.backward_packed(calls));

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use hivemesh_client::{Client, Gradient};
 use hivemesh_ids::{CallId, PartId, Version};
 use hivemesh_model::{Batch, Bits, Feedback, Packed, Pass, Trunk};
+use hivemesh_protocol::calls::pulled_bytes;
 use parking_lot::Mutex;
 use rand::Rng;
 
@@ -17,7 +18,7 @@ use crate::shard::{Complete, Shard};
 pub struct Exchange {
     client: Client,
     parts: Vec<PartId>,
-    /// Each shard's weights, which are also its bytes when it comes whole.
+    /// How many weights each shard has.
     sizes: Vec<usize>,
     books: Mutex<Books>,
     /// Held while shards are loaded, so that steps load them in the order in which they began.
@@ -31,6 +32,8 @@ struct Books {
     shards: Vec<Shard>,
     /// When the next step is expected to begin; `None` while that is too far off to say.
     next_step: Option<Instant>,
+    /// Whether the last shard to arrive still had its initial weights. The rest then needn't be sent.
+    is_untrained: bool,
 }
 
 /// Which pull of each shard a step computes with.
@@ -44,7 +47,7 @@ impl Exchange {
         let trunk = client.world().compute(move || Trunk::initial(&spec)).await;
         let shards = (0..parts.len()).map(Shard::new).collect();
         Self {
-            books: Mutex::new(Books { shards, next_step: None }),
+            books: Mutex::new(Books { shards, next_step: None, is_untrained: false }),
             trunk: Arc::new(trunk.into()),
             feedback: Mutex::new(parts.iter().map(|_| Feedback::default()).collect()),
             outbox: Outbox::start(client.clone(), parts.len()),
@@ -77,7 +80,7 @@ impl Exchange {
         let load = move || {
             for (part, weights) in parts.into_iter().zip(fresh) {
                 let take_in = |served: Packed| match served.bits() {
-                    Bits::Four | Bits::Two => trunk.shift_shard(part, &served),
+                    Bits::Two => trunk.shift_shard(part, &served),
                     _ => trunk.load_shard(part, &served),
                 };
                 if let Some(Err(error)) = weights.map(take_in) {
@@ -110,7 +113,9 @@ impl Exchange {
             }
         }
         let mut feedback = self.feedback.lock();
-        let pack = |(index, complete): (usize, Complete)| complete.pack(&mut feedback[index]);
+        let pack = |(index, complete): (usize, Complete)| {
+            complete.pack(&mut feedback[index], if self.is_small(index) { Bits::Four } else { Bits::Two })
+        };
         let mut gradients: Vec<_> = complete.into_iter().filter_map(pack).collect();
         for gradient in &mut gradients {
             self.sabotage.spoil(&mut gradient.rows, gradient.ticket.len, gradient.ticket.len);
@@ -136,10 +141,10 @@ impl Exchange {
 
     /// A shard that is pulled for every step is pulled just in time, so that it is as fresh as can be.
     fn choose_pulls(&self, now: Instant) -> Vec<(usize, Option<Version>)> {
-        let Books { shards, next_step } = &mut *self.books.lock();
-        let bytes = |index: usize, shard: &Shard| {
-            self.sizes[index] / if self.held(index, shard).is_some() { 2 } else { 1 }
-        };
+        let Books { shards, next_step, is_untrained } = &mut *self.books.lock();
+        // Small shards come whole: their bytes are few, and their arriving together shows how fast the link is.
+        let held = |index: usize, shard: &Shard| shard.held(*is_untrained).filter(|_| !self.is_small(index));
+        let bytes = |index: usize, shard: &Shard| pulled_bytes(self.sizes[index], held(index, shard));
         let pulling = shards.iter().enumerate().filter(|(_, shard)| shard.pulling);
         let mut in_flight: usize = pulling.map(|(index, shard)| bytes(index, shard)).sum();
         let is_wanted = |&index: &usize| {
@@ -164,7 +169,7 @@ impl Exchange {
             }
             go
         });
-        wanted.into_iter().map(|index| (index, self.held(index, &shards[index]))).collect()
+        wanted.into_iter().map(|index| (index, held(index, &shards[index]))).collect()
     }
 
     async fn pull(self: Arc<Self>, wanted: Vec<(usize, Option<Version>)>) {
@@ -186,8 +191,10 @@ impl Exchange {
                 };
                 // The first pulls all come together; spread the next ones over a period.
                 let spread = if shard.has_weights() { 1.0 } else { rng.random_range(0.1..1.0) };
+                let is_untrained = answer.version.step == 0;
                 shard.receive(answer, world.now(), began + self.period(index).mul_f64(spread));
                 completes |= shard.has_complete(false);
+                books.is_untrained = is_untrained;
             }
             // A trainer whose steps are far apart would otherwise hold these until its next one had ended.
             if completes {
@@ -201,11 +208,6 @@ impl Exchange {
         (0..self.sizes.len())
             .max_by_key(|&index| self.sizes[index])
             .map_or(Duration::ZERO, |index| self.period(index))
-    }
-
-    /// Small shards come whole: their bytes are few, and their arriving together shows how fast the link is.
-    fn held(&self, index: usize, shard: &Shard) -> Option<Version> {
-        shard.held().filter(|_| !self.is_small(index))
     }
 
     /// Whether it is pulled for every step.
@@ -222,10 +224,6 @@ impl Exchange {
     fn period_if_whole(&self, index: usize) -> Duration {
         let bytes = self.sizes[index] * self.parts.len();
         let link = self.client.net().downlink_bytes_per_s() as f64;
-        Duration::from_secs_f64(
-            bytes as f64
-                / (TRUNK_BYTES_PER_S * f64::from(hivemesh_model::knob("TRUNK", 1.0)))
-                    .min(link * TRUNK_LINK_SHARE_MAX),
-        )
+        Duration::from_secs_f64(bytes as f64 / TRUNK_BYTES_PER_S.min(link * TRUNK_LINK_SHARE_MAX))
     }
 }

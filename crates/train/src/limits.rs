@@ -38,23 +38,24 @@ pub const BACKLOG_MAX: Duration = Duration::from_millis(200);
 pub const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
 /// A step whose rounds lose more of their rows than this, on average, was too much for the swarm.
 pub const FAILED_SHARE_MAX: f32 = 0.2;
-/// So was one since whose predecessor calls took this much of the link: saves need the rest.
+/// So was one since whose predecessor this much of the link was in use: bursts need the rest.
 pub const LINK_USED_MAX: f64 = 0.8;
 /// As often as the reading changes.
 pub const LINK_READ_EVERY: Duration = Duration::from_secs(1);
 /// Backing off never spaces steps further apart than this, or than a third of the time that the trunk takes to go round.
 pub const BACKED_OFF_SPACING: Duration = Duration::from_secs(8);
 
-/// What pulling the trunk may take: a fifth of the slowest link, because owners serve as much as
+/// What pulling the trunk may take: a seventh of the slowest link, because owners serve as much as
 /// they pull and may have that link.
-pub const TRUNK_BYTES_PER_S: f64 = 250_000.0;
+pub const TRUNK_BYTES_PER_S: f64 = 180_000.0;
 /// Of a link that is slower still.
 pub const TRUNK_LINK_SHARE_MAX: f64 = 0.3;
-/// Each change's rounding leaves an error of a tenth of its size. Seven add up to a quarter of one.
+/// Each change's rounding leaves an error of a third of its size. Seven add up to one, which is as far
+/// as a trainer's copy is behind anyway.
 pub const CHANGES_IN_A_ROW: u8 = 7;
-/// The mean of those, at half a byte, and of the whole weights that follow them.
+/// The mean of those, at a quarter of a byte, and of the whole weights that follow them.
 pub const PULLED_BYTES_PER_WEIGHT: f64 =
-    (0.5 * CHANGES_IN_A_ROW as f64 + 1.0) / (CHANGES_IN_A_ROW + 1) as f64;
+    (0.25 * CHANGES_IN_A_ROW as f64 + 1.0) / (CHANGES_IN_A_ROW + 1) as f64;
 /// Pulls in flight: 0.4 s of the slowest link.
 pub const PULL_BYTES_MAX: usize = 512 << 10;
 /// A pull is timed to arrive this long before the step that will use it.
@@ -70,7 +71,7 @@ pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
 pub const PUSH_ATTEMPTS: u32 = 4;
 pub const PUSH_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// Large pushes in flight: 0.4 s of the slowest link, and three times the pace at which they are made.
-pub const PUSHES_MAX: usize = 7;
+pub const PUSHES_MAX: usize = 14;
 pub const EXCHANGE_TICK: Duration = Duration::from_millis(50);
 
 /// A trainer waits for this share of the experts, since its gate would learn to shun the rest...

@@ -74,10 +74,8 @@ impl Pace {
         let sequences = (wanted / self.context).max(1);
 
         let tokens = sequences * self.context;
-        let at_best = Duration::from_secs_f64(
-            2.0 * tokens as f64 * self.token_bytes
-                / (link_bytes_per_s * f64::from(hivemesh_model::knob("SHARE", LINK_SHARE as f32))),
-        );
+        let at_best =
+            Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link_bytes_per_s * LINK_SHARE));
         // However little it can do, a trainer has something to show for each of its pulls.
         let at_worst = (trunk_period / 3).max(BACKED_OFF_SPACING).max(at_best);
         let sending = at_best.div_f64(self.confidence).min(at_worst);

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, Gradient, Ticket};
 use hivemesh_ids::{CallId, Version};
-use hivemesh_model::{Feedback, Packed};
+use hivemesh_model::{Bits, Feedback, Packed};
 
 use crate::limits::CHANGES_IN_A_ROW;
 
@@ -54,10 +54,13 @@ impl Shard {
         self.arrived.is_none() && self.loaded.is_some()
     }
 
-    /// The version from which the next pull may be a change. A trunk begins with the initial weights.
-    pub fn held(&self) -> Option<Version> {
-        let held =
-            self.loaded.map_or(Some(Version::default()), |loaded| (self.changes_left > 0).then_some(loaded));
+    /// The version from which the next pull may be a change. A trunk begins with the initial weights,
+    /// which is worth saying while the run `is_untrained`.
+    pub fn held(&self, is_untrained: bool) -> Option<Version> {
+        let held = match self.loaded {
+            Some(loaded) => (self.changes_left > 0).then_some(loaded),
+            None => is_untrained.then(Version::default),
+        };
         held.filter(|_| self.arrived.is_none())
     }
 
@@ -140,12 +143,12 @@ pub struct Complete {
 
 impl Complete {
     /// `None` if no step with these weights was finished.
-    pub fn pack(self, feedback: &mut Feedback) -> Option<Gradient> {
+    pub fn pack(self, feedback: &mut Feedback, bits: Bits) -> Option<Gradient> {
         if self.tokens == 0 {
             return None;
         }
         feedback.add(&self.sum, self.tokens);
-        feedback.take().map(|(rows, tokens)| Gradient { ticket: self.ticket, rows, tokens })
+        feedback.take(bits).map(|(rows, tokens)| Gradient { ticket: self.ticket, rows, tokens })
     }
 }
 
@@ -153,7 +156,6 @@ impl Complete {
 #[allow(clippy::disallowed_methods, reason = "any instant will do")]
 mod tests {
     use hivemesh_ids::{ClientId, Fingerprint, PartId, PeerId, Version};
-    use hivemesh_model::Bits;
 
     use super::*;
 
@@ -237,9 +239,9 @@ mod tests {
         let (mut shard, now) = (Shard::default(), Instant::now());
         let mut whole = 0;
         for number in 0..3 * u64::from(CHANGES_IN_A_ROW + 1) {
-            whole += usize::from(shard.held().is_none());
+            whole += usize::from(shard.held(false).is_none());
             shard.receive(pulled(number), now, now);
-            assert_eq!(shard.held(), None, "a second change would replace one that was never loaded");
+            assert_eq!(shard.held(false), None, "a second change would replace one that was never loaded");
             shard.begin_step(now);
         }
         assert_eq!(whole, 3);

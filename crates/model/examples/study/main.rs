@@ -79,6 +79,9 @@ struct Timing {
     lost: f64,
     #[arg(long, default_value = "8", value_parser = parse_bits)]
     bits: Bits,
+    /// Of the trunk's gradients.
+    #[arg(long, default_value = "4", value_parser = parse_bits)]
+    push_bits: Bits,
     /// The time between a part's saves; 0 scores the live model.
     #[arg(long, default_value_t = 0.0)]
     save_s: f64,
@@ -88,10 +91,11 @@ struct Timing {
 
 fn parse_bits(text: &str) -> Result<Bits, &'static str> {
     match text {
+        "2" => Ok(Bits::Two),
         "4" => Ok(Bits::Four),
         "8" => Ok(Bits::Eight),
         "32" => Ok(Bits::Full),
-        _ => Err("give 4, 8 or 32"),
+        _ => Err("give 2, 4, 8 or 32"),
     }
 }
 

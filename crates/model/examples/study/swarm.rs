@@ -224,7 +224,8 @@ impl<'a> Swarm<'a> {
         for ((part, shard), gradient) in self.spec.shard_parts().zip(&mut trainer.shards).zip(pass.finish()) {
             shard.feedback.add(&gradient, self.timing.tokens as u32);
             if shard.exchange_due_s <= self.now_s
-                && let (Some(ticket), Some((gradient, tokens))) = (shard.ticket.take(), shard.feedback.take())
+                && let (Some(ticket), Some((gradient, tokens))) =
+                    (shard.ticket.take(), shard.feedback.take(self.timing.push_bits))
             {
                 shard.exchange_due_s += shard.period_s;
                 if !self.rng.random_bool(self.timing.lost) {

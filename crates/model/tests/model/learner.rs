@@ -161,12 +161,26 @@ fn a_busy_expert_asks_for_less_and_an_idle_one_for_more() {
 fn feedback_delivers_even_what_is_too_small_for_four_bits() {
     let (mut feedback, mut delivered) = (Feedback::default(), vec![0.0; 2]);
     feedback.add(&[f32::NAN, 0.0], 1);
-    assert!(feedback.take().is_none());
+    assert!(feedback.take(Bits::Four).is_none());
     for _ in 0..100 {
         feedback.add(&[1.0, 0.01], 3);
-        let (push, tokens) = feedback.take().unwrap();
+        let (push, tokens) = feedback.take(Bits::Four).unwrap();
         assert_eq!((push.bits(), tokens), (Bits::Four, 3));
         delivered = moved(&delivered, 1.0, &push.unpack_row(2).unwrap());
     }
     assert!((delivered[0] - 100.0).abs() < 0.1 && (delivered[1] - 1.0).abs() < 0.1, "{delivered:?}");
+}
+
+#[test]
+fn at_two_bits_what_is_held_back_stays_small_even_beside_outliers() {
+    let (mut feedback, mut rng, len) = (Feedback::default(), rng(9), 301);
+    let mut owed = vec![0.0; len];
+    for push in 0..500 {
+        let mut gradient = noise(&mut rng, len);
+        gradient[7] = 30.0;
+        feedback.add(&gradient, 1);
+        let (sent, _) = feedback.take(Bits::Two).unwrap();
+        owed = moved(&moved(&owed, 1.0, &gradient), -1.0, &sent.unpack_row(len).unwrap());
+        assert!(dot(&owed, &owed) < 9.0 * dot(&gradient, &gradient), "after {push} pushes");
+    }
 }

@@ -40,7 +40,7 @@ impl Engine {
                     stream.read(in_order).map(|chunks| read_body(chunks, *head_bytes, body, filled));
                 if self.granted.contains(&key) {
                     self.link.down.count_granted(with_headers(*filled - before));
-                    self.link.down_used.discount(with_headers(*filled - before));
+                    self.link.down_used.count_as_transfer(with_headers(*filled - before));
                 }
                 progress
             }

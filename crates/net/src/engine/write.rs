@@ -138,7 +138,7 @@ impl Engine {
         }
         self.link.up_used.count(with_parity(bytes));
         if class == Class::Bulk {
-            self.link.up_used.discount(with_parity(bytes));
+            self.link.up_used.count_as_transfer(with_parity(bytes));
         }
         self.queue.served(now, class, bytes + limits::HEADER_BYTES * 2);
         Some(bytes)

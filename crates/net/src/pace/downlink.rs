@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use super::calendar::Calendar;
 use super::estimate::Estimate;
 use crate::limits::{
-    BOOKABLE_CUT, BOOKABLE_GAIN, BOOKABLE_MIN, BULK, GRANT_UP_TO, RATE_USED, REQUESTS_SHARE_SLIGHT,
+    BOOKABLE_CUT, BOOKABLE_GAIN, BOOKABLE_MIN, CALLS_HEADROOM, RATE_USED, REQUESTS_SHARE_SLIGHT,
+    TRANSFER_SHARE,
 };
 
 const SLOT: Duration = Duration::from_millis(32);
@@ -117,8 +118,8 @@ impl Downlink {
         self.advance(now);
         self.second.granting = true;
         let others = self.arrived.iter().sum::<usize>().saturating_sub(self.granted.iter().sum());
-        let left = self.rate() * *GRANT_UP_TO - others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
-        left.max(self.rate() * *BULK) / senders.max(1) as f64
+        let left = self.rate() - CALLS_HEADROOM * others as f64 / (SLOT * SLOTS as u32).as_secs_f64();
+        left.max(self.rate() * TRANSFER_SHARE) / senders.max(1) as f64
     }
 
     /// Call it once a second. A full link shows as a steady rate with a standing queue.

@@ -1,35 +1,56 @@
-use crate::limits::{OWED, TICK, USAGE_NEWEST_SHARE};
+use crate::limits::{TICK, TRANSFER_SHARE, USAGE_NEWEST_SHARE};
 
-/// What has lately crossed one direction of the link, long transfers aside: they take only what is left.
+/// What has lately crossed one direction of the link.
 #[derive(Default)]
 pub struct Usage {
+    calls: Rate,
+    transfers: Rate,
+}
+
+#[derive(Default)]
+struct Rate {
     /// Since the last tick.
     bytes: usize,
     bytes_per_s: f64,
-    transfer_bytes: usize,
-    transfer_bytes_per_s: f64,
 }
 
 impl Usage {
     pub fn count(&mut self, bytes: usize) {
-        self.bytes += bytes;
+        self.calls.bytes += bytes;
     }
 
-    /// Takes back bytes that have turned out to be a long transfer's.
-    pub fn discount(&mut self, bytes: usize) {
-        self.bytes = self.bytes.saturating_sub(bytes);
-        self.transfer_bytes += bytes;
+    /// Says that bytes which were counted are a long transfer's.
+    pub fn count_as_transfer(&mut self, bytes: usize) {
+        self.calls.bytes = self.calls.bytes.saturating_sub(bytes);
+        self.transfers.bytes += bytes;
     }
 
     /// Call it once a second.
     pub fn tick(&mut self) {
-        let newest = std::mem::take(&mut self.bytes) as f64 / TICK.as_secs_f64();
-        self.bytes_per_s += USAGE_NEWEST_SHARE * (newest - self.bytes_per_s);
-        let newest = std::mem::take(&mut self.transfer_bytes) as f64 / TICK.as_secs_f64();
-        self.transfer_bytes_per_s += USAGE_NEWEST_SHARE * (newest - self.transfer_bytes_per_s);
+        for rate in [&mut self.calls, &mut self.transfers] {
+            let newest = std::mem::take(&mut rate.bytes) as f64 / TICK.as_secs_f64();
+            rate.bytes_per_s += USAGE_NEWEST_SHARE * (newest - rate.bytes_per_s);
+        }
     }
 
+    /// Transfers count only up to the share that they are sure of. The rest they would give up to calls.
     pub fn share_of(&self, rate: f64) -> f64 {
-        (self.bytes_per_s / rate + (self.transfer_bytes_per_s / rate).min(*OWED)).min(1.0)
+        (self.calls.bytes_per_s / rate + (self.transfers.bytes_per_s / rate).min(TRANSFER_SHARE)).min(1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_transfer_that_fills_the_link_counts_only_for_what_it_would_not_give_up() {
+        let mut usage = Usage::default();
+        for _ in 0..60 {
+            usage.count(1000);
+            usage.count_as_transfer(600);
+            usage.tick();
+        }
+        assert!((usage.share_of(1000.0) - (0.4 + TRANSFER_SHARE)).abs() < 0.001);
     }
 }

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::contact::Detour;
 
 /// Raised whenever nodes of the old and the new code could misunderstand each other.
-pub const PROTOCOL_VERSION: u8 = 2;
+pub const PROTOCOL_VERSION: u8 = 3;
 
 // `HANDSHAKE` and `REFUSAL` must keep their first fields in every version.
 const HANDSHAKE: u8 = 1;

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use hivemesh_client::{CallError, Turnstile};
+use hivemesh_client::{CallError, Turnstile, Valve};
 use hivemesh_ids::PartId;
+use hivemesh_model::{Bits, Packed};
 use hivemesh_protocol::CALL_DEADLINE;
 use parking_lot::Mutex;
 
@@ -95,4 +96,23 @@ fn a_host_whose_downlink_is_full_says_so_though_nothing_waits_in_its_queues() {
         let (easy, full) = (pressure_at(128).await, pressure_at(384).await);
         assert!(easy < 0.1 && full > 0.9, "{easy}, then {full}");
     });
+}
+
+#[test]
+fn a_round_too_large_for_one_deadline_gets_through_a_valve() {
+    let answered = |valve: Option<Valve>| {
+        hivemesh_testbed::run(1, |bed| async move {
+            let swarm = Swarm::start(&bed, small_spec(), 18, 1).await;
+            let caller = &swarm.members[18];
+            caller.machine.set_mbps(10.0, 10.0);
+
+            // Three seconds of the link.
+            let input = Packed::pack(&rows(6000), small_spec().expert_width, Bits::Eight);
+            let calls = (0..18).map(|expert| (PartId(expert), Some(input.clone()))).collect();
+            let round = async { caller.client.forward_through(valve.as_ref(), calls).all().await };
+            caller.run(round).await.iter().filter(|result| result.is_ok()).count()
+        })
+    };
+    let (at_once, spread) = (answered(None), answered(Some(Valve::default())));
+    assert!(at_once < 14 && spread == 18, "{at_once} at once, and {spread} through a valve");
 }

@@ -71,11 +71,28 @@ fn a_trunk_too_large_to_pull_for_every_step_is_followed_through_its_changes() {
 
         let sent = |member: &Member| member.client.world().meter().readings().counter("bytes_sent", "trunk");
         let pulls: u64 = swarm.members[..HOSTS].iter().map(sent).sum();
-        // There is a push at 4 bits for each pull.
-        let whole = 2 * sent(&swarm.members[HOSTS]);
+        // There is a push at 2 bits for each pull.
+        let whole = 4 * sent(&swarm.members[HOSTS]);
         let status = trainer.status();
         assert!(status.bits_per_token.unwrap() < 3.0, "{status:?}");
-        assert!(pulls * 4 < whole * 3, "{pulls} bytes were pulled, and whole weights would take {whole}");
+        assert!(pulls * 2 < whole, "{pulls} bytes were pulled, and whole weights would take {whole}");
+    });
+}
+
+#[test]
+fn a_large_trunk_that_nobody_has_trained_yet_is_not_sent() {
+    hivemesh_testbed::run(6, |bed| async move {
+        let spec = ModelSpec { width: 1024, heads: 8, head_width: 64, ..small_spec() };
+        let swarm = Swarm::start(&bed, spec.clone(), HOSTS, 1).await;
+        let member = &swarm.members[HOSTS];
+        let trainer = start_trainer(member);
+        while trainer.status().activity != Activity::Training {
+            bed.sleep(seconds(1) / 10).await;
+        }
+        let sent = |member: &Member| member.client.world().meter().readings().counter("bytes_sent", "trunk");
+        bed.sleep(seconds(1)).await;
+        let pulled: u64 = swarm.members[..HOSTS].iter().map(sent).sum();
+        assert!(pulled * 4 < spec.trunk_params() as u64, "{pulled} bytes for {}", spec.trunk_params());
     });
 }
 
