@@ -53,11 +53,11 @@ mod tests {
     }
 
     #[test]
-    fn a_change_is_a_quarter_of_the_size_and_brings_the_old_weights_close_to_the_new() {
+    fn a_change_is_under_a_third_of_the_size_and_brings_the_old_weights_close_to_the_new() {
         let mut editions = Editions::default();
         let whole = editions.serve(version(0), None, || weights(0));
         let change = editions.serve(version(5), Some(version(0)), || weights(5));
-        assert!(change.wire_bytes() * 100 < whole.wire_bytes() * 28);
+        assert!(change.wire_bytes() * 100 < whole.wire_bytes() * 31);
 
         let [old, change, new] = [whole, change, weights(5)].map(|packed| packed.unpack_row(LEN).unwrap());
         let squares = |miss: &dyn Fn(usize) -> f32| (0..LEN).map(|index| miss(index).powi(2)).sum::<f32>();

@@ -1,13 +1,14 @@
 //! Rows of numbers as they travel and as they are saved.
 //!
-//! Below 32 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step,
+//! At 4 and 8 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step,
 //! then each number as a signed count of steps, so one token's outlier costs no other its precision.
+//! At 2 bits a group has two sizes in place of a step.
 
 use half::bf16;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAGNITUDE_MAX;
-use crate::matrix::{add_scaled, dot, root_mean_square};
+use crate::matrix::{add_scaled, root_mean_square};
 
 /// Numbers that share a step. Its two bytes add 3% at 8 bits, and 6% at 4.
 const GROUP: usize = 64;
@@ -26,7 +27,7 @@ pub enum Bits {
 impl Bits {
     fn group_bytes(self, numbers: usize) -> usize {
         match self {
-            Self::Two => 2 + numbers.div_ceil(4),
+            Self::Two => 4 + numbers.div_ceil(4),
             Self::Four => 2 + numbers.div_ceil(2),
             Self::Eight => 2 + numbers,
             Self::Full => 4 * numbers,
@@ -72,8 +73,8 @@ impl Packed {
                     bytes.extend(pairs.map(|[low, high]| low & 0xf | high << 4));
                 }
                 Bits::Two => {
-                    let levels = four_levels(group, &mut bytes);
-                    let fours = levels.as_chunks().0.iter().take(group.len().div_ceil(4));
+                    let codes = signs_and_classes(group, &mut bytes);
+                    let fours = codes.as_chunks().0.iter().take(group.len().div_ceil(4));
                     bytes.extend(fours.map(|[a, b, c, d]| a | b << 2 | c << 4 | d << 6));
                 }
             }
@@ -174,19 +175,21 @@ fn quantize(group: &[f32], count_max: f32, bytes: &mut Vec<u8>) -> [u8; GROUP] {
     counts
 }
 
-/// Writes the group's step, and returns each number as one of 0 to 3, for -1.5 to 1.5 steps. The step is
-/// fitted by least squares, so the error is always smaller than the numbers, and feeding it back converges.
-fn four_levels(group: &[f32], bytes: &mut Vec<u8>) -> [u8; GROUP] {
-    let outer_from = root_mean_square(group);
-    let mut levels = [0; GROUP];
-    let mut units = [0.0; GROUP];
-    for ((level, unit), value) in levels.iter_mut().zip(&mut units).zip(group) {
-        *unit = if value.abs() > outer_from { 1.5f32 } else { 0.5 }.copysign(*value);
-        *level = (*unit + 1.5) as u8;
+/// Writes the mean size of the group's small numbers and of its large ones, and returns each number as
+/// its sign and its class. With a single step, one outlier would be too small and the rest too large.
+fn signs_and_classes(group: &[f32], bytes: &mut Vec<u8>) -> [u8; GROUP] {
+    let large_above = root_mean_square(group);
+    let (mut codes, mut sums, mut counts) = ([0; GROUP], [0.0; 2], [0u8; 2]);
+    for (code, value) in codes.iter_mut().zip(group) {
+        let is_large = value.abs() > large_above;
+        *code = u8::from(*value < 0.0) << 1 | u8::from(is_large);
+        sums[usize::from(is_large)] += value.abs();
+        counts[usize::from(is_large)] += 1;
     }
-    let units = &units[..group.len()];
-    bytes.extend(bf16::from_f32(dot(group, units) / dot(units, units)).to_le_bytes());
-    levels
+    for (sum, count) in sums.into_iter().zip(counts) {
+        bytes.extend(bf16::from_f32(sum / f32::from(count.max(1))).to_le_bytes());
+    }
+    codes
 }
 
 fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
@@ -209,9 +212,10 @@ fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
             group.copy_from_slice(&pairs.as_flattened()[..group.len()]);
         }
         Bits::Two => {
-            let mut fours = [[0.0; 4]; GROUP / 4];
-            for (four, &byte) in fours.iter_mut().zip(counts) {
-                *four = [0, 2, 4, 6].map(|shift| (f32::from(byte >> shift & 3) - 1.5) * step);
+            let large = bf16::from_le_bytes([counts[0], counts[1]]).to_f32();
+            let (levels, mut fours) = ([step, large, -step, -large], [[0.0; 4]; GROUP / 4]);
+            for (four, &byte) in fours.iter_mut().zip(&counts[2..]) {
+                *four = [0, 2, 4, 6].map(|shift| levels[usize::from(byte >> shift & 3)]);
             }
             group.copy_from_slice(&fours.as_flattened()[..group.len()]);
         }

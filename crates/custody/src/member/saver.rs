@@ -30,6 +30,8 @@ struct Lane {
     /// When parts were last marked as due, and how long they took to save.
     began: Option<Instant>,
     took: Duration,
+    /// How much sooner the first save began than the uplink's budget allows. The second waits that much longer.
+    borrowed: Duration,
     /// When the last round ended, if it failed.
     failed: Option<Instant>,
 }
@@ -71,9 +73,9 @@ impl Lane {
         }
         let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
         let is_first = self.born.is_some() && self.began == self.born;
-        let interval = if is_first { interval.min(FIRST_SAVE_AFTER_MAX) } else { interval };
-        if leaving || self.began.is_none_or(|began| now >= began + interval) {
-            self.began = Some(now);
+        let wait = if is_first { interval.min(FIRST_SAVE_AFTER_MAX) } else { interval + self.borrowed };
+        if leaving || self.began.is_none_or(|began| now >= began + wait) {
+            (self.began, self.borrowed) = (Some(now), interval.saturating_sub(wait));
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.wants_saving());
         }
     }
