@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::limits::{CARETAKER_HEARD_WITHIN, CARETAKER_LEASE, CARETAKING_MAX, LEADER_MISSED, LEASE};
+use crate::limits::*;
 
 #[derive(Default)]
 pub(super) struct Lease {
@@ -33,6 +33,11 @@ impl Lease {
         self.granted
     }
 
+    /// Whether this node is back in touch, with a lease that no leader has renewed since.
+    pub fn awaits_renewal(&self, in_touch_since: Option<Instant>) -> bool {
+        in_touch_since.is_some_and(|since| self.granted.is_some_and(|then| !is_since(then, since)))
+    }
+
     /// For a part that this node may have slept through starting, and that may have gone to another meanwhile.
     /// A caretaker serves it only if it was running when a leader last answered a report.
     pub fn covers(&self, began: Instant) -> bool {
@@ -42,18 +47,24 @@ impl Lease {
     pub fn until(&mut self, circumstances: &Circumstances) -> Option<Instant> {
         let &Circumstances { now, in_touch_since, polled, answered, alone } = circumstances;
         let is_within = |then: Option<Instant>, limit| then.is_some_and(|then| now < then + limit);
+        // Polls that renew nothing don't count: a leader that has gone deaf sends them until it steps down.
+        let unled = self.awaits_renewal(in_touch_since)
+            || in_touch_since.is_some() && !is_within(in_touch_since.max(polled), LEADER_MISSED);
         // With no leader to be heard of, there is most likely no successor either. Stopping would only
         // take a live part away from its callers, so its owner serves on as a caretaker.
-        let unled = in_touch_since.is_some() && !is_within(in_touch_since.max(polled), LEADER_MISSED);
+        // Coming back in touch took an answer too, and the first calls after a sleep may all go to the dead.
+        let answered = answered.max(in_touch_since);
         if unled && is_within(answered, CARETAKER_HEARD_WITHIN) && is_within(self.granted, CARETAKING_MAX) {
             self.caretaking = Some(now);
         }
-        // A report's clock is rounded down to the millisecond.
-        let is_fresh = |&then: &Instant| {
-            alone || in_touch_since.is_some_and(|since| since <= then + Duration::from_millis(1))
-        };
+        let is_fresh = |&then: &Instant| alone || in_touch_since.is_some_and(|since| is_since(then, since));
         let granted = self.granted.filter(is_fresh).map(|from| from + LEASE);
         let caretaking = self.caretaking.filter(is_fresh).map(|from| from + CARETAKER_LEASE);
         granted.max(caretaking.min(self.granted.map(|from| from + CARETAKING_MAX)))
     }
+}
+
+/// A report's clock is rounded down to the millisecond.
+fn is_since(then: Instant, since: Instant) -> bool {
+    since <= then + Duration::from_millis(1)
 }

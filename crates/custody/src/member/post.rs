@@ -102,8 +102,11 @@ impl Member {
 
     fn tend_leader(self: &Arc<Self>, post: &Post) {
         let Some(silence) = self.leaderless_for(post) else { return };
+        let in_touch_since = self.directory.net.in_touch_since();
         let state = &mut *post.state.lock();
-        if (silence >= LEADER_MISSED || state.polled.is_none()) && !state.seeking {
+        // If its clock slept too, an owner has noticed no silence, though its leader may have given it up.
+        let has_woken = !state.parts.is_empty() && state.lease.awaits_renewal(in_touch_since);
+        if (silence >= LEADER_MISSED || state.polled.is_none() || has_woken) && !state.seeking {
             state.seeking = true;
             self.world().spawn(self.clone().seek_leader(post.council));
         }

@@ -9,7 +9,7 @@ use hivemesh_ids::{PartId, Version};
 use hivemesh_links::Host;
 use hivemesh_weather::{DiskLeft, Ending, Order, Roles};
 
-use stage::{PART, ROW, race};
+use stage::{PART, ROW, race, race_with_a_newcomer};
 
 #[test]
 fn a_paused_owner_wakes_after_its_successor_has_saved() {
@@ -184,6 +184,37 @@ fn an_owner_goes_on_answering_while_its_council_has_no_majority() {
         swarm.restart(&voters[..majority]);
         swarm.recovers().await;
     });
+}
+
+#[test]
+fn a_newcomer_reaches_an_owner_that_wakes_to_the_polls_of_a_deaf_leader() {
+    for freeze_clock in [false, true] {
+        let outcome = race_with_a_newcomer(async |swarm| {
+            let (mut voters, mut others) = (swarm.voters(), swarm.nodes());
+            let majority = voters.len() / 2 + 1;
+            let leader = voters.remove(0);
+            let mut experts = (0..swarm.witness().setup().spec.experts()).map(PartId);
+            let sleeper =
+                experts.find_map(|part| swarm.owner(part).filter(|&owner| owner != leader)).unwrap();
+            voters.retain(|&voter| voter != sleeper);
+            others.retain(|&other| other != leader);
+            swarm.obey(Order::Pause { host: sleeper, freeze_clock });
+            swarm.wait(3).await;
+
+            // The leader polls on for a while, but can't renew a lease, and nobody can succeed it.
+            swarm.kill(&voters[..majority - 1], DiskLeft::Own);
+            let others: Vec<_> = others.into_iter().map(|host| swarm.machine(host)).collect();
+            swarm.bed().block(&others, &[swarm.machine(leader)]);
+            swarm.wait(1).await;
+            swarm.obey(Order::Resume(sleeper));
+
+            // A moment later, so that the sleep excuses nothing.
+            swarm.bed().sleep(std::time::Duration::from_millis(10)).await;
+            swarm.join(voters[majority - 1]);
+            swarm.wait(15).await;
+        });
+        assert_ne!(outcome.report.verdict.promises.join.checked, 0);
+    }
 }
 
 #[test]

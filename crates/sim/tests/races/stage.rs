@@ -7,7 +7,9 @@ use hivemesh_client::{Answer, Client};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_links::{Host, Nat};
 use hivemesh_sim::{Outcome, Swarm, small_text};
-use hivemesh_weather::{Condition, Director, DiskLeft, Ending, Order, Overrides, Plan, Scenario, Start};
+use hivemesh_weather::{
+    Condition, Director, DiskLeft, Ending, Order, Overrides, Plan, Role, Scenario, Start,
+};
 use hivemesh_witness::Fault;
 use hivemesh_world::Disk;
 
@@ -35,7 +37,19 @@ impl Deref for Stage {
 
 /// Plays `story` on a swarm that has trained and saved for a while. Afterwards every promise must have held.
 pub fn race(story: impl AsyncFn(&Stage)) -> Outcome {
-    let scenario = Scenario::parse(SCENARIO, &Overrides::default()).unwrap();
+    race_with(Overrides::default(), story)
+}
+
+/// With a machine to spare for [`Stage::join`].
+pub fn race_with_a_newcomer(story: impl AsyncFn(&Stage)) -> Outcome {
+    race_with(
+        Overrides { sets: vec!["traffic.join_probe_every_s=1800".into()], ..Overrides::default() },
+        story,
+    )
+}
+
+fn race_with(overrides: Overrides, story: impl AsyncFn(&Stage)) -> Outcome {
+    let scenario = Scenario::parse(SCENARIO, &overrides).unwrap();
     let outcome = hivemesh_testbed::run(1, async |bed| {
         let plan = Plan::new(&scenario);
         let stage = Stage(Swarm::new(&bed, &plan, small_text().train));
@@ -111,6 +125,14 @@ impl Stage {
             let condition = Condition::healthy(self.plan().member(host).access);
             self.obey(Order::Start(host, Start { life: 1, condition, invited_by }));
         }
+    }
+
+    /// Starts a newcomer with one address. The witness times its calls to every expert.
+    pub fn join(&self, bootstrap: Host) {
+        let probe = self.plan().members.iter().find(|member| member.role == Role::JoinProbe).unwrap();
+        let invited_by = vec![(bootstrap, self.machine(bootstrap).address())];
+        let start = Start { life: 0, condition: Condition::healthy(probe.access), invited_by };
+        self.obey(Order::Start(probe.host, start));
     }
 
     /// As if someone had deleted them, and left the councils' logs alone.
