@@ -108,6 +108,8 @@ pub const MEMBER_UNPOLLED: Duration = seconds(20);
 pub const LEADER_MISSED: Duration = seconds(5);
 /// Outlasts an election that takes three attempts. It needn't end before a failover: see `docs/custody.md`.
 pub const LEASE: Duration = seconds(30);
+/// An owner that wakes refuses calls for this long while it asks for a new lease: two round trips, and one to spare.
+pub const RENEWAL_AWAITED: Duration = seconds(3);
 /// An owner that hears its peers but no leader serves on for this long, which is how long a holder is waited for.
 pub const CARETAKING_MAX: Duration = seconds(600);
 /// A caretaker must itself be heard. It asks a peer who leads at least three times in this long.

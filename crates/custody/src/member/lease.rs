@@ -47,9 +47,12 @@ impl Lease {
     pub fn until(&mut self, circumstances: &Circumstances) -> Option<Instant> {
         let &Circumstances { now, in_touch_since, polled, answered, alone } = circumstances;
         let is_within = |then: Option<Instant>, limit| then.is_some_and(|then| now < then + limit);
-        // Polls that renew nothing don't count: a leader that has gone deaf sends them until it steps down.
-        let unled = self.awaits_renewal(in_touch_since)
-            || in_touch_since.is_some() && !is_within(in_touch_since.max(polled), LEADER_MISSED);
+        let unled = if self.awaits_renewal(in_touch_since) {
+            // Polls that renew nothing don't count: a leader that has gone deaf sends them until it steps down.
+            !is_within(in_touch_since, RENEWAL_AWAITED)
+        } else {
+            in_touch_since.is_some() && !is_within(in_touch_since.max(polled), LEADER_MISSED)
+        };
         // With no leader to be heard of, there is most likely no successor either. Stopping would only
         // take a live part away from its callers, so its owner serves on as a caretaker.
         // Coming back in touch took an answer too, and the first calls after a sleep may all go to the dead.

@@ -11,3 +11,4 @@ mod recovery;
 mod referee;
 mod swarm;
 mod tenant;
+mod waking;
