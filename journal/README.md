@@ -22,6 +22,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Councils](councils.md): how many Raft groups, on what library, and who talks to whom.
 - [Keeping a majority](keeping-a-majority.md): replacing voters faster than they die.
 - [Rejoining](rejoining.md): voters that come back with old or empty disks.
+- [Waking](waking.md): how soon an owner that has slept may serve, and a race that only a clock can narrow.
 - [Saves](saves.md): how often parts are saved, and where.
 - [Checkpoint format](checkpoint-format.md): why a version names 8-bit weights.
 - [Placement](placement.md): spreading parts evenly, and then leaving them be.

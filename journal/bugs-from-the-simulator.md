@@ -127,7 +127,7 @@ newcomer gets members' addresses, dead as they are, and must get in when they re
 
 *Seed 14601.* This broke the first promise's wording, as 4569 had, and needed no sleep. A node was given a shard and then cut off. It finished fetching it 8 s later, a quarter of a second after its successor had saved, and served it
 under a lease that was still good. Nothing saved was lost. An heir now takes up a part only if its leader has spoken within 7.5 s, the silence after which the part would be given away. That rests on a clock, so it narrows the
-gap and doesn't close it; what keeps the saves safe is still that such an owner can't save.
+gap and doesn't close it; what keeps the saves safe is still that such an owner can't save. [Waking](waking.md#an-heir-that-begins-after-its-successor-has-saved) says why it stays so.
 
 ## A flipped bit made a node think that strangers could reach it
 
@@ -157,7 +157,8 @@ It now also knocks on those who have called.
 
 No seed that we know of fails. These could make one:
 
-- An owner that wakes to a council with no leader refuses calls for 6 s or more. In seed 16188 it was 12 s, and the join took 9.8 ([late joins](late-joins.md#what-is-left)).
+- An heir that is cut off may still begin after its successor has saved, if its timer misleads it ([waking](waking.md#an-heir-that-begins-after-its-successor-has-saved)).
+- An owner that wakes from a long sleep among many dead nodes has taken 8.6 s to be found and to answer ([waking](waking.md#an-owner-that-wakes-to-no-leader)).
 - A node that has once passed the test of reachability tests again only when its address or its port mapping changes.
 
 ## The tally

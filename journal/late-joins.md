@@ -86,8 +86,7 @@ calls timed out and were repeated. The simulator doesn't show it for that seed w
 
 ## What is left
 
-- An owner that wakes to a council with no leader refuses calls for 6 s before it becomes a caretaker, and longer if a deposed leader polls it. That gave the 9.4 s and the 9.8 s; in the second, the owner refused
-  for 12 s. It can still give a miss if the owner wakes a moment before the join begins.
+- The 9.4 s and the 9.8 s came from owners that woke to a council with no leader, and refused calls for up to 12 s. That has [since been mended](waking.md).
 - A call that runs out of time drops a reply that is on its way, which costs the next call up to a round trip.
 - The one partial lookup was a listing of 1 writer in 16, given as complete. We suspect a node that knew too few of the key's neighbours and took itself for a keeper, but
   haven't confirmed it. A client reads again.

@@ -1,0 +1,58 @@
+# Owners that wake, and heirs that begin late
+
+Two weaknesses had one root: a node that is out of its council's hearing can't tell whether it has a successor.
+
+## An owner that wakes to no leader
+
+**The problem.** A waking owner drops its lease. It became a caretaker only once it had been in touch for 5 s without a poll, and any poll began those 5 s again. No seed had
+failed by that, but one join had taken 9.8 s, so we wrote the story. An owner sleeps for 4 s. Four voters die and the leader goes deaf, so that it polls until it steps down and renews
+nothing. A newcomer starts 10 ms after the owner wakes. Over 12 seeds, with the sleeper's clock running and stopped, 21 of those 24 joins missed.
+
+We had also blamed the plain wait, but with a leader that was simply dead none of 72 joins missed. It took the polls.
+
+**The options.** In all the new ones, a poll that doesn't renew the lease no longer counts. Times are from waking to the first answer that a client gets, p50 and slowest, over those 24 stories on home links.
+The last column is the price: 48 of custody's stories in which the sleeper *had* been replaced, and whether it served again before it heard so.
+
+| | deaf leader | joins missed | live leader | a deposed sleeper served |
+| --- | --- | --- | --- | --- |
+| before | 11.6, 12.8 s | 21 | 3.0 to 3.5, 6.2 s | in 9, for up to 1.7 s |
+| wait 5 s | 6.0, 7.2 s | 0 | 3.0 to 3.5, 6.2 s | in 12, for up to 1.7 s |
+| serve at once | 0.9, 2.4 s | 0 | 0.9, 2.4 s | in 44, for up to 6.9 s |
+| serve at once, and ask the leader at once (817eb83) | 0.9, 2.4 s | 0 | 0.9, 2.4 s | in 44, for up to 2.4 s |
+| **ask at once, and wait 3 s** | 3.9, 5.3 s | 0 | 3.0, 5.3 s | in none |
+
+Serving at once is the fastest, and breaks no promise as they are read. But it makes a rule of what had been an exception: nearly every deposed sleeper would show old weights to any client that hadn't met its successor, and take gradients
+only to lose them. The 3 s are two round trips, which a leader needs to take a member back and brief it, and one to spare. They leave a join over 4 s in hand.
+
+The last column showed something that we hadn't looked for. A sleeper whose clock had stood still saw no silence, so it didn't look for its leader, who had long stopped polling it. It became a caretaker
+at the very moment when it first asked. It now asks as soon as it is in touch.
+
+After a sleep of 40 s, one owner still refused for 7 s. A caretaker must have had a call answered, and its first calls had all gone to dead voters. The answer that brought it back in touch now counts.
+
+**What is left.** After 40 s asleep, with 5 of 12 nodes dead, the first answer took 4.6 s at the median and 8.6 s at worst, and no join missed. In the two slowest the client found no record of the part, which had expired;
+that took just as long when the owner served at once. An owner whose clock shows a sleep of over 10 minutes is no caretaker at all.
+
+## An heir that begins after its successor has saved
+
+In seed 14601 an heir was cut off, and wrote its `own` line a quarter of a second after its successor's `saved`. An heir now begins only within 7.5 s of its leader's last word. Can that be done without a clock? **Not while keeping the fifth promise.**
+
+Take an heir that has its checkpoint and hears nothing more from the council. Either the council has lost its majority and there is no successor, or the heir is cut off and its successor has saved. It sees the same in both.
+
+| the heir | what goes wrong |
+| --- | --- |
+| asks the council, then begins and serves | Any time may pass between the answer and the beginning. This is what we have; only a clock bounds that time. |
+| begins, then asks through the log, and serves only on a yes | This does close it: the successor's epoch is granted after the yes, and so saves after the beginning. But if the council dies in between, a running owner refuses calls for as long as that lasts. Seeds 55 and 11370 failed just so. Every failover and handover would also wait for one more commit. |
+| the same, but writes `own` only after the yes, dated before the question; or writes `deposed` if no yes comes | The history would pass, and a client would be no better off. The first misdates a line, and the second lets a node excuse itself. |
+| is waited for, until it says that it has given the part up | It may be dead, and then the part never fails over. |
+
+We built none of the last three. Even the second only orders two lines of a history: the yes may be slow to arrive, so the heir's first *answer* can still come after its successor's save.
+
+**What a client can see.** Exactly what it sees of an owner that began a second *before* that save and was then cut off, which the promises allow:
+
+- A client that has been shown the successor's epoch is never shown the heir's. It gets `outdated`, or calls the successor.
+- One that hasn't may be answered from the save that the heir was given, under the heir's lower epoch. That version names those weights and no others.
+- A gradient that the heir accepts is applied at most once, and lost, like any unsaved update.
+- Nothing of the heir's is ever saved or exported, since the ledger refuses its epoch, and it can displace no copy that another peer sent.
+
+That lasts until a leader reaches the heir, or its lease ends: 30 s, or 10 minutes if it is cut off together with others. So the race gives no wrong answer, but it would break the checker's reading of the first promise, which we have left as strict as it was.
+For that, a whole failover and a save must fit between the leader's giving the heir up and the heir's beginning. That takes a brief that arrived seconds late, a clock that is far too slow, or a stall while the checkpoint is being loaded.
