@@ -18,14 +18,14 @@ The last column is the price: 48 of custody's stories in which the sleeper *had*
 | before | 11.6, 12.8 s | 21 | 3.0 to 3.5, 6.2 s | in 9, for up to 1.7 s |
 | wait 5 s | 6.0, 7.2 s | 0 | 3.0 to 3.5, 6.2 s | in 12, for up to 1.7 s |
 | serve at once | 0.9, 2.4 s | 0 | 0.9, 2.4 s | in 44, for up to 6.9 s |
-| serve at once, and ask the leader at once (817eb83) | 0.9, 2.4 s | 0 | 0.9, 2.4 s | in 44, for up to 2.4 s |
+| serve at once, and ask the leader at once (a364059) | 0.9, 2.4 s | 0 | 0.9, 2.4 s | in 44, for up to 2.4 s |
 | **ask at once, and wait 3 s** | 3.9, 5.3 s | 0 | 3.0, 5.3 s | in none |
 
 Serving at once is the fastest, and breaks no promise as they are read. But it makes a rule of what had been an exception: nearly every deposed sleeper would show old weights to any client that hadn't met its successor, and take gradients
 only to lose them. The 3 s are two round trips, which a leader needs to take a member back and brief it, and one to spare. They leave a join over 4 s in hand.
 
 The last column showed something that we hadn't looked for. A sleeper whose clock had stood still saw no silence, so it didn't look for its leader, who had long stopped polling it. It became a caretaker
-at the very moment when it first asked. It now asks as soon as it is in touch.
+at about the moment when it first asked. It now asks as soon as it is in touch.
 
 After a sleep of 40 s, one owner still refused for 7 s. A caretaker must have had a call answered, and its first calls had all gone to dead voters. The answer that brought it back in touch now counts.
 
