@@ -124,7 +124,6 @@ impl Engine {
 
         let guarded = self.deserves_parity(outgoing, connection, time_left);
         let (ours, made) = (exchange.call.is_some(), outgoing.made);
-        let is_long = outgoing.body_bytes - outgoing.body.len() >= limits::TURN_BYTES && class == Class::Call;
         let (bytes, outcome) = self.write(key, guarded)?;
 
         self.mark_dirty(key.0);
@@ -133,10 +132,6 @@ impl Engine {
             Ok(true) => drop(self.retire(key)),
             // Transfers take turns; a call is finished before the next begins.
             Ok(false) if class == Class::Bulk => self.enqueue(key, Place::InLine(now)),
-            Ok(false) if is_long => {
-                let rate: f64 = std::env::var("HM_CALL_RATE").ok().and_then(|text| text.parse().ok()).unwrap_or(1e12);
-                self.enqueue(key, Place::Ahead(now + Duration::from_secs_f64(bytes as f64 / rate)))
-            }
             Ok(false) => self.enqueue(key, Place::Ahead(made)),
             Err(WriteError::Blocked) => {}
             Err(_) => self.stopped(key),
