@@ -9,6 +9,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against the top 3% and against local steps.
 - [Pulling the trunk](pulling-the-trunk.md): when a trainer pulls and pushes small shards, and large ones.
 - [Slow links](slow-links.md): a full downlink that nobody could see, and a trunk that goes round twice as fast.
+- [Full links](full-links.md): which of the trunk's bytes teach anything, two bits a weight, and saves that come sooner.
 - [Rounds](rounds.md): what it costs for several layers to call their experts together.
 - [Wire precision](wire-precision.md): 4 bits a number against 8.
 - [Step size](step-size.md): how a trainer sizes and spaces its steps without being told its link.

@@ -85,7 +85,7 @@ against 2.61. Over a third of the forward calls to experts failed in both. That 
 ## On other seeds
 
 Alternating with the old code on an idle machine (seeds 411 to 413, 420 s) showed that we had underrated the price. The worst gaps fell from 70, 80 and 160 s to 49, 48 and 64, and the unsaved age p99 from 88, 123 and 124 s to 82, 87 and 89. But **every seed lost 15 to 18% of
-its tokens and 0.08 to 0.13 bits,** and two fell under half of the link limit, where the old code had one. We kept the new code because full links had broken a promise. We haven't separated what the doubled pushes cost from what backing off does.
+its tokens and 0.08 to 0.13 bits,** and two fell under half of the link limit, where the old code had one. We kept the new code because full links had broken a promise. We haven't separated what the doubled pushes cost from what backing off does. [Full links](full-links.md) is the sequel.
 
 ## Tried and dropped
 
