@@ -73,7 +73,7 @@ failed calls. A slow downlink is full of *everything*, and spreading one part of
 
 ## Tried and dropped
 
-**Sending long calls at a fixed 500 KB/s,** so that a fast sender can't overflow a slow receiver's router by itself (`SMOOTH`). Calls succeeded no more often (93.2% against 92.9%), and tokens fell by 7%.
+**Sending long calls at a fixed 500 KB/s,** so that a fast sender can't overflow a slow receiver's router by itself (`667f26c`). Calls succeeded no more often (93.2% against 92.9%), and tokens fell by 7%.
 
 ## What is left
 
