@@ -54,8 +54,9 @@ impl Client {
 
     /// Waits until the likeliest claim is `wanted`. Any keeper's first answer may bring it, for any key.
     async fn claim_in_cache(&self, part: PartId, wanted: impl Fn(&Claim) -> bool) -> Claim {
+        let Some((key, _)) = directory::leaf(self.spec(), part) else { return std::future::pending().await };
         loop {
-            let news = self.0.dht.news();
+            let news = self.0.dht.news(key);
             let (likeliest, _) = self.choose(part, &self.remembered(part));
             if let Some(claim) = likeliest.filter(|claim| self.speaks(claim) && wanted(claim)) {
                 return claim;

@@ -14,6 +14,7 @@ mod hostile_tests;
 mod key;
 mod limits;
 mod lookup;
+mod news;
 mod publish;
 mod read;
 mod recall;
@@ -160,9 +161,10 @@ impl Dht {
         records
     }
 
-    /// Ends when any read, from now on, may have added to the cache. That is often well before it returns.
-    pub fn news(&self) -> impl Future<Output = ()> {
-        self.shared.listing_read.notified()
+    /// Ends when a listing of `key` next comes in, or a read of any key brings a record for it. That is often
+    /// well before the read returns.
+    pub fn news(&self, key: Key) -> impl Future<Output = ()> {
+        self.shared.state().news.of(key)
     }
 
     /// Asks a member's neighbours for its newest contact. Returns whether `net` now has one.

@@ -156,6 +156,7 @@ impl Shared {
         leases.sort_unstable();
         self.take_page(page, &leases, asked).await;
         self.renew_or_fetch(peer, &leases, asked).await?;
+        self.state().news.tell([key]);
         Some(Visit { referrals, conclusive: complete && plausible })
     }
 
@@ -164,11 +165,10 @@ impl Shared {
         let mut wanted: Vec<_> = leases.iter().filter(|(_, expires)| *expires > asked).copied().collect();
         loop {
             {
-                let mut state = self.state();
+                let (mut state, now) = (self.state(), self.world.now());
                 state.trusts(asked).then_some(())?;
-                wanted.retain(|(tag, expires)| !state.store.renew(*tag, *expires));
+                wanted.retain(|(tag, expires)| !state.renew(*tag, *expires, now));
             }
-            self.listing_read.notify_waiters();
             if wanted.is_empty() {
                 return Some(());
             }
@@ -206,6 +206,7 @@ impl Shared {
             if !self.net.is_banned(announcement.writer) && self.net.learn(contact) {
                 let mut state = self.state();
                 if state.trusts(asked) {
+                    state.news.tell(announcement.keys());
                     state.store.offer(announcement, expires);
                 }
             }

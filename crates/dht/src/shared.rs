@@ -11,9 +11,11 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::Rng as _;
 use tokio::sync::Notify;
 
+use crate::announcement::{Announcement, Tag};
 use crate::doors::Doors;
 use crate::limits::{CALL_LIMIT, PATIENCE_SLACK, ROUND_TRIP_UNKNOWN, SHORTLIST, WATCHERS_MAX};
 use crate::lookup::{Lookup, Step};
+use crate::news::News;
 use crate::publish::Offer;
 use crate::store::Store;
 use crate::table::Table;
@@ -27,7 +29,6 @@ pub(crate) struct Shared {
     pub world: World,
     pub offer_changed: Notify,
     pub peer_met: Notify,
-    pub listing_read: Notify,
     config: DhtConfig,
     started: Instant,
     /// Where this life's clock starts for others, so that a time from another life is never believed.
@@ -39,6 +40,7 @@ pub(crate) struct State {
     pub table: Table,
     pub store: Store,
     pub watchlist: Watchlist,
+    pub news: News,
     pub vigil: Vigil,
     pub offer: Offer,
     pub doors: Doors,
@@ -63,6 +65,12 @@ impl State {
         self.watchers.truncate(WATCHERS_MAX);
     }
 
+    /// Whether the announcement is here. One that had run out is news again.
+    pub fn renew(&mut self, tag: Tag, expires: Instant, now: Instant) -> bool {
+        self.news.tell(self.store.expired(tag, now).into_iter().flat_map(Announcement::keys));
+        self.store.renew(tag, expires)
+    }
+
     pub fn trusts(&self, news_from: Instant) -> bool {
         self.in_touch_since.is_some_and(|since| since <= news_from)
     }
@@ -82,6 +90,7 @@ impl Shared {
             table: Table::new(net.id()),
             store: Store::new(net.id()),
             watchlist: Watchlist::default(),
+            news: News::default(),
             vigil: Vigil::new(world.now()),
             offer: Offer::default(),
             doors: Doors::default(),
@@ -91,8 +100,8 @@ impl Shared {
             keeper_since: None,
         };
         let (started, clock_start_ms) = (world.now(), world.rng().random_range(0..1 << 41));
-        let (state, [offer_changed, peer_met, listing_read]) = (Mutex::new(state), Default::default());
-        Self { net, world, offer_changed, peer_met, listing_read, config, started, clock_start_ms, state }
+        let (state, [offer_changed, peer_met]) = (Mutex::new(state), Default::default());
+        Self { net, world, offer_changed, peer_met, config, started, clock_start_ms, state }
     }
 
     /// The only way to the records, so that none is ever seen that was leased before a sleep.

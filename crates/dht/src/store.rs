@@ -91,6 +91,10 @@ impl Store {
         self.held.get(&tag).map(|held| &held.announcement)
     }
 
+    pub fn expired(&self, tag: Tag, now: Instant) -> Option<&Announcement> {
+        self.held.get(&tag).filter(|held| self.if_live(held, now).is_none()).map(|held| &held.announcement)
+    }
+
     /// The unexpired announcements with a record under `key`, in order of tag, and when each expires.
     pub fn listed(&self, key: Key, now: Instant) -> impl Iterator<Item = (&Announcement, Instant)> {
         let tags = self.by_key.get(&key).into_iter().flatten();

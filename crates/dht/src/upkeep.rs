@@ -63,6 +63,7 @@ impl Upkeep<'_> {
         if is_due(&mut self.tidy_at, now, GREET_EVERY) {
             state.store.sweep(now);
             state.vigil.sweep(now);
+            state.news.sweep();
             state.table.prune(state.watchlist.keys().chain(state.offer.records().into_keys()), now);
         }
     }

@@ -1,0 +1,30 @@
+//! Who is waiting for news of which key.
+//!
+//! A client may have thousands of calls waiting and get a hundred listings a second. If each listing woke
+//! every call, their looking would leave it no time to read its socket (journal/the-roll-call.md).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tokio::sync::Notify;
+
+use crate::Key;
+
+#[derive(Default)]
+pub(crate) struct News(BTreeMap<Key, Arc<Notify>>);
+
+impl News {
+    /// Ends when `key` is next told of, even if that is before it is first polled.
+    pub fn of(&mut self, key: Key) -> impl Future<Output = ()> + use<> {
+        self.0.entry(key).or_default().clone().notified_owned()
+    }
+
+    pub fn tell(&mut self, keys: impl IntoIterator<Item = Key>) {
+        keys.into_iter().filter_map(|key| self.0.remove(&key)).for_each(|waiting| waiting.notify_waiters());
+    }
+
+    /// Forgets the keys that nobody waits for any longer.
+    pub fn sweep(&mut self) {
+        self.0.retain(|_, waiting| Arc::strong_count(waiting) > 1);
+    }
+}
