@@ -141,6 +141,11 @@ impl Machine {
         self.process().map_or(0, |process| process.tasks())
     }
 
+    /// How often the life's tasks have been polled. A turn takes no time here, but does on a real processor.
+    pub fn turns(&self) -> u64 {
+        self.process().map_or(0, |process| process.turns())
+    }
+
     fn process(&self) -> Option<Arc<Process>> {
         self.0.running.lock().clone()
     }

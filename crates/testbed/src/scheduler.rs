@@ -111,6 +111,7 @@ struct ProcessState {
     dead: bool,
     paused: bool,
     tasks: BTreeMap<u64, Arc<Task>>,
+    turns: u64,
     /// Woken while paused, and to be woken again on resuming.
     held: Vec<Waker>,
 }
@@ -145,6 +146,10 @@ impl Process {
 
     pub fn tasks(&self) -> usize {
         self.state.lock().tasks.len()
+    }
+
+    pub fn turns(&self) -> u64 {
+        self.state.lock().turns
     }
 
     pub fn pause(&self) {
@@ -196,6 +201,7 @@ impl Task {
         if process.holds(&waker) {
             return;
         }
+        process.state.lock().turns += 1;
         let _inside = process.span.enter();
         // Taken out while it runs, since a task may kill its own process.
         let Some(mut work) = self.work.lock().take() else { return };

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use hivemesh_client::{CallError, Turnstile, Valve};
 use hivemesh_ids::PartId;
+use hivemesh_model::ModelSpec;
 use hivemesh_model::{Bits, Packed};
 use hivemesh_protocol::CALL_DEADLINE;
 use parking_lot::Mutex;
@@ -115,4 +116,29 @@ fn a_round_too_large_for_one_deadline_gets_through_a_valve() {
     };
     let (at_once, spread) = (answered(None), answered(Some(Valve::default())));
     assert!(at_once < 14 && spread == 18, "{at_once} at once, and {spread} through a valve");
+}
+
+/// Otherwise a client that falls behind has more to do for each call, and never catches up.
+#[test]
+fn calls_that_are_waiting_are_not_woken_by_lookups_of_other_parts() {
+    const CALLS: u64 = 1000;
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, ModelSpec { grid: vec![8, 8, 8], ..small_spec() }, 20, 0).await;
+        let caller = &swarm.members[10];
+        swarm.members[0].machine.kill();
+        caller.run(caller.client.lookup(EXPERT)).await.unwrap();
+
+        let (before, outcomes) = (caller.machine.turns(), Outcomes::default());
+        (0..CALLS).for_each(|_| outcomes.call(caller, 1));
+        let look_up = async |listing: u32| {
+            bed.sleep(seconds(1) / 64 * listing).await;
+            caller.client.lookup(PartId(8 * listing)).await.unwrap()
+        };
+        caller.run(join_all((1..64).map(look_up))).await;
+        bed.sleep(CALL_DEADLINE).await;
+
+        assert_eq!(outcomes.share("timeout"), 1.0);
+        let turns = (caller.machine.turns() - before) / CALLS;
+        assert!(turns < 20, "each call took {turns} turns while 63 other listings were read");
+    });
 }
