@@ -67,6 +67,9 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
         engine.tick_if_due();
         let drained = (0..limits::PACKETS_PER_TURN).any(|_| match socket.poll_recv(context, &mut buffer) {
             Poll::Ready(received) => {
+                // A long turn must not make its last packets seem to have come when it began.
+                engine.set_time(shared.world.now());
+                engine.tick_if_due();
                 received.into_iter().for_each(|(length, from)| engine.receive(from, &buffer[..length]));
                 false
             }

@@ -201,3 +201,27 @@ fn a_downlink_that_was_flooded_recovers_though_its_callers_never_rest() {
         assert!(answered > 0.9 && carried > 8.0, "{answered} answered, {carried} Mbps");
     });
 }
+
+#[test]
+fn a_caller_that_was_kept_from_its_socket_reads_its_answers_before_it_repeats_its_questions() {
+    run(3, |bed| async move {
+        bed.set_links(Links::steady(200.0));
+        let (caller, hosts) = (Node::new(&bed), nodes(&bed, 300));
+        caller.meet(&hosts).await;
+        bed.sleep(s(2.0)).await;
+        let calls = join_all(hosts.iter().map(|host| caller.echo::<CALL>(host, 300, 300, DEADLINE)));
+        let held_up = async {
+            let before = caller.machine.sent_bytes();
+            bed.sleep(s(0.15)).await;
+            caller.machine.pause(false);
+            let paused = caller.machine.sent_bytes();
+            bed.sleep(s(0.2)).await;
+            caller.machine.resume();
+            bed.sleep(s(1.0)).await;
+            (paused - before, caller.machine.sent_bytes() - paused)
+        };
+        let (outcomes, (asking, afterwards)) = join(calls, held_up).await;
+        assert!(outcomes.iter().all(Result::is_ok));
+        assert!(afterwards < asking / 2, "{asking} bytes to ask, and {afterwards} afterwards");
+    });
+}

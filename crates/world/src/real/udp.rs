@@ -1,10 +1,13 @@
+use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::task::{Context, Poll, ready};
 
+use futures::FutureExt;
 use socket2::SockRef;
 use tokio::io::ReadBuf;
 use tokio::net::UdpSocket;
+use tokio::task::unconstrained;
 
 use crate::Socket;
 
@@ -47,7 +50,9 @@ impl Socket for Udp {
     ) -> Poll<io::Result<(usize, SocketAddr)>> {
         loop {
             let mut filled = ReadBuf::new(buffer);
-            match ready!(self.socket.poll_recv_from(context, &mut filled)) {
+            // The reader bounds its own turns. Tokio would end each at 128 packets, as if no more had come.
+            let receive = poll_fn(|context| self.socket.poll_recv_from(context, &mut filled));
+            match ready!(unconstrained(receive).poll_unpin(context)) {
                 Ok(from) => return Poll::Ready(Ok((filled.filled().len(), from))),
                 // Windows reports here that some earlier packet met a closed port.
                 Err(error) if error.kind() == io::ErrorKind::ConnectionReset => {}
@@ -58,5 +63,19 @@ impl Socket for Udp {
 
     fn local_addr(&self) -> SocketAddr {
         self.address
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_socket_with_a_packet_waiting_gives_it_however_much_the_task_has_done_in_this_turn() {
+        let udp = Udp::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        udp.send(udp.local_addr(), &[1]);
+        udp.socket.peek_sender().await.unwrap();
+        while tokio::task::coop::consume_budget().now_or_never().is_some() {}
+        assert!(poll_fn(|context| udp.poll_recv(context, &mut [0; 8])).now_or_never().is_some());
     }
 }
