@@ -73,8 +73,8 @@ Seconds from a probe's start to an owner's answer, for joins with no excuse.
 After these changes a real run of `thousand` ended with 38% of its experts callable, where it had had all. Its last client calls 4,096 experts in 4 s, and the suspect is that each call that was waiting for a
 handshake added reads to a link that was already behind. No seed is large enough to show that. Since 25e8268 a client whose link is behind doesn't read again. The figures above are from before that.
 
-**That did not cure it.** Seeds 401 and 402 then had every expert callable, but seed 400, which had shown it, had 24%, on an overloaded machine. In its first run the client sent 730 KB/s, a third of it to the DHT, and most of its
-calls timed out and were repeated. The simulator doesn't show it for that seed without faults, on the old code or the new, and nor did 600 real nodes. We never ran seed 400 on real processes before these changes, so it may not be a regression at all.
+**That did not cure it, and the link was not the cause.** Seed 400 then had 24%, on an overloaded machine. The client was short of processor, which no simulation shows, and these changes had made that worse: to turn to a newer
+claim, every waiting call looked in the cache whenever any listing came. [The roll call](the-roll-call.md) has that, an older second cause, and the cure.
 
 ## Not built
 
