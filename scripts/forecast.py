@@ -72,9 +72,6 @@ def arguments():
     parser.add_argument("--from-s", type=float, default=400, help="when measuring begins")
     parser.add_argument("--to-s", type=float, default=1000)
     parser.add_argument("--draws", type=int, default=4, help="plays to average")
-    parser.add_argument(
-        "--paced-rounds", action="store_true", help="if a round's calls left as the link had room"
-    )
     return parser.parse_args()
 
 

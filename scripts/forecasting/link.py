@@ -9,6 +9,23 @@ from .figures import *
 GROUP_LOSS = (PARITY_GROUP + 1) * PARITY_GROUP / 2 * LOSS**2
 
 
+class Usage:
+    """The share of the time that calls and transfers have lately taken, in one direction."""
+
+    def __init__(self):
+        self.calls = self.transfers = 0.0
+        self.busy_s = Counter()
+
+    def tick(self):
+        transfers_s = self.busy_s.pop("saves", 0.0)
+        self.transfers += USAGE_NEWEST_SHARE * (transfers_s - self.transfers)
+        self.calls += USAGE_NEWEST_SHARE * (self.busy_s.total() - self.calls)
+        self.busy_s.clear()
+
+    def share(self):
+        return min(1.0, self.calls + min(self.transfers, TRANSFER_SHARE))
+
+
 class Link:
     def __init__(self, clock, rng, up_mbps, down_mbps):
         self.clock, self.rng, self.sent = clock, rng, Counter()
@@ -17,15 +34,16 @@ class Link:
         )
         self.rate = min(self.up_rate, self.down_rate)
         self.up, self.down, self.booked = Queue(clock), Queue(clock), Queue(clock)
-        self.held_until, self.bulk_senders = 0.0, 0
-        # Up and down: the seconds of calls' bytes since the last tick, and their recent share of the time.
-        self.busy_s, self.used, self.readings = [0.0, 0.0], [0.0, 0.0], []
+        self.held_until, self.bulk_senders, self.bulk_sends = 0.0, 0, 0
+        self.up_used, self.down_used, self.readings = Usage(), Usage(), []
 
     def tick(self):
-        pairs = zip(self.used, self.busy_s, strict=True)
-        self.used = [used + USAGE_NEWEST_SHARE * (busy_s - used) for used, busy_s in pairs]
-        self.busy_s = [0.0, 0.0]
-        self.readings.append(min(1.0, max(self.used)))
+        self.up_used.tick()
+        self.down_used.tick()
+        self.readings.append(self.used())
+
+    def used(self):
+        return max(self.up_used.share(), self.down_used.share())
 
     def take_mean_use(self):
         readings, self.readings = self.readings, []
@@ -57,9 +75,8 @@ class Link:
             taken_s = to.down.take(left / to.down_rate)
             overflow_s = min(max(0.0, taken_s - sending_s - ROUTER_QUEUE_S), left / to.down_rate)
             to.down.free_at -= overflow_s
-            if purpose != "saves":
-                self.busy_s[0] += sending_s
-                to.busy_s[1] += left / to.down_rate - overflow_s
+            self.up_used.busy_s[purpose] += sending_s
+            to.down_used.busy_s[purpose] += left / to.down_rate - overflow_s
             yield max(sending_s, taken_s - overflow_s)
             unlucky = self.rng.random() < GROUP_LOSS * left / PACKET_BYTES / PARITY_GROUP
             left, held_s = max(overflow_s * to.down_rate, 2 * PACKET_BYTES * unlucky), 0.0
@@ -67,8 +84,13 @@ class Link:
                 return left / PACKET_OVERHEAD
             yield trip_s / 2
 
+    def granted_rate(self):
+        """What each transfer to this link may send."""
+        left = max(1 - CALLS_HEADROOM * self.down_used.calls, TRANSFER_SHARE)
+        return self.down_rate * left / self.bulk_senders
+
     def send_bulk(self, to, trip_s, payload_bytes):
-        """Takes what calls leave of both links, or a small share if they leave nothing."""
+        """Takes what calls leave of both links, or its sure share if they leave nothing."""
         piece, left = min(payload_bytes, 64 << 10), payload_bytes
         piece_s = piece * PACKET_OVERHEAD / min(self.up_rate, to.down_rate)
 
@@ -78,11 +100,14 @@ class Link:
             left += lost
 
         to.bulk_senders += 1
+        self.bulk_sends += 1
         while left > 1:
-            patience = self.clock.now + piece_s * to.bulk_senders / BULK_SHARE
+            next_grant = self.clock.now + piece * PACKET_OVERHEAD / to.granted_rate()
+            patience = self.clock.now + piece_s * max(to.bulk_senders, self.bulk_sends) / TRANSFER_SHARE
             while (wait := max(self.up.wait(), to.down.wait())) > piece_s and self.clock.now < patience:
                 yield min(wait, patience - self.clock.now) + 1e-3
             left -= piece
             self.clock.start(send_piece())
-            yield piece_s * to.bulk_senders
+            yield max(piece_s * to.bulk_senders, next_grant - self.clock.now)
         to.bulk_senders -= 1
+        self.bulk_sends -= 1

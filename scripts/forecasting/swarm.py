@@ -8,6 +8,7 @@ from .clock import Clock
 from .figures import *
 from .host import Host
 from .link import Link
+from .saves import keep, keep_saving
 from .trainer import Trainer
 
 # A larger swarm is played by this many of its nodes, and a round by this many calls.
@@ -16,7 +17,7 @@ NODES_MAX, CALLS_MAX = 128, 32
 
 class Swarm:
     def __init__(self, model, options, seed):
-        nodes, cores, self.paced_rounds = options.nodes, options.cores, options.paced_rounds
+        nodes, cores = options.nodes, options.cores
         self.model, self.clock, self.rng, self.nodes = model, Clock(), random.Random(seed), nodes
         self.token_s, self.training_cores = model.token_s * options.slowness, cores - min(cores / 2, 1.0)
         self.forward_messages = min(model.experts, nodes * model.rounds)
@@ -28,7 +29,8 @@ class Swarm:
         self.hosts = [Host(self, Link(self.clock, self.rng, up, down)) for up, down in mbps[:played]]
         self.place(played / nodes)
         for host in self.hosts:
-            for activity in (host.keep_up(), host.keep_saving(), Trainer(host).train()):
+            saves = [keep_saving(host, lane) for lane in host.copies]
+            for activity in (host.keep_up(), *saves, Trainer(host).train()):
                 self.clock.start(activity, self.rng.random())
 
     def place(self, played_share):
@@ -38,12 +40,13 @@ class Swarm:
         self.rng.shuffle(experts)
         self.layers = [experts[layer :: model.layers] for layer in range(model.layers)]
         for host in experts:
-            host.expert_bytes += model.expert_params * EIGHT_BITS
+            keep(host, model.expert_params, EXPERT_COPIES)
 
-        owners = self.spread(max(1, round(model.shards * played_share)))
-        self.owners = [owners[shard % len(owners)] for shard in range(model.shards)]
-        for host in self.owners:
-            host.shard_bytes += model.trunk_params / model.shards * EIGHT_BITS * played_share
+        owners = self.spread(max(1, round(len(model.shards) * played_share)))
+        self.rng.shuffle(owners)
+        self.owners = [owners[shard % len(owners)] for shard in range(len(model.shards))]
+        for host, params in zip(self.owners, model.shards, strict=True):
+            keep(host, params, SHARD_COPIES, played_share)
 
     def spread(self, shards):
         """An owner for each shard, once no move to a faster link is worth making."""
@@ -79,12 +82,13 @@ class Swarm:
         self.clock.run_until(end_s)
         node_s = len(self.hosts) * (end_s - start_s)
         sent = sum((host.link.sent for host in self.hosts), Counter())
+        largest = max(self.model.shards)
         return {
             "useful": self.nodes * self.tally["visits"] / self.model.visits / node_s,
             "tokens": self.nodes * self.tally["tokens"] / node_s,
             "step_s": median(self.samples["step_s"]),
             "missed": median(self.samples["failed"]),
-            "trunk_s": self.model.shards * node_s / max(1, self.tally["pushes"]),
+            "trunk_s": self.model.shards.count(largest) * node_s / max(1, self.tally["pushes", largest]),
             "ok": self.outcomes["ok"] / self.outcomes.total(),
             **{purpose: sent[purpose] / node_s for purpose in ("calls", "trunk", "saves")},
         }

@@ -1,6 +1,7 @@
 """A trainer's steps and their pace (crates/train/src/pace.rs, step.rs and round.rs)."""
 
 from .call import Call
+from .clock import Queue
 from .figures import *
 from .trunk import Exchange
 
@@ -10,6 +11,7 @@ class Trainer:
         self.node, self.swarm, self.clock, self.model = node, node.swarm, node.clock, node.swarm.model
         self.exchange = Exchange(node)
         self.confidence, self.usual_round_s, self.in_flight = 1.0, None, 0
+        self.valve = Queue(self.clock)
 
     def plan(self):
         """A step's tokens, the steps that may be in flight, and the least time between their starts."""
@@ -22,7 +24,7 @@ class Trainer:
         wanted = min(max(fitting, STEP_TOKENS_MIN, for_messages), STEP_TOKENS_MAX)
         tokens = max(1, int(wanted // model.context)) * model.context
         at_best_s = 2 * tokens * token_bytes / (self.node.link.rate * LINK_SHARE)
-        at_worst_s = max(self.exchange.period_s / 3, BACKED_OFF_SPACING_S, at_best_s)
+        at_worst_s = max(self.exchange.longest_period_s / 3, BACKED_OFF_SPACING_S, at_best_s)
         sending_s = min(at_best_s / self.confidence, at_worst_s)
         computing_s = tokens * self.swarm.token_s / self.swarm.training_cores
         messages_per_s = min(MESSAGES_PER_S * max(1, tokens / for_messages), FULL_MESSAGES_PER_S)
@@ -30,7 +32,7 @@ class Trainer:
         return tokens, lanes, max(sending_s, computing_s, 2 * messages / messages_per_s)
 
     def train(self):
-        while len(self.exchange.fetched) < self.model.shards:
+        while len(self.exchange.fetched) < len(self.model.shards):
             yield 0.2
         while True:
             tokens, lanes, spacing_s = self.plan()
@@ -81,11 +83,11 @@ class Trainer:
             returned.append(call.rows)
 
         for call in sorted(calls, key=lambda call: -self.swarm.trip_s(self.node, call.host)):
-            while self.swarm.paced_rounds and (over_s := self.node.link.backlog() - PACED_BACKLOG_S) > 0:
-                yield over_s + 0.01
-            self.clock.start(make(call))
-            yield 0.0
-        limit_s += self.clock.now - began
+            # crates/client/src/valve.rs: a call that is held back has a deadline of its own.
+            held_s = max(0.0, self.valve.wait() - VALVE_BURST_S)
+            self.valve.take(call.request_bytes / (self.node.link.rate * VALVE_LINK_SHARE))
+            self.clock.start(make(call), held_s)
+            limit_s = held_s + GIVE_UP_AFTER_S
         while (took_s := self.clock.now - began) < limit_s and len(returned) < len(calls):
             back = sum(returned) / total
             if back >= ROUND_QUORUM:
