@@ -29,6 +29,9 @@ struct Options {
     /// Steps that run side by side, each on a thread
     #[arg(long, value_delimiter = ',', default_value = "1")]
     threads: Vec<usize>,
+    /// Replaces the models' width, and scales their heads and their experts' width with it
+    #[arg(long)]
+    width: Option<usize>,
     /// Leaves the CPU out, and so the comparison too
     #[arg(long)]
     card_only: bool,
@@ -146,7 +149,22 @@ fn main() -> Result<(), Box<dyn Error>> {
         if !layers.is_empty() {
             spec = ModelSpec { vocab: 256, ..spec.with_layers(layers.parse()?) };
         }
-        println!("{name}: a trunk of {} weights in {} shards", spec.trunk_params(), spec.shards());
+        if let Some(width) = options.width {
+            let scaled = |size: usize| (size * width).div_ceil(spec.width);
+            spec = ModelSpec {
+                width,
+                heads: scaled(spec.heads),
+                expert_width: scaled(spec.expert_width),
+                ..spec
+            };
+        }
+        spec.validate()?;
+        println!(
+            "{name}: a trunk {} wide, of {} weights in {} shards",
+            spec.width,
+            spec.trunk_params(),
+            spec.shards()
+        );
         let processors = (!options.card_only).then(Processor::cpu).into_iter().chain(Processor::gpu());
         let trunks =
             processors.map(|processor| noisy_trunk(processor, &spec)).collect::<Result<Vec<_>, _>>()?;
