@@ -3,12 +3,14 @@
 `cargo build --release --features gpu` adds burn's wgpu backend. A trainer of a model at least 256 wide then puts its trunk on the first discrete
 or integrated card that gets a small matrix product right, and otherwise on the CPU. The width is a guess. Experts, optimizers and scoring stay on the CPU.
 
-**What it buys has not been measured: we had no card.** We asked for a borrowed one four more times, with everything built, and none
+**What it buys has not been measured: we had no card.** We asked for a borrowed one many times, with everything built, and none
 came. On a machine that has one, this prints both processors' rates, and fails if their results differ by more than a thousandth:
 
 ```sh
 cargo run --release -p hivemesh-model --example speed --features gpu -- loom:2 loom --tokens 1024,3072 --threads 1,4
 ```
+
+`tiny --width 128`, then 256 and 512, would show whether the guessed width is right.
 
 ## What we did run
 
@@ -24,8 +26,25 @@ Now the weights are noise, the experts differ, and the whole gradient is compare
 | `loom`, 2 layers | 1e-7 | 1e-6 | 28 | 3.8 |
 | `loom`, all 135M | 0 | 3e-6 | 67 | 47 |
 
-The times are a software driver's and say nothing of a card, except that the first step compiles kernels. Still never run: a node that
-trains through wgpu, and the Python client with CUDA tensors. The example's binary is 55 MB with the feature, which is why it is not the default.
+The times are a software driver's and say nothing of a card, except that the first step compiles kernels.
+The feature takes `hivemesh` from 37 to 83 MB, which is why it is not the default.
+
+### Real nodes
+
+The example never changes a shard while a pass is under way, as a node does. So four real nodes trained `full-size`'s model, narrowed to 256, for 180 s
+through the software driver, beside four of the unchanged `gpu` build, which fell back. One run each ([output](../docs/results/gpu.txt)):
+
+| | wgpu, software driver | fell back to the CPU |
+| --- | --- | --- |
+| saved loss at 80 and 180 s | 3.12, 2.74 | 2.79, 2.61 |
+| useful tokens/s | 562 | 1,197 |
+| a step, median and longest, s | 3.0, 14.8 | 1.9, 3.1 |
+| cores a node | 0.40 | 0.09 |
+| memory a node, MB | 547 | 231 |
+| broken promises, calls timed out | 0, 0 | 0, 0 |
+
+After the same tokens, about 100,000, both were at 2.74 to 2.79. So the path learns, and a step of 15 s breaks no deadline. The driver is slower than
+the CPU that it runs on, which is why the real build refuses it. Still never run: any card, and the Python client with CUDA tensors.
 
 ## What the CPU does
 
