@@ -192,17 +192,17 @@ pub const SAVE_UPLINK_SHARE_YOUNG: f64 = 0.08;
 pub const SAVE_UPLINK_SHARE_NEWBORN: f64 = 0.3;
 /// At a half, a 10 Mbps uplink gave more than 15% of its first 200 s to saves.
 pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
-/// A full-size node's shards are a quarter of its bytes, so they can be saved twice as often.
+/// Small checkpoints are few of a full-size node's bytes, so they can be saved twice as often.
 pub const SAVE_AGE_SHARE_NEWBORN_SMALL: f64 = 0.3;
 /// However slow the link, a part's first save begins by then: an expert has made four steps, which are its best.
 pub const FIRST_SAVE_AFTER_MAX: Duration = seconds(10);
-/// Until then a full-size expert's saves follow one another with no pause.
+/// Covers a full-size expert's first two saves.
 pub const NEWBORN_FOR: Duration = seconds(50);
 /// Shards under this size are exchanged, and so learn, at nearly every step.
 pub const SMALL_CHECKPOINT_BYTES_MAX: usize = 64 << 10;
 /// Leaves slack under the 120 s that full-size parts are allowed.
 pub const UNSAVED_AGE_AIM: Duration = seconds(85);
-/// How long a save that has its three copies waits for the rest, beyond half the time they took.
+/// How long a save that has its three copies waits for the rest. Unless it is in haste, it adds half the time they took.
 pub const STRAGGLER_WAIT: Duration = millis(2500);
 /// How often a save that is under way looks whether its keepers still answer: a round trip.
 pub const KEEPERS_CHECKED_EVERY: Duration = seconds(1);

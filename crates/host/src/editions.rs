@@ -26,12 +26,14 @@ impl Editions {
             self.0.push_back((version, make()));
         }
         let (_, newest) = &self.0[self.0.len() - 1];
-        // Every epoch's step 0 is the initial weights, which a caller can make from the run's seed.
-        let is_held = |edition: Version| {
-            held.is_some_and(|held| held == edition || (held.step, edition.step) == (0, 0))
-        };
-        let earlier = self.0.iter().find(|(edition, _)| is_held(*edition));
-        earlier.map_or_else(|| newest.clone(), |(_, earlier)| newest.change_from(earlier))
+        self.find(held).map_or_else(|| newest.clone(), |earlier| newest.change_from(earlier))
+    }
+
+    /// Every epoch's step 0 is the initial weights, which a caller can make from the run's seed.
+    pub fn find(&self, held: Option<Version>) -> Option<&Packed> {
+        let held = held?;
+        let is_held = |edition: Version| held == edition || (held.step, edition.step) == (0, 0);
+        self.0.iter().find(|(edition, _)| is_held(*edition)).map(|(_, weights)| weights)
     }
 }
 

@@ -94,6 +94,11 @@ impl Part {
         self.state.clone().lock_owned().await
     }
 
+    /// Whether a caller who has `held` is sure to be sent only the change. It doesn't wait to find out.
+    pub fn remembers(&self, held: Option<Version>) -> bool {
+        self.state.try_lock().is_ok_and(|state| state.editions.find(held).is_some())
+    }
+
     pub fn is_serving(&self, now: Instant) -> bool {
         self.is_leased(now) && !self.summary.lock().closed
     }

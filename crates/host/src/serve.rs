@@ -138,9 +138,9 @@ impl Host {
 
     fn forward_cost(&self, item: &ForwardItem) -> Cost {
         let cost = self.cost(item.part, Op::Forward, item.input.as_ref());
-        match item.input {
-            Some(_) => cost,
-            None => Cost { reply_bytes: pulled_bytes(cost.reply_bytes, item.held), ..cost },
+        match item.input.is_none() && self.part(item.part).is_some_and(|part| part.remembers(item.held)) {
+            true => Cost { reply_bytes: pulled_bytes(cost.reply_bytes, item.held), ..cost },
+            false => cost,
         }
     }
 

@@ -143,7 +143,9 @@ impl Exchange {
     fn choose_pulls(&self, now: Instant) -> Vec<(usize, Option<Version>)> {
         let Books { shards, next_step, is_untrained } = &mut *self.books.lock();
         // Small shards come whole: their bytes are few, and their arriving together shows how fast the link is.
-        let held = |index: usize, shard: &Shard| shard.held(*is_untrained).filter(|_| !self.is_small(index));
+        let held = |index: usize, shard: &Shard| {
+            shard.held(*is_untrained, self.client.epoch(self.parts[index])).filter(|_| !self.is_small(index))
+        };
         let bytes = |index: usize, shard: &Shard| pulled_bytes(self.sizes[index], held(index, shard));
         let pulling = shards.iter().enumerate().filter(|(_, shard)| shard.pulling);
         let mut in_flight: usize = pulling.map(|(index, shard)| bytes(index, shard)).sum();

@@ -45,17 +45,17 @@ pub const LINK_READ_EVERY: Duration = Duration::from_secs(1);
 /// Backing off never spaces steps further apart than this, or than a third of the time that the trunk takes to go round.
 pub const BACKED_OFF_SPACING: Duration = Duration::from_secs(8);
 
-/// What pulling the trunk may take: a seventh of the slowest link, because owners serve as much as
+/// What pulling the trunk may take: a sixth of the slowest link, because owners serve as much as
 /// they pull and may have that link.
-pub const TRUNK_BYTES_PER_S: f64 = 180_000.0;
+pub const TRUNK_BYTES_PER_S: f64 = 208_000.0;
 /// Of a link that is slower still.
 pub const TRUNK_LINK_SHARE_MAX: f64 = 0.3;
 /// Each change's rounding leaves an error of a third of its size. Seven add up to one, which is as far
 /// as a trainer's copy is behind anyway.
 pub const CHANGES_IN_A_ROW: u8 = 7;
-/// The mean of those, at a quarter of a byte, and of the whole weights that follow them.
+/// The mean of those, at 2.5 bits, and of the whole weights that follow them.
 pub const PULLED_BYTES_PER_WEIGHT: f64 =
-    (0.25 * CHANGES_IN_A_ROW as f64 + 1.0) / (CHANGES_IN_A_ROW + 1) as f64;
+    (0.3125 * CHANGES_IN_A_ROW as f64 + 1.0) / (CHANGES_IN_A_ROW + 1) as f64;
 /// Pulls in flight: 0.4 s of the slowest link.
 pub const PULL_BYTES_MAX: usize = 512 << 10;
 /// A pull is timed to arrive this long before the step that will use it.

@@ -55,10 +55,10 @@ impl Shard {
     }
 
     /// The version from which the next pull may be a change. A trunk begins with the initial weights,
-    /// which is worth saying while the run `is_untrained`.
-    pub fn held(&self, is_untrained: bool) -> Option<Version> {
+    /// which is worth saying while the run `is_untrained`. The owner in a later `epoch` remembers nothing.
+    pub fn held(&self, is_untrained: bool, epoch: Option<Version>) -> Option<Version> {
         let held = match self.loaded {
-            Some(loaded) => (self.changes_left > 0).then_some(loaded),
+            Some(loaded) => (self.changes_left > 0 && epoch <= Some(loaded)).then_some(loaded),
             None => is_untrained.then(Version::default),
         };
         held.filter(|_| self.arrived.is_none())
@@ -235,13 +235,30 @@ mod tests {
     }
 
     #[test]
+    fn the_initial_weights_are_named_only_at_first_and_nothing_is_named_to_a_new_owner() {
+        let (mut shard, now, initial) = (Shard::new(3), Instant::now(), Version::default());
+        assert_eq!((shard.held(true, None), shard.held(false, None)), (Some(initial), None));
+
+        let (answer, version) = (pulled(1), Version { epoch: 1, step: 5, ..initial });
+        shard.receive(Answer { version, ticket: Ticket { version, ..answer.ticket }, ..answer }, now, now);
+        assert_eq!(shard.held(true, None), None);
+        shard.begin_step(now);
+        let held_in = |epoch| shard.held(true, Some(Version { epoch, ..initial }));
+        assert_eq!((held_in(1), held_in(2)), (Some(version), None));
+    }
+
+    #[test]
     fn changes_are_asked_for_only_from_loaded_weights_and_not_for_ever() {
         let (mut shard, now) = (Shard::default(), Instant::now());
         let mut whole = 0;
         for number in 0..3 * u64::from(CHANGES_IN_A_ROW + 1) {
-            whole += usize::from(shard.held(false).is_none());
+            whole += usize::from(shard.held(false, None).is_none());
             shard.receive(pulled(number), now, now);
-            assert_eq!(shard.held(false), None, "a second change would replace one that was never loaded");
+            assert_eq!(
+                shard.held(false, None),
+                None,
+                "a second change would replace one that was never loaded"
+            );
             shard.begin_step(now);
         }
         assert_eq!(whole, 3);

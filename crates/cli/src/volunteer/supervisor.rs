@@ -101,7 +101,8 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     };
     volunteer.state.lock().phase = Phase::HandingOver(reason);
     // Nobody would take anything from a node that is turned away, and asking takes a minute.
-    if !node.status().banned && volunteer.state.lock().refusal.is_none() {
+    let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
+    if !node.status().banned && !is_turned_away {
         hand_over(life, node, plan.config.corpus_originals.is_some()).await;
     }
     Ok(())

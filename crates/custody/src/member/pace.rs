@@ -24,7 +24,7 @@ impl Size {
     }
 }
 
-/// A newborn part is saved again almost at once, so a spare copy is not worth a long wait.
+/// A newborn part learns so fast that its save is soon out of date, and a spare copy is not worth a long wait.
 #[derive(Clone, Copy)]
 pub(super) enum Haste {
     Little,
@@ -73,6 +73,11 @@ impl Workload {
     }
 }
 
+/// Lengthens an interval by what an earlier save `borrowed`, unless work would then go unsaved too long.
+pub(super) fn with_debt(interval: Duration, borrowed: Duration, last_took: Duration) -> Duration {
+    (interval + borrowed).min(UNSAVED_AGE_AIM.saturating_sub(last_took)).max(interval)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -101,6 +106,15 @@ mod tests {
     fn large_parts_keep_to_their_share_of_the_uplink_unless_work_would_go_unsaved_too_long() {
         assert_eq!(interval_s(1.5, 0.5, 600, 5), 50);
         assert_eq!(interval_s(8.0, 0.5, 600, 25), 60);
+    }
+
+    #[test]
+    fn an_early_save_is_paid_for_only_while_no_work_goes_unsaved_too_long() {
+        let wait_s = |figures: [u64; 3]| {
+            let [interval, borrowed, took] = figures.map(Duration::from_secs);
+            with_debt(interval, borrowed, took).as_secs()
+        };
+        assert_eq!([[20, 10, 8], [55, 40, 30], [2, 0, 200]].map(wait_s), [30, 55, 2]);
     }
 
     #[test]

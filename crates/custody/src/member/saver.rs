@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-use super::pace::{Haste, Size, Workload};
+use super::pace::{self, Haste, Size, Workload};
 use super::parts::{Owned, Phase};
 use super::post::State;
 use super::{Member, Post};
@@ -73,7 +73,10 @@ impl Lane {
         }
         let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
         let is_first = self.born.is_some() && self.began == self.born;
-        let wait = if is_first { interval.min(FIRST_SAVE_AFTER_MAX) } else { interval + self.borrowed };
+        let wait = match is_first {
+            true => interval.min(FIRST_SAVE_AFTER_MAX),
+            false => pace::with_debt(interval, self.borrowed, self.took),
+        };
         if leaving || self.began.is_none_or(|began| now >= began + wait) {
             (self.began, self.borrowed) = (Some(now), interval.saturating_sub(wait));
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.wants_saving());

@@ -72,7 +72,8 @@ proptest! {
         let message = damage.done_to(postcard::to_stdvec(&Packed::pack(learner.weights(), spec.shard_len(part), bits))?);
         if let Ok(packed) = postcard::from_bytes::<Packed>(&message) {
             let loaded = Trunk::initial(&spec).load_shard(part, &packed);
-            prop_assert_eq!(Trunk::initial(&spec).shift_shard(part, &packed), loaded);
+            let is_no_change = packed.wire_bytes() == 0;
+            prop_assert_eq!(Trunk::initial(&spec).shift_shard(part, &packed), if is_no_change { Ok(()) } else { loaded });
             prop_assert_eq!(learner.add_gradient(&packed, 1), loaded);
             learner.step(crate::PACE);
             prop_assert!(sane(learner.weights()));

@@ -184,3 +184,12 @@ fn at_two_bits_what_is_held_back_stays_small_even_beside_outliers() {
         assert!(dot(&owed, &owed) < 9.0 * dot(&gradient, &gradient), "after {push} pushes");
     }
 }
+
+/// A trainer is told "no change" from step 0, and goes on with the weights that it made from the seed.
+#[test]
+fn an_untrained_shard_serves_exactly_the_initial_weights() {
+    for part in small().shard_parts() {
+        let shard = Learner::initial(&small(), part);
+        assert_eq!(shard.served().unpack_row(shard.weights().len()).unwrap(), shard.weights());
+    }
+}
