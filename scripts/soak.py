@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a swarm for 45 minutes under churn, and prints each minute what its nodes hold. Linux only.
 
-usage: soak.py HIVEMESH CORPUS OUT
+usage: soak.py HIVEMESH CORPUS OUT [SEED]
 """
 
 import subprocess
@@ -46,9 +46,9 @@ def sample(lab, out):
     return []
 
 
-def main(hivemesh, corpus, out):
+def main(hivemesh, corpus, out, seed="45"):
     scenario = Path(__file__).parent.parent / "scenarios/home.toml"
-    command = [hivemesh, "lab", "run", scenario, "--data", corpus, "--out", out, "--seed", "45"]
+    command = [hivemesh, "lab", "run", scenario, "--data", corpus, "--out", out, "--seed", seed]
     lab = subprocess.Popen(command + [f"--set={setting}" for setting in SETTINGS], stdout=sys.stderr)
     print("minute", *(f"{column}_{kind}" for column in COLUMNS for kind in ("p50", "max")), sep=",")
     for minute in range(1, 60):
@@ -62,4 +62,4 @@ def main(hivemesh, corpus, out):
 
 
 if __name__ == "__main__":
-    sys.exit(main(*sys.argv[1:]) if len(sys.argv) == 4 else __doc__)
+    sys.exit(main(*sys.argv[1:]) if len(sys.argv) in (4, 5) else __doc__)
