@@ -20,7 +20,8 @@ def keep_saving(host, lane):
     took_s = borrowed_s = 0.0
     while True:
         interval = interval_s(host, lane, clock.now - born, took_s)
-        wait_s = min(interval, FIRST_SAVE_AFTER_MAX_S) if began == born else interval + borrowed_s
+        with_debt_s = max(interval, min(interval + borrowed_s, UNSAVED_AGE_AIM_S - took_s))
+        wait_s = min(interval, FIRST_SAVE_AFTER_MAX_S) if began == born else with_debt_s
         if clock.now < began + wait_s:
             yield 0.5
             continue
