@@ -59,4 +59,4 @@ One thread of a busy Xeon, from the same example:
 The ranges are how busy the machine was. A quarter of `loom`'s 7.8 s a step goes forward.
 
 We had guessed under 100 tokens/s for the whole model. At 132, one core is several times ahead of what a home link lets a trainer
-do, so a card should free part of a core and hardly raise the swarm's rate. [The forecast](the-forecast.md) says by 4%.
+do, so a card should free part of a core and hardly raise the swarm's rate. [The forecast](the-forecast.md) says by 1%.

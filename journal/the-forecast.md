@@ -71,8 +71,8 @@ So a step now grows until its messages have 816 *bytes*, which for `tiny` is the
 At 1,000 nodes, 190 a second took 0.12 of a core with everything else included, so 400 should add at most a quarter of a core to what
 `full-size` takes. No scenario's steps change, and **no real run has exercised the new rule.**
 
-That table's last row (`--paced-rounds`) is not in the code. A trainer's own round is what makes its node refuse others, and in the forecast
-pacing it cuts refusals from 6% of calls to under 1%. It would change every `loom` run, and there was no time to measure it.
+That table's last row (`--paced-rounds`, at `82ee6e6`) was not yet in the code. A trainer's own round is what makes its node refuse others, and in the forecast
+pacing it cuts refusals from 6% of calls to under 1%. It later became the valve.
 
 ## After the changes for slow links
 
@@ -83,17 +83,37 @@ the new ones. Those runs had been made, so they are still no test. **The test is
 
 **It passed.** The run made 1,449, so the prediction was 14% low. Steps took 28.0 s against 25.3, and 84% of calls succeeded, as predicted. The rate rose from about 1,300 to over 1,500 during the run, which the method doesn't show.
 
-| [4,000 volunteers](../docs/results/forecast-open-loom.txt), two plays each | useful tokens/s | a step, s | the trunk goes round in, s |
+| 4,000 volunteers on those rules (`8e201a1`), two plays each | useful tokens/s | a step, s | the trunk goes round in, s |
 | --- | --- | --- | --- |
-| **as the code stands** | **85,000** | 28 | 297 |
+| as the code then stood | 85,000 | 28 | 297 |
 | a trunk 20 times as fast, as a card might be | 89,000 | 20 | 301 |
 | `--paced-rounds` | 95,000 | 32 | 293 |
 | `TRUNK_BYTES_PER_S` halved | 103,000 | 28 | 603 |
 | both of those | 118,000 | 31 | 600 |
 
-The limit is now the links. The trunk takes a third of what a node sends, and a quarter of the tokens are wasted on calls that are
+The limit was now the links. The trunk took a third of what a node sends, and a quarter of the tokens were wasted on calls that were
 refused or late. Halving the trunk's rate would reach 100,000, but tokens are not learning: the trunk would get half as many rounds of
-feedback, and what that costs is unmeasured. So we left it. Pacing the rounds is the change to try first.
+feedback, and what that costs is unmeasured. So we left it. Pacing the rounds was the change to try first.
 
 A wrong guess: when the new rules first cost the method a fifth of `full-size`, we blamed the reading of the link's use for the 16-layer
 figure too, and compared two different draws of links. On the same links the cost there was 13%, and that reading hardly mattered.
+
+## After the changes for full links
+
+**The 60-node test was of the earlier rules.** The method now plays [the present ones](full-links.md), and again nothing was fitted: two bits, shards
+of the sizes that the code cuts, the valve, three lanes of saves, and transfers that get a quarter of a link and count in its use. It leaves out a save's wait for
+its spare copy, and that initial weights aren't sent, which matters only before measuring begins.
+
+Changed rules need a new test, so we committed [a prediction for three `full-size` runs](../docs/results/forecast-before-full-size.txt) before they were made:
+3,419, 4,430 and 3,216 useful tokens/s from 120 to 400 s, on seeds 441 to 443. Its weak point is that 98% of its calls succeed, where short real runs had 93 to 95%.
+
+| [4,000 volunteers](../docs/results/forecast-open-loom.txt), four plays each | useful tokens/s | a step, s | calls that succeed | the trunk goes round in, s |
+| --- | --- | --- | --- | --- |
+| **as the code stands** | **94,000** | 31 | 92% | 276 |
+| a trunk 20 times as fast, as a card might be | 95,000 | 22 | 93% | 280 |
+| no valve | 86,000 | 28 | 87% | 281 |
+| `TRUNK_BYTES_PER_S` halved | 110,000 | 30 | 93% | 525 |
+
+**So 100,000 is still not forecast.** The plays gave 92,000 to 98,000, and the gap is smaller than the 14% by which the method missed in its test. The trunk's
+upload fell from 668 to 448 KB/s, yet without the valve the rate is about what it was. We think that the room goes to the slack that saves now keep, but didn't play that apart.
+**Nearly all of the gain is the valve's, and that is the least tested part:** with 2 layers it measured 2 to 3%, and no run of 16 layers has had it.
