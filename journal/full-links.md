@@ -71,6 +71,16 @@ failed calls. A slow downlink is full of *everything*, and spreading one part of
 **Counting saves in a link's use** makes hosts shed rows, and trainers slow down, while a save has its quarter. It cost 10% of the tokens on seed 412, and about 14% on seed 421, where other things changed too. It cost no loss, and took the worst gap from
 58 s to 47 and 48. We took the slack. Letting trainers fill 92% of a link instead of 80% won no tokens back (2,428 against 2,443).
 
+**With all 16 layers** on 15 nodes (seed 6, 240 s, one run, `docs/results/loom-fifth.json`), every promise held, 82% of calls succeeded, and the loss at 220 s was 2.38. The same swarm had 2.66 before,
+but on another few kilobytes of held-out text, so take that as no worse. We made no such run without the valve. Each of those nodes has 2 experts and 38 shards to save, and work went unsaved for up to 204 s.
+
+## What a second reader found
+
+- The second save's longer wait was added *after* the cap on unsaved work, so on a slow link it could have left 125 s or more unsaved.
+- A host priced every pull that named a version as a change. After a failover the heir remembers none and sends whole weights, 3.3 times as large, so it would have taken pulls that it should refuse. It now
+  looks first, and a trainer names nothing to a new owner.
+- A call's 3 s begin when the valve lets it go, and no page said so. [The promises](../docs/promises.md) now do.
+
 ## Tried and dropped
 
 **Sending long calls at a fixed 500 KB/s,** so that a fast sender can't overflow a slow receiver's router by itself (`667f26c`). Calls succeeded no more often (93.2% against 92.9%), and tokens fell by 7%.

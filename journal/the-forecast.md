@@ -116,4 +116,4 @@ Changed rules need a new test, so we committed [a prediction for three `full-siz
 
 **So 100,000 is still not forecast.** The plays gave 92,000 to 98,000, and the gap is smaller than the 14% by which the method missed in its test. The trunk's
 upload fell from 668 to 448 KB/s, yet without the valve the rate is about what it was. We think that the room goes to the slack that saves now keep, but didn't play that apart.
-**Nearly all of the gain is the valve's, and that is the least tested part:** with 2 layers it measured 2 to 3%, and no run of 16 layers has had it.
+**Nearly all of the gain is the valve's, and that is the least tested part:** with 2 layers it measured 2 to 3%, and the one small run of 16 layers that had it has no twin without it.
