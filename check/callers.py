@@ -25,7 +25,7 @@ class Callers:
 
     def start_recorders(self):
         for index in self.clients:
-            self.start(index, "recorder.py", self.options.invite)
+            self.start(index, "recorder.py", self.options.invite, "--download-weight", self.options.download_weight)
 
     def storm(self, *arguments):
         for index in self.stormers:

@@ -133,4 +133,60 @@ class Strain(Plan):
         self.act(self.blackout)
 
 
-FORMS = {"faults": Plan, "founders": Founders, "recovery": Recovery, "strain": Strain}
+class Waking(Plan):
+    """Owners wake while their council has no majority. Then orders and an export go through a stopped node."""
+
+    LENGTH_S = 360
+    #: Shorter than a failover, longer than one, and longer than a record or a lease lives.
+    SLEEPS_S = (6, 15, 34)
+    SLEEPERS = 3
+    #: Every join that began as they woke has had its time.
+    HEADLESS_S = 18
+    OBEYING_S = 24
+
+    def owners_wake_to_no_council(self, sleep_s):
+        """The council sleeps first, so that it gives nobody else their parts."""
+        voters = [node for node in self.voters() if node.status and 0 in node.status["votes"]]
+        majority = voters[: len(voters) // 2 + 1]
+        owners = [node for node in self.those(lambda status: status["parts"]) if node not in majority][: self.SLEEPERS]
+
+        def sleep(node):
+            if node in majority:
+                return node.pause(sleep_s + self.HEADLESS_S)
+            time.sleep(0.5)
+            node.pause(sleep_s)
+            self.log.write("woke", host=node.host)
+
+        with claimed(majority + owners):
+            together(sleep, majority + owners)
+
+    def owners_sleep(self):
+        for sleep_s in self.random.sample(self.SLEEPS_S, len(self.SLEEPS_S)):
+            self.owners_wake_to_no_council(sleep_s)
+            time.sleep(REST_S)
+
+    def stopped_node_is_the_way_in(self):
+        """Nobody gives an invite, so the commands have only the members that it last knew."""
+        with claimed([node := self.those(lambda _: True)[0]]):
+            node.kill()
+
+            def run(*words):
+                t0, code = time.time(), subprocess.run([*node.hivemesh, *words, "--dir", node.folder]).returncode
+                return {"t0": t0, "code": code}
+
+            # The node has stopped, and its machine has not.
+            self.links.control("restore", node.index)
+            order = ("order", "--key", self.options.out / "run")
+            self.log.write("order", command="pause", **run(*order, "pause"))
+            time.sleep(self.OBEYING_S)
+            self.log.write("order", command="resume", **run(*order, "resume"))
+            self.log.write("order", command="export", **run("export", self.options.out / "early-model"))
+            node.start()
+
+    def run(self):
+        self.act(self.owners_sleep)
+        self.act(self.stopped_node_is_the_way_in)
+        self.act(self.blackout)
+
+
+FORMS = {"faults": Plan, "founders": Founders, "recovery": Recovery, "strain": Strain, "waking": Waking}

@@ -1,16 +1,21 @@
-"""What the guides promise of `order recover`, `pause` and `leave`, and of an owner that is overloaded."""
+"""What the guides promise of orders, `pause` and `leave`, and of an owner that is overloaded or has just woken."""
 
 from collections import Counter
 
 from promises import epoch
 from timeline import STATUS_GAP_S, grouped, with_version
-from verdict import Verdict
+from verdict import JOIN_S, Verdict
 
 #: After `order recover`, every part has an owner within this time.
 RECOVERED_WITHIN_S = 45
 #: The share of a storm's failed calls that must be refusals. It is what the lab asks of `hot`.
 REFUSED_SHARE_MIN = 0.8
 STORM_TOO_WEAK = "storms of which no call was refused"
+#: "An order spreads in seconds", and a step that had begun may end.
+OBEYED_WITHIN_S = 15
+#: An owner that has woken may refuse calls for this long, so these are the joins with least to spare.
+JUST_WOKEN_S = 3
+JOINS_AT_WAKING = "joins to an owner that had just woken with no council"
 
 
 def recovery(events, timeline):
@@ -56,4 +61,34 @@ def overload(events, timeline):
         failed = outcomes.total() - outcomes["ok"]
         verdict.require(outcomes["ok"], "a storm got no answer at all", outcomes)
         verdict.require(outcomes["Busy"] >= REFUSED_SHARE_MIN * failed, "an overloaded owner didn't refuse", outcomes)
+    return verdict
+
+
+def orders(events, timeline):
+    """Commands get in through a stopped node's folder, and no trainer steps from soon after a pause until its end."""
+    verdict = Verdict()
+    for order in events["order"]:
+        verdict.require(order["code"] == 0, "the command failed", order)
+    given = grouped(events["order"], "command")
+    for pause, resume in zip(given["pause"], given["resume"], strict=True):
+        during = [e for e in events["status"] if pause["t"] + OBEYED_WITHIN_S < e["t0"] and e["t"] < resume["t0"]]
+        for host, statuses in grouped([e for e in during if e["trains"]], "host").items():
+            verdict.seen["trainers seen during a pause"] += 1
+            verdict.require(statuses[0]["tokens"] == statuses[-1]["tokens"], "a trainer didn't pause", host, pause)
+    return verdict
+
+
+def waking(events, timeline):
+    """Promise 5 with fewer excuses: the last owner is awake, and with no council nobody can have taken its place."""
+    verdict = Verdict()
+    for woke in events["woke"]:
+        for e in events["join"]:
+            t0, t1 = e["t0"], e["t0"] + JOIN_S
+            claims = [claim for claim in timeline.claims[e["part"]] if claim["t"] < t0]
+            owner = max(claims, key=lambda claim: claim["version"], default={}).get("host")
+            if owner != woke["host"] or not woke["t"] < t0 < woke["t"] + JUST_WOKEN_S:
+                continue
+            if not timeline.struck(e["bootstrap"], t0, t1):
+                verdict.seen[JOINS_AT_WAKING] += 1
+                verdict.require(e["answered"] and e["answered"] <= t1, "an owner that woke wasn't reached in 10 s", e)
     return verdict

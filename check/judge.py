@@ -48,7 +48,8 @@ SHORT_SHARE_MAX = 0.01
 
 def judge(events, slack_s=0.05):
     timeline = Timeline(events, slack_s)
-    rules = [*(getattr(promises, name) for name in MUST_BE_SEEN), guides.recovery, guides.farewells, guides.overload]
+    rules = [getattr(promises, name) for name in MUST_BE_SEEN]
+    rules += [guides.recovery, guides.farewells, guides.overload, guides.orders, guides.waking]
     return {rule.__name__: rule(events, timeline) for rule in rules}
 
 
@@ -59,6 +60,8 @@ def doubts(events, verdicts):
         yield from (what for what in verdict.seen if what.startswith("STARVED"))
     if verdicts["overload"].seen[guides.STORM_TOO_WEAK]:
         yield guides.STORM_TOO_WEAK
+    if events["woke"] and not verdicts["waking"].seen[guides.JOINS_AT_WAKING]:
+        yield f"never happened: {guides.JOINS_AT_WAKING}"
     saves = verdicts["saved"].seen
     if saves[promises.FIRST_SEEN_SHORT] > SHORT_SHARE_MAX * saves[promises.SAVES_SEEN]:
         yield f"too many {promises.FIRST_SEEN_SHORT}"

@@ -111,7 +111,7 @@ class Recorder:
         actions = (self.visit, self.lookup, self.saved, self.download)
         end, rate = time.time() + self.options.seconds, self.options.calls_per_s
         while time.time() < end:
-            action = random.choices(actions, (12, 3, 3, 1))[0]
+            action = random.choices(actions, (12, 3, 3, self.options.download_weight))[0]
             parts = self.experts + shards if action == self.saved else self.experts
             part = random.choice(parts[:HOT] if random.random() < 0.25 else parts)
             # Calls never wait for each other, so a slow swarm gets no less to do.
@@ -130,6 +130,7 @@ if __name__ == "__main__":
     parser.add_argument("invite")
     parser.add_argument("--calls-per-s", type=float, default=25)
     parser.add_argument("--backward-share", type=float, default=0.1, help="for all but the hot experts")
+    parser.add_argument("--download-weight", type=float, default=1, help="against 18 for all other kinds of call")
     parser.add_argument("--shards", type=int, default=4, help="how many trunk shards to ask about")
     options = parser.parse_args()
     record = Record(options.out, "client", options.host)

@@ -29,12 +29,15 @@ def parse():
     parser.add_argument("--form", choices=FORMS, default="faults")
     parser.add_argument("--gap-s", type=float, default=5, help="between the deaths of two founders")
     parser.add_argument("--hunt-leader", action="store_true", help="a founder that leads is always the next to die")
-    parser.add_argument("--settle-s", type=float, default=0, help="more time between the crowd and the first death")
+    parser.add_argument("--settle-s", type=float, default=0, help="more calm: before the founders die, or at the end")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--trainers", type=int, default=10)
     parser.add_argument("--clients", type=int, default=4)
     parser.add_argument("--grid", default="[4,4,3]")
+    parser.add_argument("--preset", default="tiny")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `init`")
+    parser.add_argument("--download-weight", default="1", help="lower it for large experts, which would fill the links")
     parser.add_argument("--join-every-s", default="4", help="rare misses need 0.7 or so")
     parser.add_argument("--nat-pct", default="0")
     parser.add_argument("--relay-rounds", type=int, default=0, help="first kills the likeliest relays this many times")
@@ -63,6 +66,9 @@ def found(nodes, options):
         nodes[0].address,
         "--set",
         f"grid={options.grid}",
+        "--preset",
+        options.preset,
+        *(f"--set={size}" for size in options.set),
     ]
     options.invite = json.loads(subprocess.check_output(command + ["--data", options.data] * bool(options.data)))[
         "invite"

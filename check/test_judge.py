@@ -251,6 +251,29 @@ class Planted(unittest.TestCase):
         self.add("fault", 100, "a", kind="up")
         self.finds("progress: a node is in trouble at the end")
 
+    def test_a_trainer_ignores_a_pause_or_the_order_fails(self):
+        order = self.add("order", 121, command="pause", t0=120, code=0)
+        self.add("order", 151, command="resume", t0=150, code=0)
+        for t in (140, 145):
+            last = self.add("status", t, "c", t0=t, id="C", parts=[], trains=True, tokens=7, troubles=[])
+        for status in self.events["status"]:
+            status.setdefault("t0", status["t"])
+        self.finds()
+        last["tokens"], order["code"] = 8, 1
+        self.finds("orders: a trainer didn't pause", "orders: the command failed")
+
+    def test_an_owner_that_has_just_woken_is_not_excused(self):
+        self.events["status"] = [e for e in self.events["status"] if not (e["host"] == "b" and 60 < e["t"] < 80)]
+        self.add("fault", 61, "b", kind="paused")
+        self.add("fault", 79, "b", kind="resumed")
+        self.add("woke", 79, "b")
+        self.finds()
+        self.assertIn("just woken", self.doubts())
+        self.join(79.01, 88)
+        self.finds()
+        self.join(79.01, 90)
+        self.finds("waking: an owner that woke wasn't reached in 10 s")
+
     def test_a_swarm_that_stays_silent(self):
         self.roll_call["silent"] = [PART]
         self.add("exit", 60, "c", code=101)
