@@ -1,4 +1,4 @@
-"""What the guides promise of orders, `pause` and `leave`, and of an owner that is overloaded or has just woken."""
+"""What the guides promise of orders, `pause`, `leave` and saves, and of an owner that is overloaded or woken."""
 
 from collections import Counter
 
@@ -16,6 +16,8 @@ OBEYED_WITHIN_S = 15
 #: An owner that has woken may refuse calls for this long, so these are the joins with least to spare.
 JUST_WOKEN_S = 3
 JOINS_AT_WAKING = "joins to an owner that had just woken with no council"
+#: What `custody.md` says of the largest parts.
+UNSAVED_S_MAX = 85
 
 
 def recovery(events, timeline):
@@ -91,4 +93,16 @@ def waking(events, timeline):
             if not timeline.struck(e["bootstrap"], t0, t1):
                 verdict.seen[JOINS_AT_WAKING] += 1
                 verdict.require(e["answered"] and e["answered"] <= t1, "an owner that woke wasn't reached in 10 s", e)
+    return verdict
+
+
+def unsaved(events, timeline):
+    """Once the faults are over, how long a step that an owner had shown was still missing from the last save."""
+    verdict, calm_t = Verdict(), max((fault["t"] for fault in timeline.faults), default=0)
+    for e in with_version(events["saved"]):
+        claims = (c for c in timeline.claims[e["part"]] if calm_t < c["t"] < e["t0"] and epoch(c) >= epoch(e))
+        if oldest := next((claim for claim in claims if claim["version"][-1] > e["version"][-1]), None):
+            age_s = e["t0"] - oldest["t"]
+            verdict.seen["longest, in seconds"] = max(verdict.seen["longest, in seconds"], round(age_s))
+            verdict.require(age_s <= UNSAVED_S_MAX, "work stayed unsaved for over 85 s", oldest, e)
     return verdict

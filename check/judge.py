@@ -49,7 +49,7 @@ SHORT_SHARE_MAX = 0.01
 def judge(events, slack_s=0.05):
     timeline = Timeline(events, slack_s)
     rules = [getattr(promises, name) for name in MUST_BE_SEEN]
-    rules += [guides.recovery, guides.farewells, guides.overload, guides.orders, guides.waking]
+    rules += [guides.recovery, guides.farewells, guides.overload, guides.orders, guides.waking, guides.unsaved]
     return {rule.__name__: rule(events, timeline) for rule in rules}
 
 

@@ -274,6 +274,13 @@ class Planted(unittest.TestCase):
         self.join(79.01, 90)
         self.finds("waking: an owner that woke wasn't reached in 10 s")
 
+    def test_work_stays_unsaved(self):
+        self.add("status", 121, "b", id="B", parts=[[0, [0, 2, 6], True]], trains=False, troubles=[])
+        self.call("saved", 205, version=[0, 1, 5], holders=["A", "B", "C"])
+        self.finds()
+        self.call("saved", 207, version=[0, 1, 5], holders=["A", "B", "C"])
+        self.finds("unsaved: work stayed unsaved for over 85 s")
+
     def test_a_swarm_that_stays_silent(self):
         self.roll_call["silent"] = [PART]
         self.add("exit", 60, "c", code=101)

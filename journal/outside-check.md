@@ -200,14 +200,49 @@ the unsynced file came back empty from 13 of 15 power cuts, and the export score
 gradient sent twice, as `home` has none) and for a real `split` (seed 42; 1.0 million calls, 1,908 gradients sent again). That `split` was cut to 440 s for want of
 time, so it ended during its power cut, with no expert callable, and says nothing of the recovery. On `home`, `rescore.py` gave 1.931 ± 0.013 bits per byte against a reported 1.963.
 
-### The last commit
+### A new way in
 
 c13585b changed how a node gets in, so the same programs were run again on it, by the author of that change, each on an idle machine of 8 cores. Seed 51 had the usual faults, 52 the same with 40% behind NAT, and 53 lost its founders.
 All three held: 75,490 calls, and 1,598 joins in time. In 53 some of the text died with the founders, as before.
 
+## Large parts, and waking
+
+A third reading of the documents found three gaps. Every swarm so far had been `tiny`, though saving and exchanging large parts had changed most. The known miss
+of promise 5, an owner that wakes to no council, was now said to be mended. And orders and `export` were said to work through a stopped node's folder. The first
+got `--preset` and `--set`, and the others the form `waking`. No rule was eased. Each client was built from its nodes' commit, and other work shared the machine throughout.
+
+| seed | form | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 904 | faults, `loom` with 2 layers | 96f4c06 | 32 | 34,748 | 2.61 | 612 | 24.5 | the five held; **the rules on saving's pace objected** |
+| 902 | faults, 40% behind NAT | fb181c0 | 78 | 24,497 | 3.08 | 1,429 | 23.8 | **inconclusive** |
+| 905 | waking | fb181c0 | 35 | 29,651 | 2.77 | 3,210 | 13.3 | held |
+| 903 | recovery, 40% behind NAT | fb181c0 | 71 | 25,589 | 2.93 | 272 | 24.4 | held |
+| 906 | as 904 | fb181c0 | 57 | 29,059 | 2.66 | 537 | 22.9 | **1 late join**; stopped early |
+| | real machines, run 5 | fb181c0 | 3 | 47,834 | 2.61 | 2,414 | 24.9 | held |
+
+- **Seed 906 broke promise 5, and this is not fixed.** 86 s after the last fault, a newcomer took 10.44 s to reach an expert with a steady owner, who also trained. It had
+  connected after 2.2 s, and two calls timed out. It took 8.8 and 9.2 s to two other experts. In those seconds the other clients' calls to that expert went from 0.8 s to over 2 s,
+  timeouts and `Busy`, just after one of them had downloaded its 3 MB. The load was about 50 on 32 cores, but the 0.32 s that the joiner is known to have waited doesn't cover the miss.
+  From outside a full link can't be told from a starved owner. Calm joins took 4.8 s at the median, against 2.6 s on seed 904's links. It was not run again.
+- That run was stopped 105 s after its last fault, for want of time, so it has no export or roll call. The judge's other complaints (4 clients died, and 37 calls
+  of the last 0.8 s never returned) come from that.
+- **Seed 904** had 16 experts of 3 MB and 87 shards. For 97 parts the export lacked work that was 60 s old when it ended. Yet all 103 had been saved since the
+  blackout: the export itself took 68 s, and large parts are saved more seldom than that rule allows. The rule stands, so such a run exits with 1.
+- **Found there:** `custody.md` said that work never stays unsaved for over 85 s, and `saved` showed 87. The document was wrong, and now calls that an aim. The judge
+  has a rule for it since. Seed 906 came to 81 s, and the small models to 11 s.
+- In neither large run did an expert move 33 versions while a ticket was held, so they say nothing of stale gradients.
+- **Seed 902:** three calls of one client, in the same second, ended after 3.01 to 3.08 s. Its process was not being run for longer than they were late. Nothing else was amiss.
+- **Seed 905:** 10 joins began within 3 s of their owner's waking, and the slowest took 5.3 s. That is a small sample.
+
+**Run 5** had seven machines of two cores with two nodes each, and two with four clients and two joiners. They were 200 ms apart, with 0.5% loss, packets of 1,500 bytes and no cap on the
+rate. Experts were 1.2 MB and the larger shards 68 KB; that model had been tried for a minute on loopback, with two restarts and no violation. In order: an owner returned empty; two nodes were paused and two
+returned stale, aimed at an owner and the leader; two machines and two clients were cut off for 32 s; one machine lost power, then all, and all again a minute later; and the founder's machine was destroyed.
+73 saves were followed by a new owner, 44 restored weights were compared with the saved ones, and 253 gradients were sent too stale. The unsynced file came back
+empty from all 15 power cuts. Work stayed unsaved for 20 s at most after the faults, and the export scored 1.98 bits per byte.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
-- Real machines after 28da400, and the forms `recovery` and `strain` on homelinks after d08e5a1.
+- The forms `strain` and no trainers after d08e5a1, and `founders` after c13585b. A clean run of the usual faults on homelinks after c13585b, or of large parts on home links at all.
 - Hostile members, wrong clocks, full disks, a loss of every copy, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
