@@ -129,9 +129,16 @@ impl Client {
             let challenged = !self.0.knowledge.lock().is_proven(part, claim.host, claim.epoch);
             let request =
                 Forward { deeds_wanted: Vec::from_iter(challenged.then_some(part)), ..request.clone() };
+            let is_doubted = self.0.knowledge.lock().is_doubted(part, claim.host, self.world().now());
+            let ask = async {
+                match is_doubted {
+                    true => self.insist(claim.host, request, reply_bytes, deadline).await,
+                    false => self.exchange(claim.host, request, reply_bytes, deadline).await,
+                }
+            };
             tokio::select! {
                 biased;
-                results = self.exchange(claim.host, request, reply_bytes, deadline) => break (challenged, results),
+                results = ask => break (challenged, results),
                 successor = self.successor(part, claim, deadline) => claim = successor,
             }
         };

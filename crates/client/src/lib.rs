@@ -7,6 +7,7 @@ mod claimant;
 mod directory;
 mod error;
 mod forward;
+mod insist;
 mod knowledge;
 mod limits;
 mod lookup;
@@ -27,6 +28,7 @@ use hivemesh_net::Net;
 use hivemesh_world::{Task, World};
 use parking_lot::Mutex;
 use rand::Rng;
+use tokio::sync::Semaphore;
 
 pub use error::CallError;
 pub use replies::{Arrival, Replies};
@@ -49,6 +51,7 @@ struct Shared {
     knowledge: Mutex<Knowledge>,
     next_number: AtomicU64,
     watching: OnceLock<Task>,
+    insisting: Semaphore,
     /// Slow to make and quick to copy.
     no_routes: OnceLock<Routes>,
 }
@@ -61,6 +64,7 @@ impl Client {
             knowledge: Mutex::new(Knowledge::new(spec.parts())),
             next_number: AtomicU64::new(0),
             watching: OnceLock::new(),
+            insisting: Semaphore::new(limits::INSISTING_MAX),
             no_routes: OnceLock::new(),
             net,
             dht,

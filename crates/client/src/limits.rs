@@ -52,3 +52,11 @@ pub const REREAD_EVERY: Duration = Duration::from_millis(1200);
 pub const VALVE_LINK_SHARE: f64 = 0.75;
 /// This much goes at once, so that a round of `tiny`, which is sized to take 120 ms of the link, never waits.
 pub const VALVE_BURST: Duration = Duration::from_millis(300);
+
+/// A call to a host that didn't answer the last one is repeated this often: longer than a router's queue,
+/// so that one overflow can't take two copies (journal/late-joins.md).
+pub const INSIST_EVERY: Duration = Duration::from_millis(300);
+/// Only calls of about a packet, such as one row of `loom`, and only so many at once: twice a newcomer's eight.
+/// A client that is late with thousands must not ask for more.
+pub const INSIST_BYTES_MAX: usize = 1200;
+pub const INSISTING_MAX: usize = 16;

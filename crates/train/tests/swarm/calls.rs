@@ -7,6 +7,7 @@ use hivemesh_model::{Bits, Packed};
 use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_protocol::calls::*;
 use hivemesh_testbed::Links;
+use rand::Rng;
 
 use crate::harness::*;
 
@@ -218,5 +219,40 @@ fn bad_inputs_are_named_before_anything_is_sent() {
             assert!(error.to_string().contains(complaint), "{error}");
         }
         assert_eq!(bed.now(), began);
+    });
+}
+
+/// A newcomer's first call goes on finding and dialling the owner, which leaves it time for two more.
+#[test]
+fn after_one_timeout_two_more_calls_reach_an_owner_whose_router_drops_most_packets_in_bursts() {
+    const TRIALS: usize = 200;
+    hivemesh_testbed::run(7, |bed| async move {
+        bed.set_links(Links::steady(900.0));
+        let swarm = Swarm::start(&bed, small_spec(), 6, 0).await;
+        let (owner, caller) = (&swarm.members[0].machine, &swarm.members[3]);
+        let call = async || caller.run(caller.client.forward(EXPERT, &rows(1))).await.is_ok();
+        let (mut rng, mut missed) = (bed.rng(), 0);
+        for _ in 0..TRIALS {
+            while !call().await {}
+            bed.block(&[&caller.machine], &[owner]);
+            assert!(!call().await);
+
+            let overflow = async {
+                loop {
+                    bed.heal();
+                    if rng.random_bool(0.6) {
+                        bed.block(&[&caller.machine], &[owner]);
+                    }
+                    bed.sleep(seconds(1) / 5).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = overflow => {}
+                reached = async { call().await || call().await } => missed += usize::from(!reached),
+            }
+            bed.heal();
+        }
+        assert!(missed * 100 <= TRIALS, "{missed} of {TRIALS} were missed");
     });
 }
