@@ -220,10 +220,10 @@ got `--preset` and `--set`, and the others the form `waking`. No rule was eased.
 | 906 | as 904 | fb181c0 | 57 | 29,059 | 2.66 | 537 | 22.9 | **1 late join**; stopped early |
 | | real machines, run 5 | fb181c0 | 3 | 47,834 | 2.61 | 2,414 | 24.9 | held |
 
-- **Seed 906 broke promise 5, and this is not fixed.** 86 s after the last fault, a newcomer took 10.44 s to reach an expert with a steady owner, who also trained. It had
+- **Seed 906 broke promise 5,** and did so [again after a change to the client](#seed-906-again). 86 s after the last fault, a newcomer took 10.44 s to reach an expert with a steady owner, who also trained. It had
   connected after 2.2 s, and two calls timed out. It took 8.8 and 9.2 s to two other experts. In those seconds the other clients' calls to that expert went from 0.8 s to over 2 s,
   timeouts and `Busy`, just after one of them had downloaded its 3 MB. The load was about 50 on 32 cores, but the 0.32 s that the joiner is known to have waited doesn't cover the miss.
-  From outside a full link can't be told from a starved owner. Calm joins took 4.8 s at the median, against 2.6 s on seed 904's links. It was not run again.
+  From outside a full link can't be told from a starved owner. Calm joins took 4.8 s at the median, against 2.6 s on seed 904's links.
 - That run was stopped 105 s after its last fault, for want of time, so it has no export or roll call. The judge's other complaints (4 clients died, and 37 calls
   of the last 0.8 s never returned) come from that.
 - **Seed 904** had 16 experts of 3 MB and 87 shards. For 97 parts the export lacked work that was 60 s old when it ended. Yet all 103 had been saved since the
@@ -240,9 +240,39 @@ returned stale, aimed at an owner and the leader; two machines and two clients w
 73 saves were followed by a new owner, 44 restored weights were compared with the saved ones, and 253 gradients were sent too stale. The unsynced file came back
 empty from all 15 power cuts. Work stayed unsaved for 20 s at most after the faults, and the export scored 1.98 bits per byte.
 
+### Seed 906 again
+
+ba87d5f has the client repeat a small call to a host that didn't answer the last one. Client and binary were built from it, and seed 906 was run once more, to its end,
+under the same rules. Beside it ran the plain form with a new seed. **Neither passed, and nothing here shows that the late join is mended.**
+Nor is it a fair comparison: a full-size lab run began in the same second, on all cores. The first 906 had a load of about 50 at its miss, and 23 at the median.
+Now the median was 84, on 32 cores, and the machine's own host withheld about a fifth of their time when we looked.
+
+| seed | form | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 906 | as before | ba87d5f | 108 | 21,669 | 3.71 | 565 | 24.5 | **5 late joins, 2 late calls**; the rule on the export's age objected |
+| 907 | faults, no trainers | ba87d5f | 108 | 18,677 | 4.01 | 556 | 24.7 | **9 late calls** |
+
+Joins that no fault excuses, in seconds:
+
+| run | joins | median | p99 | slowest | over 10 s | after the last fault: median, p99, slowest |
+| --- | --- | --- | --- | --- | --- | --- |
+| 906, fb181c0 | 417 | 4.01 | 7.03 | 10.44 | 1 | 4.49, 8.93, 10.44 |
+| 906, ba87d5f | 447 | 5.37 | 10.63 | 12.15 | 5 | 5.06, 8.45, 8.77 |
+| 907, ba87d5f | 476 | 3.32 | 8.42 | 8.94 | 0 | 3.35, 5.17, 5.78 |
+
+- **Promise 5.** Three of the five misses were the first newcomer's, before any fault, and two came between faults. They took 11.3 to 12.2 s, and the joiners' 0.4 to 0.5 s
+  of waiting for a core doesn't cover that. Each had a timeout and at least one `Busy`; the old miss had two timeouts. Settled clients got only 16 to 46% of their calls to those experts answered in the same seconds.
+  In all, 10% of forward calls ended `Busy`, against 1% before. That fits starved owners, but the record can't rule out that the repeated calls add to it.
+- **Promise 3.** 47 calls in 906 and 31 in 907 ended after 3 s. For 45 and 22 of them the caller's measured stalls cover the excess. For the other 2 and 9 they don't, so those stand as violations.
+- **Promises 1, 2 and 4 held in both,** as did the 30 s for dead records. But in 906 no gradient got 33 versions stale.
+- As in seed 904, the export lacked work that was 60 s old when it ended, now for 69 parts. It took about 160 s, and had work from after the blackout for all 103. Work stayed unsaved for 83 s at most.
+- homelinks delivered 1.4% and 1.3% of packets late, where it allows itself 1%, so neither run could have been a pass.
+
+Neither was run again. Seed 906 on an idle machine, with each client, would tell the change from the load.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
-- The forms `strain` and no trainers after d08e5a1, and `founders` after c13585b. A clean run of the usual faults on homelinks after c13585b, or of large parts on home links at all.
+- The form `strain` after d08e5a1, a clean run with no trainers since then, and `founders` after c13585b. Any clean run of the client of ba87d5f. A clean run of the usual faults on homelinks after c13585b, or of large parts on home links at all.
 - Hostile members, wrong clocks, full disks, a loss of every copy, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
