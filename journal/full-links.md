@@ -85,6 +85,12 @@ but on another few kilobytes of held-out text, so take that as no worse. We made
 
 **Sending long calls at a fixed 500 KB/s,** so that a fast sender can't overflow a slow receiver's router by itself (`667f26c`). Calls succeeded no more often (93.2% against 92.9%), and tokens fell by 7%.
 
+## On other seeds
+
+Alternating with the old code on an idle machine (seeds 431 to 433, 420 s), the time to 4.0 went from 60, 40 and 60 s to 40 on all three, and the loss at 60 s fell by 0.17 to 0.33. **But by 420 s the losses were
+level, and so were the tokens** (-2%, +4%, -4%). We had expected the finer cut's 0.13 bits to last, and the 11% more tokens of seed 412 to carry over. Neither did: the cut only brings forward what the trunk would
+learn anyway, and that seed gained most because it was the fullest. The slowest joins were a second longer, and the outside check then [found a late one](late-joins.md#an-owner-on-a-full-link).
+
 ## What is left
 
 Every link is now about 70% full, and nearly all of the calls' bytes are useful, so more tokens need fewer other bytes. The link limit counts uplinks only, and a call needs both directions: seed 421, whose downlinks are mostly slow,

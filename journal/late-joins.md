@@ -76,6 +76,17 @@ handshake added reads to a link that was already behind. No seed is large enough
 **That did not cure it, and the link was not the cause.** Seed 400 then had 24%, on an overloaded machine. The client was short of processor, which no simulation shows, and these changes had made that worse: to turn to a newer
 claim, every waiting call looked in the cache whenever any listing came. [The roll call](the-roll-call.md) has that, an older second cause, and the cure.
 
+## An owner on a full link
+
+[The outside check](outside-check.md), with full-size experts, had one join of 538 take 10.44 s. The owner was well, but for six seconds half of everybody's one-row calls to it timed out, and even its refusals, which skip every
+queue of ours, came up to 1.2 s late. So we take it that packets were being lost at its router. The machine was overloaded too, and we can't rule that out.
+
+On far links a newcomer's first call always goes on finding and dialling the owner, which leaves two. The net repeats a lost packet only after a round trip, so each of those has two or three chances. A small call to a host that
+didn't answer the last one is now sent again every 300 ms, until one copy is answered. At a round trip of 900 ms, with the owner's router shut for 60% of all fifths of a second, both calls failed in 26 trials of 200 before, and in
+none now. At most 16 calls do this at once, and none while the caller's own link is behind, or it would feed [a collapse](the-roll-call.md).
+
+We didn't try giving saves back their smaller share of a link, which might also help, or letting one-packet answers overtake. The second does nothing for a request that is lost on its way in.
+
 ## Not built
 
 | option | why not |

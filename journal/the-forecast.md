@@ -106,6 +106,7 @@ its spare copy, and that initial weights aren't sent, which matters only before 
 
 Changed rules need a new test, so we committed [a prediction for three `full-size` runs](../docs/results/forecast-before-full-size.txt) before they were made:
 3,419, 4,430 and 3,216 useful tokens/s from 120 to 400 s, on seeds 441 to 443. Its weak point is that 98% of its calls succeed, where short real runs had 93 to 95%.
+**It passed:** the runs made 3,782, 5,078 and 3,598, so it was 10, 13 and 11% low. 95 to 97% of their calls succeeded.
 
 | [4,000 volunteers](../docs/results/forecast-open-loom.txt), four plays each | useful tokens/s | a step, s | calls that succeed | the trunk goes round in, s |
 | --- | --- | --- | --- | --- |
