@@ -192,6 +192,8 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | 28da400 | 40,000 to 42,047, new | 1: 40987 |
 | c13585b | 50,000 to 52,024, new | 0 |
 | 494bc1c with the change to [waking](waking.md) | 70,000 to 71,999, new | 0 |
+| fb181c0 | 80,000 to 82,024, new | 0 |
+| ba87d5f | 90,000 to 92,024, new | 0 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.

@@ -268,11 +268,22 @@ Joins that no fault excuses, in seconds:
 - As in seed 904, the export lacked work that was 60 s old when it ended, now for 69 parts. It took about 160 s, and had work from after the blackout for all 103. Work stayed unsaved for 83 s at most.
 - homelinks delivered 1.4% and 1.3% of packets late, where it allows itself 1%, so neither run could have been a pass.
 
-Neither was run again. Seed 906 on an idle machine, with each client, would tell the change from the load.
+**Both were then made once more,** unchanged and with no lab run beside them, by the author of the change. They still shared the machine with each other and, at first, with unit tests.
+
+| seed | commit | peak load | calls | slowest, s | joins in time | unexcused joins: median, p99, slowest | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 906 | ba87d5f | 49 | 27,443 | 2.72 | 582 | 4.19, 6.08, 6.19 | no violation, but **inconclusive, and its export failed** |
+| 907 | ba87d5f | 49 | 23,758 | 2.74 | 550 | 3.01, 4.43, 4.89 | no violation, but **inconclusive** |
+
+homelinks delivered 4.3% and 2.6% of packets late, so the judge passes neither. `Busy` was 0.3% of 906's forward calls, so the repeated calls are not what raised it. The slowest join fell from 10.44 s to 6.19 at about the same load, but
+that is one run of each. **Starved owners do make joins late,** by this judge's reading, in which `Busy` is no answer.
+
+**The export gave up after six minutes,** saying that every holder of an expert was away. They were not known to be. We think that it starved itself: it fetched three experts at once, a slow fetch is made from all four
+holders, and twelve transfers on a slow link each get less than the 125 KB/s that one is allowed. It now fetches large experts one at a time, and shards by their own size. **That has not been run on home links.**
 
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
-- The form `strain` after d08e5a1, a clean run with no trainers since then, and `founders` after c13585b. Any clean run of the client of ba87d5f. A clean run of the usual faults on homelinks after c13585b, or of large parts on home links at all.
+- The form `strain` after d08e5a1, a clean run with no trainers since then, and `founders` after c13585b. A run of ba87d5f that homelinks kept up with, or one on real machines. A clean run of the usual faults on homelinks after c13585b, or of large parts on home links at all.
 - Hostile members, wrong clocks, full disks, a loss of every copy, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.

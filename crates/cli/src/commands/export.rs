@@ -1,5 +1,6 @@
 //! `hivemesh export`: gathers each part's last save into one folder.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -12,7 +13,7 @@ use hivemesh_node::Guest;
 use indicatif::ProgressBar;
 
 use crate::guest::{self, Target};
-use crate::limits::{EXPORT_BYTES_AT_ONCE, EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
+use crate::limits::{EXPORT_BYTES_AT_ONCE, EXPORT_PARTS_AT_ONCE_MAX, EXPORT_TRIES, TOKENIZER_TIMEOUT};
 use crate::tokens::{TOKENIZER_FILE, Tokenizer};
 use crate::{files, mirror, words};
 
@@ -56,10 +57,13 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
     std::fs::create_dir_all(&args.out).map_err(|error| files::unwritable(&args.out, error))?;
     let (mut model, mut versions, mut missed) = (Model::initial(spec), Versions::new(), Vec::new());
     let progress = ProgressBar::new(spec.parts().into());
-    let at_once = EXPORT_BYTES_AT_ONCE / spec.checkpoint_bytes(PartId(0));
-    let mut parts = futures::stream::iter((0..spec.parts()).map(PartId))
-        .map(|part| async move { (part, fetch(guest, part).await) })
-        .buffer_unordered(at_once.clamp(*EXPORT_PARTS_AT_ONCE.start(), *EXPORT_PARTS_AT_ONCE.end()));
+    let fetch_all = |parts: Range<u32>| {
+        let largest = parts.clone().map(|part| spec.checkpoint_bytes(PartId(part))).max().unwrap_or(1);
+        futures::stream::iter(parts.map(PartId))
+            .map(|part| async move { (part, fetch(guest, part).await) })
+            .buffer_unordered((EXPORT_BYTES_AT_ONCE / largest).clamp(1, EXPORT_PARTS_AT_ONCE_MAX))
+    };
+    let mut parts = fetch_all(0..spec.experts()).chain(fetch_all(spec.experts()..spec.parts()));
     while let Some((part, fetched)) = parts.next().await {
         let name = spec.part_name(part);
         match fetched {
