@@ -13,7 +13,7 @@ CURVES = {
     "solo-home-4*": "one core, no network",
     "thousand-4*": "thousand: 100 trainers",
     "many-1000-4*": "thousand: 1,000 trainers",
-    "full-size-44*": "full-size: 16 trainers",
+    "full-size-44*": "full-size: 16 trainers (its target is 4.0)",
 }
 
 
