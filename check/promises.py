@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from itertools import accumulate, pairwise
-from math import dist, hypot, inf
+from math import dist, hypot
 
 from timeline import answered, grouped, with_version
 from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, JOIN_S, STALENESS_MAX, Verdict
@@ -19,7 +19,6 @@ SAVED_WITHIN_S = 60
 TRAINS_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
-LOST_TEXT = "pieces of the run's text, so training leaves them out"
 SAVES_SEEN = "saved versions seen"
 FIRST_SEEN_SHORT = "saved versions first seen with under 3 holders"
 
@@ -250,13 +249,9 @@ def progress(events, timeline):
     for e in finished.values():
         verdict.require(not e["silent"], "experts don't answer at the end", e)
     last_seen = {host: statuses[-1] for host, statuses in grouped(events["status"], "host").items()}
-    some_are_gone = any(timeline.down_throughout(host, calm_t + timeline.slack_s, inf) for host in last_seen)
     for status in last_seen.values():
-        # Text isn't repaired as saves are, so pieces can leave with their last nodes. Saying so is what is promised.
-        troubles = [trouble for trouble in status["troubles"] if not (some_are_gone and LOST_TEXT in trouble)]
-        verdict.seen["nodes that end without some of the text"] += troubles != status["troubles"]
         verdict.require(
-            status["t"] < calm_t or not troubles,
+            status["t"] < calm_t or not status["troubles"],
             "a node is in trouble at the end",
             status["host"],
             status["troubles"],

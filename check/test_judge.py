@@ -244,11 +244,9 @@ class Planted(unittest.TestCase):
         self.call("forward", 60, "TimedOut", storm=True)
         self.finds("overload: an overloaded owner didn't refuse")
 
-    def test_text_may_be_missing_at_the_end_only_if_a_node_is_gone_for_good(self):
+    def test_text_is_missing_at_the_end(self):
         troubles = ["no member in touch has 3 of the 30 pieces of the run's text, so training leaves them out"]
         self.add("status", 121, "c", id="C", parts=[], trains=False, troubles=troubles)
-        self.finds()
-        self.add("fault", 100, "a", kind="up")
         self.finds("progress: a node is in trouble at the end")
 
     def test_a_trainer_ignores_a_pause_or_the_order_fails(self):

@@ -164,7 +164,8 @@ moment when the ledger is rebuilt from hearsay. And half of promise 3, that an o
   timeouts. SECURITY.md excludes floods, so the storm now fills 70% of the downlink, as in `hot`. That is an easier test than the one that failed.
 - **Seed 27** hunted the leader again, but left the crowd 69 s to settle. Five seats had passed to it 40 s after it came, and the council lived. But 3 of the
   30 pieces of text were gone at the end, and every node said so. Text is cached, not repaired, and the guide says as much, so the judge now accepts that one warning if
-  some node is gone for good. That loosens a rule; training must still resume.
+  some node is gone for good. That loosened a rule, **and has since been undone:** a second reader saw that it would also have passed a bug that loses text.
+  So seeds 27 and 53 fail by the present judge, and the form `founders` may fail until text is repaired as saves are. The runs below were judged before that was undone.
 
 ### The frozen code
 
