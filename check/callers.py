@@ -1,4 +1,4 @@
-"""Starts the recorders, the joiners and the storms, in the namespaces that follow the nodes'."""
+"""Starts the recorders, the joiners, the storms and the exports, in the namespaces that follow the nodes'."""
 
 import os
 import subprocess
@@ -7,6 +7,8 @@ import time
 from pathlib import Path
 
 HERE = Path(__file__).parent
+#: Links are drawn by lot, so this many idle ones are added, and the slowest is used.
+SPARE_LINKS = 100
 
 
 class Callers:
@@ -24,8 +26,9 @@ class Callers:
         self.processes.append(subprocess.Popen(list(map(str, command)), env=environment))
 
     def start_recorders(self):
+        habits = ["--download-weight", self.options.download_weight, "--drive-per-s", self.options.drive_per_s]
         for index in self.clients:
-            self.start(index, "recorder.py", self.options.invite, "--download-weight", self.options.download_weight)
+            self.start(index, "recorder.py", self.options.invite, *habits, "--hold-s", self.options.hold_s)
 
     def storm(self, *arguments):
         for index in self.stormers:
@@ -39,3 +42,23 @@ class Callers:
         doors = [node for node in nodes if not node.roams and not table[node.index]["nat"]]
         invites = [f"{node.host}={node.invite('--address', f'{node.address}:{node.port}')}" for node in doors]
         self.start(self.joiner, "joiner.py", *invites, "--every-s", self.options.join_every_s)
+
+    def slowest_spare(self):
+        """By the time that 3 MB and ten of its round trips take."""
+        table = self.links.control("links")["hosts"]
+        spares = range(self.options.hosts, len(table))
+        return max(spares, key=lambda index: 24 / table[index]["down_mbps"] + table[index]["access_ms"] / 100)
+
+    def take_the_model(self, invite, log):
+        """Single experts on the slowest link, and then two exports at once: there, and on the joiner's."""
+        slowest = self.slowest_spare()
+        log.write("slowest_link", link=self.links.control("links")["hosts"][slowest])
+
+        def run(stages):
+            for index, *arguments in stages:
+                self.start(index, "taker.py", invite, "--hivemesh", self.options.hivemesh, *arguments)
+            for process in self.processes[-len(stages) :]:
+                log.write("taker", code=process.wait())
+
+        run([(slowest, "--experts", 4)])
+        run([(slowest, "--folder", "slow-model"), (self.joiner, "--folder", "model")])

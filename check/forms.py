@@ -1,11 +1,23 @@
 """Other runs than a fixed swarm under passing faults. Each ends with the blackout, which shows what the disks hold."""
 
+import hashlib
 import itertools
 import subprocess
 import time
+from contextlib import suppress
 
 import record
 from plan import REST_S, Plan, claimed, together
+
+
+def digests(folder):
+    """Of the contents of all its files, some of which a running node may be deleting."""
+    found = {}
+    for path in folder.rglob("*"):
+        with suppress(FileNotFoundError):
+            if path.is_file():
+                found[hashlib.sha256(path.read_bytes()).digest()] = path.name
+    return found
 
 
 class Founders(Plan):
@@ -32,6 +44,12 @@ class Founders(Plan):
             due = time.time() + self.options.gap_s
             (self.nodes[0] if self.nodes[0].exists else founders[0]).destroy()
             time.sleep(max(0, due - time.time()))
+
+    def look_at_disks(self):
+        """So that lost text is seen even if no node owns up to it."""
+        held = [digests(node.folder) for node in self.nodes if node.exists]
+        pieces = digests(self.options.out / "run" / "corpus")
+        self.log.write("text", copies={name: sum(piece in disk for disk in held) for piece, name in pieces.items()})
 
     def run(self):
         time.sleep(self.ALONE_S)

@@ -1,8 +1,8 @@
-"""What the guides promise of orders, `pause`, `leave` and saves, and of an owner that is overloaded or woken."""
+"""What the guides promise of orders, `pause`, `leave`, saves, exports and text, and of an overloaded or woken owner."""
 
 from collections import Counter
 
-from promises import epoch
+from promises import UNSAVED_S_MAX, epoch, same
 from timeline import STATUS_GAP_S, grouped, with_version
 from verdict import JOIN_S, Verdict
 
@@ -16,8 +16,8 @@ OBEYED_WITHIN_S = 15
 #: An owner that has woken may refuse calls for this long, so these are the joins with least to spare.
 JUST_WOKEN_S = 3
 JOINS_AT_WAKING = "joins to an owner that had just woken with no council"
-#: What `custody.md` says of the largest parts.
-UNSAVED_S_MAX = 85
+#: `expert_weights` may wait 40 s for a council, so one that begins this long after the last fault has no excuse.
+DOWNLOADS_WORK_AFTER_S = 60
 
 
 def recovery(events, timeline):
@@ -105,4 +105,35 @@ def unsaved(events, timeline):
             age_s = e["t0"] - oldest["t"]
             verdict.seen["longest, in seconds"] = max(verdict.seen["longest, in seconds"], round(age_s))
             verdict.require(age_s <= UNSAVED_S_MAX, "work stayed unsaved for over 85 s", oldest, e)
+    return verdict
+
+
+def taking(events, timeline):
+    """Once the faults are over the model can be taken out, whole or by the expert, and is what the owners served."""
+    verdict, calm_t = Verdict(), max((fault["t"] for fault in timeline.faults), default=0)
+    for e in events["taker"]:
+        verdict.require(e["code"] == 0, "taking the model hung or crashed", e)
+    for e in events["exported"]:
+        verdict.seen[f"seconds that the export on {e['host']} took"] = round(e["t"] - e["t0"])
+        verdict.require(e["code"] == 0, "an export failed", e)
+    for e in events["download"]:
+        if e["t0"] > calm_t + DOWNLOADS_WORK_AFTER_S:
+            slowest = "seconds that the slowest download in the calm took"
+            verdict.seen[slowest] = max(verdict.seen[slowest], round(e["t"] - e["t0"]))
+            verdict.require(e["outcome"] == "ok", "an expert's weights couldn't be had", e)
+    shown = {(e["part"], *e["version"]): e for e in with_version(events["download"] + events["forward"])}
+    for e in events["exported_expert"]:
+        if other := shown.get((e["part"], *e["version"])):
+            verdict.seen["exported experts compared with what a client got"] += 1
+            verdict.require(same(other, e), "an export has other weights than its version", other, e)
+    return verdict
+
+
+def text(events, timeline):
+    """The run's text outlives its founders."""
+    verdict = Verdict()
+    for census in events["text"]:
+        verdict.seen["copies of the rarest piece"] = min(census["copies"].values(), default=0)
+        for piece, copies in census["copies"].items():
+            verdict.require(copies > 0, "a piece of the text is on no living node", piece)
     return verdict

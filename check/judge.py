@@ -1,7 +1,6 @@
 """Judges a black-box record. Exits with 0 if every promise held, 1 if one broke, and 3 if the record can't tell."""
 
 import argparse
-import json
 import sys
 from pathlib import Path
 
@@ -34,6 +33,7 @@ MUST_BE_SEEN = {
         "gradients sent again",
         "gradients sent again after a change of owner",
         "gradients first sent over 32 versions stale",
+        "of those, refused as Stale",
     ],
     "join": ["experts reached in time"],
     "dead_records": ["lookups of a part whose former host was long dead"],
@@ -50,6 +50,7 @@ def judge(events, slack_s=0.05):
     timeline = Timeline(events, slack_s)
     rules = [getattr(promises, name) for name in MUST_BE_SEEN]
     rules += [guides.recovery, guides.farewells, guides.overload, guides.orders, guides.waking, guides.unsaved]
+    rules += [guides.taking, guides.text]
     return {rule.__name__: rule(events, timeline) for rule in rules}
 
 
@@ -82,7 +83,7 @@ def main(arguments=None):
     options = parser.parse_args(arguments)
     events = record.read(options.folders)
     exports = (path for folder in options.folders for path in folder.rglob("versions.json"))
-    events["export"] = [{"versions": json.loads(path.read_text())} for path in exports]
+    events["export"] = [record.read_export(path.parent, events) for path in exports]
     verdicts = judge(events, options.slack_s)
     clean = show(verdicts, options.examples)
     load = max((status["load"] for status in events["status"]), default=0)

@@ -124,6 +124,9 @@ class Plan:
         disks = ["stale"] * len(self.nodes) if self.options.all_stale else ["stale", "empty"]
         self.crash(self.voters(), (3, 15), disks)
 
+    def look_at_disks(self):
+        """Once the clients have ended. A form may record here what the nodes' folders hold."""
+
     def mishaps(self):
         """Short troubles for one node at a time, on top of the acts."""
         chance = random.Random(self.options.seed + 1)

@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from itertools import accumulate, pairwise
-from math import dist, hypot
+from math import dist, hypot, inf
 
 from timeline import answered, grouped, with_version
 from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, JOIN_S, STALENESS_MAX, Verdict
@@ -15,6 +15,10 @@ THREAD_LAG_S = 0.1
 APPLIED_WITHIN_S = 10
 #: Once the faults are over, work is saved within this time.
 SAVED_WITHIN_S = 60
+#: What `custody.md` says of the largest parts.
+UNSAVED_S_MAX = 85
+#: At 8 bits a weight. Full-size experts have 2.9 MB; those of 1.2 MB have kept the rule for small ones.
+LARGE_EXPERT_BYTES = 2_000_000
 #: Once the faults are over, no trainer goes this long without a step.
 TRAINS_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
@@ -178,6 +182,8 @@ def gradients(events, timeline):
             newest = known_in[e["part"], tuple(epoch(e))](sent_t) or e
             stale = newest["version"][-1] - e["version"][-1] > STALENESS_MAX
             verdict.seen["gradients first sent over 32 versions stale"] += stale and index == 0
+            # A ticket that had expired, or whose owner had gone, was refused before its staleness was looked at.
+            verdict.seen["of those, refused as Stale"] += stale and index == 0 and e["outcome"] == "Stale"
             verdict.require(not (stale and taken), "a gradient over 32 versions stale was taken", newest, e)
     if not timeline.trained:
         every_change_has_a_gradient(forwards, tickets, timeline.slack_s, verdict)
@@ -236,6 +242,16 @@ def dead_records(events, timeline):
     return verdict
 
 
+def export_is_due(export, events):
+    """The moment that an export must speak for, and how old work may be then and still be missing from it.
+
+    An export of large parts takes minutes, and may have read any part in its first second.
+    """
+    if export.get("expert_bytes", 0) >= LARGE_EXPERT_BYTES:
+        return export.get("t0") or max(e["t"] for e in events["roll_call"]), UNSAVED_S_MAX
+    return export.get("t") or max((status["t"] for status in events["status"]), default=0), SAVED_WITHIN_S
+
+
 def progress(events, timeline):
     """Refusing everything would keep most promises. Once the faults are over, all must work again."""
     verdict, calm_t = Verdict(), max((fault["t"] for fault in timeline.faults), default=0)
@@ -256,17 +272,26 @@ def progress(events, timeline):
             status["host"],
             status["troubles"],
         )
-    end_t = max((status["t"] for status in events["status"]), default=0)
+    for host, status in last_seen.items():
+        gone = timeline.struck(host, inf, inf, ("down",))
+        verdict.require(gone or status["t"] > calm_t, "a node says nothing after the last fault", host)
     calm = [status for status in events["status"] if status["trains"] and status["t"] > calm_t]
     for host, statuses in grouped(calm, "host").items():
         last = statuses[-1]
         if earlier := [status for status in statuses if status["t"] < last["t"] - TRAINS_WITHIN_S]:
             verdict.require(last["tokens"] > earlier[-1]["tokens"], "training didn't resume", host, last["tokens"])
     for export in events["export"]:
-        for part, claims in timeline.claims.items():
+        read_t, within_s = export_is_due(export, events)
+        for part, all_claims in timeline.claims.items():
+            claims = [claim for claim in all_claims if claim["t"] <= read_t]
             version = export["versions"].get(part, [0, 0, 0])
-            old = [c for c in claims if calm_t < c["t"] < end_t - SAVED_WITHIN_S and epoch(c) == epoch(claims[-1])]
+            old = [c for c in claims if calm_t < c["t"] < read_t - within_s and epoch(c) == epoch(claims[-1])]
             if old:
                 verdict.seen["parts whose work after the last fault had time to be saved"] += 1
                 verdict.require(version[-1] >= old[-1]["version"][-1], "saving didn't resume", old[-1], version)
+            elif old := [c for c in claims if calm_t < c["t"] < read_t - within_s]:
+                # The present owner is too new to judge. The work of the one before is saved, or this one's is.
+                verdict.seen["parts that changed hands shortly before an export"] += 1
+                kept = version[-1] >= old[-1]["version"][-1] or version[:-1] > epoch(old[-1])
+                verdict.require(kept, "saving didn't resume", old[-1], version)
     return verdict

@@ -46,6 +46,16 @@ def writer_arguments(description, seconds):
     return parser
 
 
+def read_export(folder, events):
+    """An export's versions and sizes, with its times if `taker.py` made it."""
+    config = json.loads((folder / "config.json").read_text())
+    timed = next((e for e in events["exported"] if e["folder"] == folder.name), {})
+    return {key: timed[key] for key in ("t0", "t") if key in timed} | {
+        "versions": json.loads((folder / "versions.json").read_text()),
+        "expert_bytes": 2 * config["expert_width"] * config["expert_hidden"],
+    }
+
+
 def read(folders):
     """The events of each kind, in time order."""
     events = defaultdict(list)

@@ -18,6 +18,8 @@ from verdict import STALENESS_MAX
 HOT = 3
 HOLD_S = 60
 ROLL_CALL_S = 15
+#: Of the tickets of the expert that is driven, those that are held until they are too stale.
+DRIVEN_LATE_SHARE = 0.05
 
 
 def fingerprint(output):
@@ -26,11 +28,22 @@ def fingerprint(output):
     return (mixer @ output.astype(np.float64).ravel()).tolist()
 
 
+def fixed_rows(width):
+    return np.random.default_rng(0).standard_normal((2, width)).astype(np.float32)
+
+
+def describe_weights(version, first, second):
+    """What an owner with these matrices would answer, and their hash."""
+    output = np.maximum(fixed_rows(first.shape[1]) @ first.T, 0) ** 2 @ second.T
+    digest = hashlib.sha256(first.tobytes() + second.tobytes()).hexdigest()[:16]
+    return {"version": version, "output": fingerprint(output), "hash": digest}
+
+
 class Recorder:
     def __init__(self, swarm, record, options):
         self.swarm, self.record, self.options = swarm, record, options
         self.experts = swarm.experts()
-        self.rows = np.random.default_rng(0).standard_normal((2, swarm.run.expert_width)).astype(np.float32)
+        self.rows = fixed_rows(swarm.run.expert_width)
         self.ids, self.newest, self.ending = itertools.count(), {}, threading.Event()
 
     def ask(self, op, part, action, describe, **fields):
@@ -59,22 +72,38 @@ class Recorder:
         answer, name = self.forward(part)
         if answer is None or random.random() > (0.7 if part in self.experts[:HOT] else self.options.backward_share):
             return
+        story = random.choices(("once", "race", "resend", "failover", "late"), (4, 1, 2, 1, 2))[0]
+        self.send_gradient(part, answer, name, story)
+
+    def drive(self, part):
+        """Prompt gradients move a large expert fast enough for a ticket to grow too stale before it expires."""
+
+        def visit():
+            answer, name = self.forward(part)
+            if answer is not None:
+                self.send_gradient(part, answer, name, "late" if random.random() < DRIVEN_LATE_SHARE else "once")
+
+        while not self.ending.wait(random.expovariate(self.options.drive_per_s)):
+            threading.Thread(target=visit, daemon=True).start()
+
+    def send_gradient(self, part, answer, name, story):
         gradient = np.random.default_rng().standard_normal(self.rows.shape).astype(np.float32) * 1e-4
 
         def send():
             fields = {"ticket": f"{self.record.writer}-{name}", "version": answer.version}
             self.ask("backward", part, lambda: self.swarm.backward(answer.ticket, gradient), lambda _: {}, **fields)
 
-        def hold_until(moved):
-            end = time.time() + HOLD_S
+        def hold_until(moved, longest_s=HOLD_S):
+            end = time.time() + longest_s
             while time.time() < end and not moved(self.newest[part]) and not self.ending.wait(0.1):
                 pass
 
-        story = random.choices(("once", "race", "resend", "failover", "late"), (4, 1, 2, 1, 2))[0]
         if story == "race":
             threading.Thread(target=send).start()
         elif story == "late":
-            hold_until(lambda now: now > (*answer.version[:-1], answer.version[-1] + STALENESS_MAX))
+            hold_until(
+                lambda now: now > (*answer.version[:-1], answer.version[-1] + STALENESS_MAX), self.options.hold_s
+            )
         send()
         if story == "resend":
             self.ending.wait(random.uniform(0, 25))
@@ -91,9 +120,7 @@ class Recorder:
 
     def download(self, part):
         def describe(saved):
-            output = np.maximum(self.rows @ saved.input.T, 0) ** 2 @ saved.output.T
-            digest = hashlib.sha256(saved.input.tobytes() + saved.output.tobytes()).hexdigest()[:16]
-            return {"version": saved.version, "output": fingerprint(output), "hash": digest}
+            return describe_weights(saved.version, saved.input, saved.output)
 
         self.ask("download", part, lambda: self.swarm.expert_weights(part), describe)
 
@@ -110,6 +137,8 @@ class Recorder:
         shards = [f"trunk.{index}" for index in range(self.options.shards)]
         actions = (self.visit, self.lookup, self.saved, self.download)
         end, rate = time.time() + self.options.seconds, self.options.calls_per_s
+        if self.options.drive_per_s:
+            threading.Thread(target=self.drive, args=(self.experts[-1],), daemon=True).start()
         while time.time() < end:
             action = random.choices(actions, (12, 3, 3, self.options.download_weight))[0]
             parts = self.experts + shards if action == self.saved else self.experts
@@ -131,6 +160,8 @@ if __name__ == "__main__":
     parser.add_argument("--calls-per-s", type=float, default=25)
     parser.add_argument("--backward-share", type=float, default=0.1, help="for all but the hot experts")
     parser.add_argument("--download-weight", type=float, default=1, help="against 18 for all other kinds of call")
+    parser.add_argument("--drive-per-s", type=float, default=0, help="more gradients, sent at once, to the last expert")
+    parser.add_argument("--hold-s", type=float, default=HOLD_S, help="the longest wait for a ticket to grow stale")
     parser.add_argument("--shards", type=int, default=4, help="how many trunk shards to ask about")
     options = parser.parse_args()
     record = Record(options.out, "client", options.host)

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import judge
 import plan
-from callers import Callers
+from callers import SPARE_LINKS, Callers
 from forms import FORMS
 from record import Record
 from swarm import Links, Node
@@ -38,6 +38,8 @@ def parse():
     parser.add_argument("--preset", default="tiny")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="passed to `init`")
     parser.add_argument("--download-weight", default="1", help="lower it for large experts, which would fill the links")
+    parser.add_argument("--drive-per-s", default="0", help="each client's extra gradients to one large expert")
+    parser.add_argument("--hold-s", default="60", help="raise it for large experts, whose versions move slowly")
     parser.add_argument("--join-every-s", default="4", help="rare misses need 0.7 or so")
     parser.add_argument("--nat-pct", default="0")
     parser.add_argument("--relay-rounds", type=int, default=0, help="first kills the likeliest relays this many times")
@@ -94,8 +96,8 @@ def check(options, links, nodes, callers, log):
     faults.run()
     for process in callers.processes:
         process.wait()
-    export = [options.hivemesh, "export", options.out / "record" / "model", "--invite", faults.fresh_invite()]
-    subprocess.run([*links.inside(callers.joiner), *export], check=False)
+    faults.look_at_disks()
+    callers.take_the_model(faults.fresh_invite(), log)
     log.write("lag", **links.control("lag"))
     ending.set()
 
@@ -106,7 +108,7 @@ def main():
     (options.out / "logs").mkdir(parents=True)
     shape = [
         "-n",
-        options.hosts,
+        options.hosts + SPARE_LINKS,
         "--seed",
         options.seed,
         "--subnet",

@@ -78,6 +78,7 @@ class Planted(unittest.TestCase):
         self.finds()
         self.assertIn("too many saved versions first seen with under 3 holders", self.doubts())
         self.events["fault"].append({"t": 30, "host": "a", "kind": "up"})
+        self.add("status", 50, "a", id="A", parts=[], trains=False, troubles=[])
         self.add("fault", 41, "d", kind="paused")
         self.call("saved", 45, version=[0, 2, 6], holders=["B", "C"])
         self.finds("saved: a save has fewer than 3 holders")
@@ -193,6 +194,79 @@ class Planted(unittest.TestCase):
             self.add("status", t, "b", id="B", parts=[[0, [0, 2, 9], True]], trains=False, troubles=[])
         self.add("export", 201, versions={PART: [0, 2, 5]})
         self.finds("progress: saving didn't resume")
+
+    def exported_without_step_9(self, **export):
+        """The owner shows step 9 from 121 s on, and is watched until 400 s."""
+        for t in (121, 400):
+            self.add("status", t, "b", id="B", parts=[[0, [0, 2, 9], True]], trains=False, troubles=[])
+        return self.add("export", versions={PART: [0, 2, 5]}, **export)
+
+    def test_a_small_export_has_all_that_was_60_s_old_at_its_end(self):
+        export = self.exported_without_step_9(t0=125, t=180.9, expert_bytes=1_200_000)
+        self.finds()
+        export["t"] = 181.1
+        self.finds("progress: saving didn't resume")
+
+    def test_a_large_export_has_all_that_was_85_s_old_at_its_start(self):
+        export = self.exported_without_step_9(t0=205.9, t=400, expert_bytes=2_883_584)
+        self.finds()
+        export["t0"] = 206.1
+        self.finds("progress: saving didn't resume")
+
+    def test_a_handover_during_a_large_export_excuses_nothing(self):
+        self.exported_without_step_9(t0=210, t=402, expert_bytes=2_883_584)
+        self.add("status", 401, "c", id="C", parts=[[0, [0, 3, 9], True]], trains=False, troubles=[])
+        self.finds("progress: saving didn't resume")
+
+    def test_a_handover_just_before_an_export_excuses_nothing(self):
+        export = self.exported_without_step_9(t0=210, t=402, expert_bytes=2_883_584)
+        self.add("status", 209, "c", id="C", parts=[[0, [0, 3, 9], True]], trains=False, troubles=[])
+        self.finds("progress: saving didn't resume")
+        export["versions"][PART] = [0, 2, 9]
+        self.finds()
+
+    def test_an_export_fails_or_hangs(self):
+        export, taker = self.add("exported", 190, t0=120, code=0), self.add("taker", 190, code=0)
+        self.finds()
+        self.assertEqual(self.verdicts["taking"].seen["seconds that the export on client took"], 70)
+        for export["code"] in (1, "hung"):
+            self.finds("taking: an export failed")
+        export["code"], taker["code"] = 0, 1
+        self.finds("taking: taking the model hung or crashed")
+
+    def test_a_download_fails_in_the_calm(self):
+        self.call("download", 79.9, "Unavailable")
+        self.finds()
+        self.call("download", 80.1, "Unavailable")
+        self.finds("taking: an expert's weights couldn't be had")
+
+    def test_an_export_has_other_weights(self):
+        expert = self.add("exported_expert", 130, part=PART, version=[0, 2, 5], output=OUTPUT)
+        self.finds()
+        expert["output"] = OTHER
+        self.finds("taking: an export has other weights than its version")
+
+    def test_text_is_lost_and_nobody_says_so(self):
+        census = self.add("text", 121, copies={"first": 3, "second": 1})
+        self.finds()
+        census["copies"]["second"] = 0
+        self.finds("text: a piece of the text is on no living node")
+
+    def test_a_node_never_speaks_after_the_last_fault(self):
+        self.events["status"] = [e for e in self.events["status"] if e["host"] != "d" or e["t"] < 24]
+        self.finds()
+        self.events["status"] = [e for e in self.events["status"] if e["host"] != "d" or e["t"] < 20]
+        self.finds("progress: a node says nothing after the last fault")
+
+    def test_a_ticket_that_had_expired_puts_staleness_at_no_risk(self):
+        self.forward(40, [0, 2, 38])
+        late = self.backward(41, "second", [0, 2, 5], "Expired")
+        self.events["status"][0]["trains"] = True
+        self.finds()
+        self.assertIn("refused as Stale", self.doubts())
+        late["outcome"] = "Stale"
+        self.finds()
+        self.assertNotIn("refused as Stale", self.doubts())
 
     def test_training_never_resumes(self):
         for t in (121, 200):
