@@ -282,6 +282,29 @@ that is one run of each. **Starved owners do make joins late,** by this judge's 
 **The export gave up after six minutes,** saying that every holder of an expert was away. They were not known to be. We think that it starved itself: it fetched three experts at once, a slow fetch is made from all four
 holders, and twelve transfers on a slow link each get less than the 125 KB/s that one is allowed. It now fetches large experts one at a time, and shards by their own size. **That has not been run on home links.**
 
+## Before the last round
+
+A fourth reading of the documents, again without the implementation. The old records were judged again; no swarm was run.
+
+**The rule on an export's age was wrong for large parts.** It wanted all work that was 60 s old when the export *ended*. But an export holds each part's last save as of
+when it read that part, and one that takes 160 s would have needed work done 100 s after it began. Nor is 60 s promised of large parts. The rule is unchanged for small experts.
+With experts of over 2 MB it now wants all that was 85 s old when the export *began*: the documents' aim, and not the 120 s of the speed target. It used to skip a part that
+had just changed hands, and no longer does. Seeds 904 and 906 lose their 97 and 69 complaints, and still fail: 904 for work unsaved for 87 s, and 906 for its late calls and joins.
+The bound of 85 s on `saved` stays, though it is more than is promised.
+
+**No large gradient had been 33 versions stale,** because those experts made 0.25 to 0.45 versions a second and tickets were held for 60 s. Holding longer is not enough, since
+a ticket [expires after 90 s](claims-and-overload.md#memory-in-a-storm), and the judge would have counted that refusal as a test of staleness. It now needs a refusal as `Stale`; the four small records
+that we still have had 402 to 830. In seed 904 the experts that got the most late gradients moved slowest, so we guess that prompt ones speed an expert up. The form now sends one expert 8 of those a second.
+
+| gap | now |
+| --- | --- |
+| A failed export only made a run inconclusive, and one that hung would have hung the check | Both are violations, and the time is recorded. |
+| The export used whatever link the joiner drew | A second runs on the slowest of 100 spare links. The other hosts' links are as they were for each seed. |
+| `expert_weights` could fail every time but once | None may fail from 60 s after the last fault, and four are made on that slowest link. |
+| Only an export's version numbers were read | Its experts are compared with what clients got from the same versions. |
+| Lost text was seen only if a node said so | `founders` looks for each piece in the living nodes' folders. |
+| A node that never answered `status` after the last fault was excused | It is a violation, unless the node is down. |
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
