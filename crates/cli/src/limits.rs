@@ -48,10 +48,8 @@ pub const CARDS_KEPT_MAX: usize = 8192;
 /// A survey is about 200 bytes a part; this pace keeps it under 20 KB/s.
 pub const SURVEY_PARTS_PER_S: u32 = 100;
 
-/// What `export` fetches at once: two seconds of a slow link, so that round trips overlap and no fetch times out.
-/// A larger part goes alone, since a slow fetch is made from all four of its holders at once.
-pub const EXPORT_BYTES_AT_ONCE: usize = 2_500_000;
-pub const EXPORT_PARTS_AT_ONCE_MAX: usize = 128;
+/// So that the round trips of small parts overlap. Large ones wait their turn in the archive.
+pub const EXPORT_PARTS_AT_ONCE: usize = 128;
 pub const EXPORT_TRIES: usize = 4;
 pub const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(120);
 pub const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);

@@ -30,15 +30,25 @@ impl Client {
             return ask().await;
         }
         let (net, mut copies) = (self.net(), FuturesUnordered::from_iter([ask()]));
-        loop {
+        let answer = loop {
             match self.world().within(INSIST_EVERY, copies.next()).await.flatten() {
-                Some(outcome) if outcome.is_ok() || copies.is_empty() => return outcome,
+                Some(outcome) if outcome.is_ok() || copies.is_empty() => break outcome?,
                 Some(_) => {}
                 None if net.is_connected(host) && net.backlog(Class::Call) < BACKLOG_MAX => {
                     copies.push(ask())
                 }
                 None => {}
             }
+        };
+        // A host may be busy with an earlier copy, whose answer is still to come.
+        let is_busy = |results: &[_]| results.iter().all(|result| matches!(result, Err(Refusal::Busy)));
+        while is_busy(&answer)
+            && let Some(outcome) = copies.next().await
+        {
+            if outcome.as_ref().is_ok_and(|results| !is_busy(results)) {
+                return outcome;
+            }
         }
+        Ok(answer)
     }
 }

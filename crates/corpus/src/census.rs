@@ -51,6 +51,10 @@ impl Census {
         self.0.remove(&peer);
     }
 
+    pub fn keep_only(&mut self, peers: &[PeerId]) {
+        self.0.retain(|peer, _| peers.contains(peer));
+    }
+
     pub fn expire(&mut self, now: Instant) {
         self.0.retain(|_, (asked, _)| now < *asked + CENSUS_LIFE);
     }

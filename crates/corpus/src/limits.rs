@@ -17,6 +17,12 @@ pub const PIECES_MAX: usize = 32_000;
 
 /// As for an expert's checkpoints: three copies are all lost every few days in a swarm of thousands.
 pub const COPIES_WANTED: u16 = 4;
+/// In a swarm of up to so many, a census is most of it, and four copies may all be among its founders.
+pub const SMALL_SWARM_PEERS_MAX: usize = 2 * CENSUS_PEERS_MAX;
+/// There, so many nodes nearest to a piece keep it, whoever else does (journal/corpus-sharing.md).
+pub const NEAREST_KEEPERS: u16 = 6;
+/// A piece takes a round trip or two, in which the slowest link could carry about so many.
+pub const COPIES_AT_ONCE: usize = 4;
 /// The peers whose inventories a node remembers. A guess; larger samples only save some copying.
 pub const CENSUS_PEERS_MAX: usize = 24;
 pub const CENSUS_ASKS_AT_ONCE: usize = 4;

@@ -1,5 +1,7 @@
 //! How pieces travel. Whatever arrives is checked against the hash that was asked for.
 
+use std::pin::pin;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use hivemesh_dht::Dht;
@@ -43,7 +45,15 @@ impl Rpc for AskPiece {
 }
 
 pub(crate) async fn from_peer(net: &Net, peer: PeerId, digest: Digest) -> Option<Bytes> {
-    let piece = net.call(peer, &AskPiece(digest), net.world().now() + FETCH_TIMEOUT).await.ok()??;
+    let (world, request) = (net.world(), AskPiece(digest));
+    let mut call = pin!(net.call(peer, &request, world.now() + FETCH_TIMEOUT));
+    let piece = loop {
+        match world.within(RETRY_EVERY, &mut call).await {
+            Some(reply) => break reply.ok()??,
+            None if crate::v("SIL") > 0 && net.is_silent(peer) => return None,
+            None => {}
+        }
+    };
     (Digest::of(&piece) == digest).then_some(piece)
 }
 

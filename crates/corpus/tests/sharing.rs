@@ -194,3 +194,48 @@ fn a_mirror_is_enough_and_is_believed_only_where_it_is_right() {
         assert!(alone.library.draw(&mut bed.rng(), 100, 65).unwrap().iter().all(|&token| token < 128));
     });
 }
+
+#[test]
+fn survey() {
+    for gap in [5, 0].into_iter().take(env("GAPS")) {
+        let out: Vec<_> = std::thread::scope(|s| {
+            let jobs: Vec<_> = (1..=env("N") as u64).map(|seed| s.spawn(move || founders_die(seed, gap))).collect();
+            jobs.into_iter().map(|job| job.join().unwrap()).collect()
+        });
+        println!("gap {gap}: seeds that lost {} , pieces lost {}, copies {:.1}, founder MB {:.0}", out.iter().filter(|o| o.0 > 0).count(), out.iter().map(|o| o.0).sum::<usize>(), out.iter().map(|o| o.1).sum::<f64>() / env("N") as f64, out.iter().map(|o| o.2).sum::<f64>() / 1e6 / env("N") as f64);
+    }
+}
+
+fn env(n: &str) -> usize { std::env::var(n).unwrap().parse().unwrap() }
+fn founders_die(seed: u64, gap_s: u64) -> (usize, f64, f64) {
+    hivemesh_testbed::run(seed, |bed| async move {
+        let mut text = vec![0; env("SH") << 18];
+        bed.rng().fill_bytes(&mut text);
+        let cut = Cut::new(&text, 1, TOKENIZER).unwrap();
+        let mut members = vec![founder(&bed, &cut).await];
+        let door = members[0].machine.clone();
+        for (count, wait_s) in [(8, 65), (env("CROWD"), env("WAIT") as u64)] {
+            let joins = (0..count).map(|_| member(&bed, bed.machine(), Some(&door), config(&cut, PLENTY)));
+            members.extend(futures::future::join_all(joins).await);
+            bed.sleep(Duration::from_secs(wait_s)).await;
+        }
+        let copies = members.iter().map(|m| m.library.status().held).sum::<usize>() as f64 / (env("SH") + 1) as f64;
+        let sent = door.sent_bytes() as f64;
+        let (only, peers) = (members[0].library.status().only_here, members[12].dht.members_known());
+        for founder in &members[..9] {
+            founder.machine.kill();
+            bed.sleep(Duration::from_secs(gap_s)).await;
+        }
+        bed.sleep(Duration::from_secs(10)).await;
+        let mut lost = 0;
+        for (digest, _) in &cut.files {
+            let mut kept = false;
+            for member in &members[9..] {
+                kept |= hivemesh_world::Disk::read(member.machine.disk(), &digest.file_name()).await.unwrap().is_some();
+            }
+            lost += usize::from(!kept);
+        }
+        if lost > 0 && gap_s > 0 || peers > 23 { println!("gap seed {seed}: lost {lost}, only at the organiser {only}, peers {peers}, uplink {:?}", door.access()); }
+        (lost, copies, sent)
+    })
+}

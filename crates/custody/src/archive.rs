@@ -8,13 +8,12 @@ use futures::future::try_join_all;
 use hivemesh_dht::Dht;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Net;
-use parking_lot::Mutex;
 
 use crate::config::{council_of, councils};
 use crate::directory::Directory;
 use crate::ledger::Copies;
 use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
-use crate::retrieve::retrieve;
+use crate::retrieve::{Miss, Retriever};
 use crate::wire::{Survey, Whereabouts};
 use crate::{PartSurvey, Saved, Snapshot};
 
@@ -28,6 +27,8 @@ pub enum ArchiveError {
     NoCouncil(u16),
     #[error("every peer that holds part {} is away; try again when one has returned", .0.0)]
     NoHolder(PartId),
+    #[error("part {} arrives too slowly; try again when this machine's link is less busy, or from a faster one", .0.0)]
+    TooSlow(PartId),
     #[error("part {} was salvaged, and has not yet reached three peers; try again when three with room are running", .0.0)]
     NotYetSaved(PartId),
 }
@@ -37,15 +38,15 @@ pub enum ArchiveError {
 pub struct Archive {
     directory: Directory,
     parts: u32,
-    /// The size of the last checkpoint fetched: the best guess at the next.
-    last_bytes: Arc<Mutex<usize>>,
+    retriever: Arc<Retriever>,
 }
 
 type Lines = BTreeMap<PartId, Whereabouts>;
 
 impl Archive {
     pub fn new(net: Net, dht: Dht, parts: u32, organiser: PeerId) -> Self {
-        Self { directory: Directory::new(net, dht, organiser), parts, last_bytes: Arc::default() }
+        let directory = Directory::new(net, dht, organiser);
+        Self { retriever: Arc::new(Retriever::new(directory.clone())), directory, parts }
     }
 
     /// No older than the last save that was confirmed before this call. `None` if the part was never saved.
@@ -66,17 +67,21 @@ impl Archive {
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
     ///
     /// After a recovery it may be a salvaged one, so that a swarm too small to save can still be exported.
-    pub async fn fetch(&self, part: PartId) -> Result<Option<Snapshot>, ArchiveError> {
+    /// Any number may be asked for at once: they take turns by their `bytes_max`.
+    pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<Snapshot>, ArchiveError> {
+        let (turn, mut miss) = (self.retriever.turn(bytes_max).await, Miss::Away);
         // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
         for _ in 0..ARCHIVE_ATTEMPTS {
             let Some(copies) = self.find(part).await?.copies else { return Ok(None) };
-            let expected_bytes = *self.last_bytes.lock();
-            if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await {
-                *self.last_bytes.lock() = checkpoint.bytes.len();
-                return Ok(Some(checkpoint.into_snapshot()));
+            match turn.retrieve(part, &copies).await {
+                Ok(checkpoint) => return Ok(Some(checkpoint.into_snapshot())),
+                Err(why) => miss = miss.max(why),
             }
         }
-        Err(ArchiveError::NoHolder(part))
+        Err(match miss {
+            Miss::Away => ArchiveError::NoHolder(part),
+            Miss::TooSlow => ArchiveError::TooSlow(part),
+        })
     }
 
     /// Every part, in order.

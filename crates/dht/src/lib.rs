@@ -174,6 +174,11 @@ impl Dht {
         net.contact_of(peer).is_some()
     }
 
+    /// How many members this node has heard of and doesn't know to be silent: nearly all, in a small swarm.
+    pub fn members_known(&self) -> usize {
+        self.shared.state().table.members().count()
+    }
+
     /// Other members that were alive within the last minute, in order. Never a pure client.
     pub fn peers(&self) -> Vec<PeerId> {
         let Shared { net, world, .. } = &*self.shared;

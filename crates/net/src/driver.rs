@@ -2,9 +2,9 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 
-use hivemesh_world::{PACKET_BYTES_MAX, Socket, World};
+use hivemesh_world::{PACKET_BYTES_MAX, Socket, Timer, World};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::engine::{Engine, Request};
@@ -55,11 +55,16 @@ impl Drop for Running {
 pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output = ()> + Send {
     let mut armed = shared.world.now();
     let mut timer = shared.world.timer(armed);
+    let mut rest: Option<Box<dyn Timer>> = None;
     let mut buffer = [0; PACKET_BYTES_MAX];
     let mut requests = Vec::new();
     let running = Running(shared);
     poll_fn(move |context| {
         let Running(shared) = &running;
+        if let Some(timer) = &mut rest {
+            ready!(timer.poll(context));
+            rest = None;
+        }
         let mut engine = shared.engine();
         if engine.is_closed() {
             return Poll::Ready(());
@@ -84,6 +89,10 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
         if due != armed {
             timer.reset(due);
             armed = due;
+        }
+        // A runtime that always has a task ready seldom looks at its timers, and calls' deadlines are among them.
+        if !drained {
+            rest = Some(shared.world.timer(shared.world.now() + limits::REST_AFTER_FULL_TURN));
         }
         if timer.poll(context).is_ready() || !drained {
             context.waker().wake_by_ref();

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use hivemesh_client::Client;
-use hivemesh_custody::Archive;
+use hivemesh_custody::{Archive, ArchiveError, Snapshot};
 use hivemesh_dht::{Dht, DhtConfig};
+use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_run::{Invite, Order, Organiser, RunFile};
 use hivemesh_world::{Socket, World};
@@ -44,6 +45,11 @@ pub async fn connect(
 }
 
 impl Guest {
+    /// The part's last save. `None` if it is still at its initial weights.
+    pub async fn fetch(&self, part: PartId) -> Result<Option<Snapshot>, ArchiveError> {
+        self.archive.fetch(part, self.run.model.checkpoint_bytes(part)).await
+    }
+
     /// Signs an order and hands it to a few members, who pass it on. Returns how many took it.
     pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
         let now = self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default();

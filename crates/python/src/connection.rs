@@ -134,7 +134,7 @@ impl Connection {
     /// The last saved weights, or the initial ones and no version.
     fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, Option<Triple>)> {
         let (guest, part, spec) = (self.guest.clone(), self.part(part)?, self.client.spec());
-        let snapshot = self.worker.run(py, async move { guest.archive.fetch(part).await })?;
+        let snapshot = self.worker.run(py, async move { guest.fetch(part).await })?;
         let snapshot = snapshot.map_err(|error| Unavailable::new_err(error.to_string()))?;
         let learner = match &snapshot {
             Some(snapshot) => Learner::restore(spec, part, &snapshot.bytes).map_err(|why| {

@@ -1,6 +1,5 @@
 //! `hivemesh export`: gathers each part's last save into one folder.
 
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,7 +12,7 @@ use hivemesh_node::Guest;
 use indicatif::ProgressBar;
 
 use crate::guest::{self, Target};
-use crate::limits::{EXPORT_BYTES_AT_ONCE, EXPORT_PARTS_AT_ONCE_MAX, EXPORT_TRIES, TOKENIZER_TIMEOUT};
+use crate::limits::{EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
 use crate::tokens::{TOKENIZER_FILE, Tokenizer};
 use crate::{files, mirror, words};
 
@@ -57,13 +56,9 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
     std::fs::create_dir_all(&args.out).map_err(|error| files::unwritable(&args.out, error))?;
     let (mut model, mut versions, mut missed) = (Model::initial(spec), Versions::new(), Vec::new());
     let progress = ProgressBar::new(spec.parts().into());
-    let fetch_all = |parts: Range<u32>| {
-        let largest = parts.clone().map(|part| spec.checkpoint_bytes(PartId(part))).max().unwrap_or(1);
-        futures::stream::iter(parts.map(PartId))
-            .map(|part| async move { (part, fetch(guest, part).await) })
-            .buffer_unordered((EXPORT_BYTES_AT_ONCE / largest).clamp(1, EXPORT_PARTS_AT_ONCE_MAX))
-    };
-    let mut parts = fetch_all(0..spec.experts()).chain(fetch_all(spec.experts()..spec.parts()));
+    let mut parts = futures::stream::iter((0..spec.parts()).map(PartId))
+        .map(|part| async move { (part, fetch(guest, part).await) })
+        .buffer_unordered(EXPORT_PARTS_AT_ONCE);
     while let Some((part, fetched)) = parts.next().await {
         let name = spec.part_name(part);
         match fetched {
@@ -102,11 +97,11 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
 /// `None` for a part that has never been saved.
 async fn fetch(guest: &Guest, part: PartId) -> Result<Option<Snapshot>> {
     for _ in 1..EXPORT_TRIES {
-        if let Ok(saved) = guest.archive.fetch(part).await {
+        if let Ok(saved) = guest.fetch(part).await {
             return Ok(saved);
         }
     }
-    Ok(guest.archive.fetch(part).await?)
+    Ok(guest.fetch(part).await?)
 }
 
 async fn save_tokenizer(guest: &Guest, out: &Path) -> Result<()> {

@@ -28,6 +28,7 @@ use rating::Rating;
 use crate::config::Layout;
 use crate::directory::Directory;
 use crate::limits::RESTORES_AT_ONCE;
+use crate::retrieve::Retriever;
 use crate::vault::Vault;
 use crate::{CustodyConfig, Tenant};
 
@@ -44,6 +45,7 @@ pub struct Member {
     pub life: u64,
     started: Instant,
     restores: Semaphore,
+    retriever: Retriever,
     rating: Mutex<Rating>,
 }
 
@@ -68,6 +70,7 @@ impl Member {
             life: world.rng().random(),
             started: world.now(),
             restores: Semaphore::new(RESTORES_AT_ONCE),
+            retriever: Retriever::new(directory.clone()),
             rating: Mutex::new(Rating::new()),
             vault: Arc::new(vault),
             config,

@@ -12,7 +12,6 @@ use crate::Deed;
 use crate::chair::{Duty, Task};
 use crate::checkpoint::Label;
 use crate::limits::{MEMBER_DEAD, RESTORE_RETRY};
-use crate::retrieve::retrieve;
 
 /// One epoch of one part. Briefs only move forward, so an epoch that has gone never comes back.
 pub(super) struct Owned {
@@ -132,12 +131,12 @@ impl Member {
     async fn start(self: Arc<Self>, part: PartId, epoch: Version, deed: Deed) {
         let (saved, from, _turn) = loop {
             let turn = self.restores.acquire().await;
+            let room = match std::env::var("TURNS") { Ok(_) => self.retriever.turn(self.config.checkpoint_bytes_of(part)).await, Err(_) => self.retriever.at_once(self.config.checkpoint_bytes_of(part)) };
             let task = self.with_owned(part, epoch, |owned| owned.task.clone());
             match task.filter(|_| self.is_sure_of(part)) {
                 Some(Task::Start(None)) => break (None, None, turn),
                 Some(Task::Start(Some(copies))) => {
-                    let expected_bytes = self.config.checkpoint_bytes_of(part);
-                    if let Some(checkpoint) = retrieve(&self.directory, part, &copies, expected_bytes).await
+                    if let Ok(checkpoint) = room.retrieve(part, &copies).await
                         && self.is_sure_of(part)
                     {
                         break (Some(copies.label), Some(checkpoint.into_snapshot()), turn);
@@ -145,7 +144,7 @@ impl Member {
                 }
                 _ => {}
             }
-            drop(turn);
+            drop((turn, room));
             self.world().sleep(RESTORE_RETRY).await;
         };
         let version = Version { step: saved.map_or(0, |saved| saved.version.step), ..epoch };

@@ -5,6 +5,7 @@ mod chaos;
 mod copies;
 mod councils;
 mod failover;
+mod fetching;
 mod founding;
 mod handover;
 mod recovery;

@@ -1,9 +1,12 @@
 //! One node's share of the corpus.
 //!
 //! Three chores run side by side. The census learns what other peers hold. The feeder brings random
-//! shards into memory as fast as the trainer uses them. The keeper copies whatever is rarest until
-//! each piece is on several machines, so that the corpus outlives its organiser's.
+//! shards into memory as fast as the trainer uses them. The keeper copies what too few
+//! others hold, so that the corpus outlives its founders.
 
+mod keeper;
+
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -20,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::cache::Cache;
 use crate::census::{Census, Inventory};
 use crate::limits::{
-    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, COPIES_WANTED, MANIFEST_PATIENCE,
+    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, MANIFEST_PATIENCE,
     RETRY_EVERY,
 };
 use crate::losses::Losses;
@@ -68,6 +71,8 @@ struct Shelves {
     /// There is a mirror, and it gave what it was last asked for.
     mirror_works: AtomicBool,
     working: Mutex<WorkingSet>,
+    /// Pieces that the keeper is fetching, for which room is set aside.
+    coming: Mutex<BTreeSet<usize>>,
     disk_bytes_max: Mutex<u64>,
 }
 
@@ -84,6 +89,7 @@ impl Library {
             census: Mutex::default(),
             losses: Mutex::default(),
             working: Mutex::default(),
+            coming: Mutex::default(),
             disk_bytes_max: Mutex::new(config.disk_bytes_max),
         });
         let weak = Arc::downgrade(&shelves);
@@ -151,6 +157,7 @@ impl Shelves {
         let world = self.net.world();
         loop {
             let mut peers = self.dht.peers();
+            if crate::v("DROP") > 0 { self.census.lock().keep_only(&peers); }
             peers.shuffle(&mut world.rng());
             peers.sort_by_key(|&peer| self.census.lock().asked_at(peer));
             let asks = peers.into_iter().take(CENSUS_ASKS_AT_ONCE).map(|peer| async move {
@@ -196,41 +203,6 @@ impl Shelves {
         fresh.filter(within_reach).choose(&mut self.net.world().rng())
     }
 
-    async fn keep(&self, manifest: &Manifest) {
-        loop {
-            while self.disk_bytes(manifest) > *self.disk_bytes_max.lock()
-                && let Some((_, piece)) = self.most_spare(manifest)
-            {
-                self.cache.remove(manifest.pieces[piece]).await;
-            }
-            if self.copy_rarest(manifest).await.is_none() {
-                self.net.world().sleep(CENSUS_EVERY_URGENT).await;
-            }
-        }
-    }
-
-    /// `None` if nothing needed copying, or it couldn't be done now.
-    async fn copy_rarest(&self, manifest: &Manifest) -> Option<()> {
-        let mut missing: Vec<_> = (0..manifest.pieces.len())
-            .filter(|&piece| !self.cache.holds(manifest.pieces[piece]))
-            .map(|piece| (self.census.lock().copies(piece), piece))
-            .filter(|&(copies, _)| (1..COPIES_WANTED).contains(&copies))
-            .collect();
-        // Everybody sees the same rarest pieces, and must not all copy the first of them.
-        missing.shuffle(&mut self.net.world().rng());
-        let (rare, piece) = missing.into_iter().min_by_key(|&(copies, _)| copies)?;
-        // A full cache trades for it only a piece that stays the commoner of the two.
-        let spare = match self.has_room(manifest) {
-            true => None,
-            false => Some(self.most_spare(manifest).filter(|&(nearer, _)| nearer >= rare + 2)?),
-        };
-        let bytes = self.obtain(manifest, piece).await?;
-        if let Some((_, spare)) = spare {
-            self.cache.remove(manifest.pieces[spare]).await;
-        }
-        self.cache.write(manifest.pieces[piece], bytes).await.then_some(())
-    }
-
     /// From this machine, or else from a mirror, which spares a volunteer's uplink, or else from a peer.
     async fn obtain(&self, manifest: &Manifest, piece: usize) -> Option<Bytes> {
         let digest = manifest.pieces[piece];
@@ -258,27 +230,13 @@ impl Shelves {
         self.manifest.get().map(|manifest| self.held(manifest).collect()).unwrap_or_default()
     }
 
-    /// The cached piece that can best be spared, and how many of its holders are nearer to it than this node.
-    ///
-    /// Counting all holders would not do: each would see the others, and all would drop it together.
-    /// Whatever anyone believes, the holders nearest to a piece never see enough who are nearer.
-    fn most_spare(&self, manifest: &Manifest) -> Option<(u16, usize)> {
-        let census = self.census.lock();
-        let nearer = |piece: usize| {
-            let distance = |peer| manifest.pieces[piece].distance_to(peer);
-            census.holders(piece).filter(|&holder| distance(holder) < distance(self.net.id())).count() as u16
-        };
-        let cached =
-            (0..manifest.pieces.len()).filter(|&piece| self.cache.has_cached(manifest.pieces[piece]));
-        cached.map(|piece| (nearer(piece), piece)).max()
-    }
-
     /// Counts each piece as the largest, so it is never too low.
     fn disk_bytes(&self, manifest: &Manifest) -> u64 {
         self.cache.cached_pieces() as u64 * u64::from(manifest.piece_bytes)
     }
 
     fn has_room(&self, manifest: &Manifest) -> bool {
-        self.disk_bytes(manifest) + u64::from(manifest.piece_bytes) <= *self.disk_bytes_max.lock()
+        let more_bytes = (self.coming.lock().len() as u64 + 1) * u64::from(manifest.piece_bytes);
+        self.disk_bytes(manifest) + more_bytes <= *self.disk_bytes_max.lock()
     }
 }
