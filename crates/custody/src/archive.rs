@@ -8,11 +8,12 @@ use futures::future::try_join_all;
 use hivemesh_dht::Dht;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Net;
+use tokio::sync::Semaphore;
 
 use crate::config::{council_of, councils};
 use crate::directory::Directory;
 use crate::ledger::Copies;
-use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
+use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, FETCH_BYTES_AT_ONCE, SLOW_CALL_TIME, TICK};
 use crate::retrieve::{Miss, Retriever};
 use crate::wire::{Survey, Whereabouts};
 use crate::{PartSurvey, Saved, Snapshot};
@@ -39,6 +40,7 @@ pub struct Archive {
     directory: Directory,
     parts: u32,
     retriever: Arc<Retriever>,
+    fetch_bytes: Arc<Semaphore>,
 }
 
 type Lines = BTreeMap<PartId, Whereabouts>;
@@ -46,7 +48,12 @@ type Lines = BTreeMap<PartId, Whereabouts>;
 impl Archive {
     pub fn new(net: Net, dht: Dht, parts: u32, organiser: PeerId) -> Self {
         let directory = Directory::new(net, dht, organiser);
-        Self { retriever: Arc::new(Retriever::new(directory.clone())), directory, parts }
+        Self {
+            retriever: Arc::new(Retriever::new(directory.clone())),
+            fetch_bytes: Arc::new(Semaphore::new(FETCH_BYTES_AT_ONCE)),
+            directory,
+            parts,
+        }
     }
 
     /// No older than the last save that was confirmed before this call. `None` if the part was never saved.
@@ -69,11 +76,19 @@ impl Archive {
     /// After a recovery it may be a salvaged one, so that a swarm too small to save can still be exported.
     /// Any number may be asked for at once: they take turns by their `bytes_max`.
     pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<Snapshot>, ArchiveError> {
-        let (turn, mut miss) = (self.retriever.turn(bytes_max).await, Miss::Away);
+        let (mut turn, mut miss) = (None, Miss::Away);
         // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
         for _ in 0..ARCHIVE_ATTEMPTS {
             let Some(copies) = self.find(part).await?.copies else { return Ok(None) };
-            match turn.retrieve(part, &copies).await {
+            // Only now, so that a council that doesn't answer keeps nobody else waiting.
+            let bytes = bytes_max.min(FETCH_BYTES_AT_ONCE) as u32;
+            turn = turn.or_else(|| self.fetch_bytes.try_acquire_many(bytes).ok());
+            if turn.is_none() {
+                // After such a wait, what was found is too old.
+                turn = self.fetch_bytes.acquire_many(bytes).await.ok();
+                continue;
+            }
+            match self.retriever.retrieve(part, &copies, bytes_max).await {
                 Ok(checkpoint) => return Ok(Some(checkpoint.into_snapshot())),
                 Err(why) => miss = miss.max(why),
             }

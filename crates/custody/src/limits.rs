@@ -230,10 +230,10 @@ pub const FROZEN_MAX: Duration = seconds(45);
 /// A second holder is asked if the first has not answered: time to connect and one round trip.
 pub const HEDGE_AFTER: Duration = millis(2500);
 pub const RESTORES_AT_ONCE: usize = 16;
-/// Checkpoints on their way to one node: three full-size experts, so that their round trips overlap.
+/// Checkpoints on their way to a reader: three full-size experts, so that their round trips overlap.
 /// The slowest planned link takes 8 s over them (journal/fetching-checkpoints.md).
 pub const FETCH_BYTES_AT_ONCE: usize = 10_000_000;
-/// And second copies of those, in case a holder is slow: one expert's.
+/// Second copies on their way, in case a holder is slow: one expert's.
 pub const HEDGE_BYTES_AT_ONCE: usize = 3_500_000;
 pub const FETCHES_CHECKED_EVERY: Duration = millis(500);
 /// Hashing this much takes about 0.2 ms, which the network's thread can spare.
@@ -263,7 +263,8 @@ pub const SEEK_EVERY_MIN: Duration = millis(1500);
 pub const SEEK_EVERY_MAX: Duration = seconds(6);
 /// Long enough for a reader to sit out an election.
 pub const ARCHIVE_PATIENCE: Duration = seconds(40);
-pub const ARCHIVE_ATTEMPTS: usize = 4;
+/// One of them may go on waiting for a turn.
+pub const ARCHIVE_ATTEMPTS: usize = 5;
 /// A node that leaves goes after this long, whatever is left.
 pub const LEAVE_TIME: Duration = seconds(60);
 

@@ -131,12 +131,12 @@ impl Member {
     async fn start(self: Arc<Self>, part: PartId, epoch: Version, deed: Deed) {
         let (saved, from, _turn) = loop {
             let turn = self.restores.acquire().await;
-            let room = match std::env::var("TURNS") { Ok(_) => self.retriever.turn(self.config.checkpoint_bytes_of(part)).await, Err(_) => self.retriever.at_once(self.config.checkpoint_bytes_of(part)) };
             let task = self.with_owned(part, epoch, |owned| owned.task.clone());
             match task.filter(|_| self.is_sure_of(part)) {
                 Some(Task::Start(None)) => break (None, None, turn),
                 Some(Task::Start(Some(copies))) => {
-                    if let Ok(checkpoint) = room.retrieve(part, &copies).await
+                    let bytes_max = self.config.checkpoint_bytes_of(part);
+                    if let Ok(checkpoint) = self.retriever.retrieve(part, &copies, bytes_max).await
                         && self.is_sure_of(part)
                     {
                         break (Some(copies.label), Some(checkpoint.into_snapshot()), turn);
@@ -144,7 +144,7 @@ impl Member {
                 }
                 _ => {}
             }
-            drop((turn, room));
+            drop(turn);
             self.world().sleep(RESTORE_RETRY).await;
         };
         let version = Version { step: saved.map_or(0, |saved| saved.version.step), ..epoch };

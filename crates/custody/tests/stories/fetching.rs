@@ -1,6 +1,8 @@
 //! Full-size checkpoints on their way down a slow link.
 
-use futures::future::join_all;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
 use hivemesh_custody::ArchiveError;
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
@@ -9,69 +11,62 @@ use crate::swarm::Swarm;
 
 const EXPERT_BYTES: usize = 3_000_000;
 
-/// Eight nodes with no room for more than `each` experts apiece, all saved and at rest.
-async fn saved_experts(bed: Testbed, each: u32) -> Swarm {
-    let mut swarm = Swarm::new(bed, 8 * each);
-    (swarm.config.vital_from, swarm.config.checkpoint_bytes) = (8 * each, (EXPERT_BYTES, 0));
-    swarm.config.parts_max = Some(each);
+/// Eight nodes with a saved expert each, and a ninth that holds nothing and reads them all at once.
+async fn read_all(
+    bed: Testbed,
+    down_mbps: f64,
+    dead: usize,
+    die_after_s: u64,
+) -> (Vec<Result<(), ArchiveError>>, Duration) {
+    let mut swarm = Swarm::new(bed, 8);
+    (swarm.config.vital_from, swarm.config.checkpoint_bytes) = (8, (EXPERT_BYTES, 0));
     swarm.grow(8).await;
-    swarm.settle(120).await;
+    swarm.settle(60).await;
     swarm.train(true);
     swarm.wait(5).await;
     swarm.train(false);
-    let is_saved = |swarm: &Swarm| swarm.parts().all(|part| swarm.live_copies(part) >= 3);
-    swarm.until("every expert is saved", 400, is_saved).await;
-    swarm.wait(120).await;
-    swarm
-}
+    swarm.wait(150).await;
+    let victims = swarm.voters()[1..][..dead].to_vec();
 
-/// A ninth node, which holds no copies.
-async fn newcomer(swarm: &mut Swarm, parts_max: u32, down_mbps: f64) -> usize {
-    (swarm.config.parts_max, swarm.config.disk_bytes_max) = (Some(parts_max), Some(0));
+    (swarm.config.parts_max, swarm.config.disk_bytes_max) = (Some(0), Some(0));
     swarm.grow(1).await;
     swarm.machine(8).set_mbps(10.0, down_mbps);
     swarm.wait(5).await;
-    8
+    let (archive, began) = (&swarm.life(8).archive, swarm.bed.now());
+    let read = async |part: PartId| {
+        let saved = swarm.saved(part).unwrap();
+        assert!(archive.fetch(part, EXPERT_BYTES).await?.unwrap().version >= saved);
+        Ok(())
+    };
+    let deaths = async {
+        swarm.wait(die_after_s).await;
+        swarm.kill(&victims);
+    };
+    let (outcomes, ()) = join(swarm.machine(8).run(join_all(swarm.parts().map(read))), deaths).await;
+    (outcomes.unwrap(), swarm.bed.now() - began)
 }
 
 #[test]
-fn survey() {
-    for seed in 1..=3 {
-        for (mbps, dead) in [(50.0, 0), (10.0, 0), (10.0, 2), (4.0, 0), (2.0, 0), (0.5, 0)] {
-            run(seed, async |bed| {
-                let mut swarm = saved_experts(bed, 1).await;
-                let reader = newcomer(&mut swarm, 0, mbps).await;
-                let victims = swarm.voters().into_iter().filter(|&v| v != 8).skip(1).take(dead).collect::<Vec<_>>();
-                swarm.kill(&victims);
-                let (archive, began) = (&swarm.life(reader).archive, swarm.bed.now());
-                use futures::StreamExt;
-                let at_once: usize = std::env::var("AT").unwrap().parse().unwrap();
-                let all = futures::stream::iter(swarm.parts()).map(|part| archive.fetch(part, EXPERT_BYTES)).buffer_unordered(at_once).collect::<Vec<_>>();
-                let got = swarm.machine(reader).run(all).await.unwrap();
-                println!("read seed {seed} {mbps} Mbps dead {dead}: {} of 8 in {:.0?}", got.iter().filter(|g| g.is_ok()).count(), swarm.bed.now() - began);
-            });
-        }
+fn a_reader_gets_full_size_experts_at_a_good_share_of_its_link_though_holders_have_just_died() {
+    for (seed, down_mbps, dead) in [(1, 10.0, 0), (2, 10.0, 2), (3, 2.0, 0)] {
+        let (outcomes, took) = run(seed, |bed| read_all(bed, down_mbps, dead, 0));
+        assert_eq!(outcomes, [Ok(()); 8]);
+        let least_s = (8 * EXPERT_BYTES * 8) as f64 / (down_mbps * 1e6);
+        assert!(took.as_secs_f64() < 2.5 * least_s, "{took:?} at {down_mbps} Mbps");
     }
 }
 
 #[test]
-fn survey_heir() {
-    for seed in std::env::var("SEED").map(|seed| seed.parse().unwrap()) {
-        for (mbps, each) in [(50.0, 6), (10.0, 6)] {
-            run(seed, async |bed| {
-                let mut swarm = saved_experts(bed, each).await;
-                newcomer(&mut swarm, 99, mbps).await;
-                let victims = swarm.voters().into_iter().filter(|&v| v != 8).skip(1).take(2).collect::<Vec<_>>();
-                swarm.kill(&victims);
-                let (began, epochs) = (swarm.bed.now(), swarm.epochs());
-                let mut first = None;
-                for _ in 0..600 {
-                    swarm.wait(1).await;
-                    if swarm.served().len() > 6 * each as usize { first.get_or_insert(swarm.bed.now() - began); }
-                    if swarm.served().len() == 8 * each as usize { break }
-                }
-                println!("heir seed {seed} {mbps} Mbps of {}: {} missing after {:.0?}, first {first:.0?}, {} epochs", 2 * each, 8 * each as usize - swarm.served().len(), swarm.bed.now() - began, swarm.epochs() - epochs);
-            });
-        }
+fn holders_that_die_halfway_through_their_replies_are_not_waited_out() {
+    for seed in 1..=4 {
+        let (outcomes, took) = run(seed, |bed| read_all(bed, 10.0, 3, 6));
+        assert_eq!(outcomes, [Ok(()); 8]);
+        assert!(took < Duration::from_secs(60), "{took:?}");
     }
+}
+
+#[test]
+fn a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away() {
+    let (outcomes, _) = run(4, |bed| read_all(bed, 0.5, 0, 0));
+    assert_eq!(outcomes[0], Err(ArchiveError::TooSlow(PartId(0))));
 }
