@@ -16,9 +16,3 @@ pub use library::{Library, LibraryConfig, LibraryStatus};
 pub use manifest::{Cut, Digest, Manifest, TooLarge};
 pub use text::{Text, TextError, read_text};
 pub use transfer::{Mirror, fetch_tokenizer};
-
-/// The variants that are being compared.
-fn v(name: &str) -> u32 {
-    let chosen = match name { "L" => 4, "K" => 6, "R" => 2, _ => 1 };
-    std::env::var(name).map_or(chosen, |x| x.parse().unwrap_or(chosen))
-}

@@ -17,10 +17,9 @@ pub const PIECES_MAX: usize = 32_000;
 
 /// As for an expert's checkpoints: three copies are all lost every few days in a swarm of thousands.
 pub const COPIES_WANTED: u16 = 4;
-/// In a swarm of up to so many, a census is most of it, and four copies may all be among its founders.
-pub const SMALL_SWARM_PEERS_MAX: usize = 2 * CENSUS_PEERS_MAX;
-/// There, so many nodes nearest to a piece keep it, whoever else does (journal/corpus-sharing.md).
-pub const NEAREST_KEEPERS: u16 = 6;
+/// The nodes nearest to a piece keep it whoever else does, or its copies would stay with those who came first.
+/// Eight of 24 are all among nine founders once in 80,000 times (journal/corpus-sharing.md).
+pub const NEAREST_KEEPERS: usize = 8;
 /// A piece takes a round trip or two, in which the slowest link could carry about so many.
 pub const COPIES_AT_ONCE: usize = 4;
 /// The peers whose inventories a node remembers. A guess; larger samples only save some copying.
@@ -47,6 +46,8 @@ pub const FRESH_PER_DRAWN: u64 = 4;
 
 /// Shards travel behind calls, so this is far more than their size needs.
 pub const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// A disk that is full seldom has room a moment later, and each try costs a download.
+pub const WRITE_RETRY: Duration = Duration::from_secs(60);
 pub const ASK_TIMEOUT: Duration = Duration::from_secs(4);
 pub const RETRY_EVERY: Duration = Duration::from_secs(1);
 

@@ -50,7 +50,7 @@ pub(crate) async fn from_peer(net: &Net, peer: PeerId, digest: Digest) -> Option
     let piece = loop {
         match world.within(RETRY_EVERY, &mut call).await {
             Some(reply) => break reply.ok()??,
-            None if crate::v("SIL") > 0 && net.is_silent(peer) => return None,
+            None if net.is_silent(peer) => return None,
             None => {}
         }
     };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use hivemesh_corpus::{Batches, Cut, Library, LibraryConfig, Mirror, fetch_tokenizer};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -19,7 +20,11 @@ const TOKENIZER: &[u8] = b"{\"model\": {}}";
 
 /// Every byte is under 128, so that damage shows in what is drawn.
 fn corpus(bed: &Testbed) -> Cut {
-    let mut text = vec![0; SHARDS << 18];
+    corpus_of(bed, SHARDS)
+}
+
+fn corpus_of(bed: &Testbed, shards: usize) -> Cut {
+    let mut text = vec![0; shards << 18];
     bed.rng().fill_bytes(&mut text);
     text.iter_mut().for_each(|byte| *byte &= 127);
     Cut::new(&text, 1, TOKENIZER).unwrap()
@@ -93,6 +98,54 @@ fn outlive_the_founder(seed: u64) {
         late.library.set_disk_limit(1 << 20);
         bed.sleep(Duration::from_secs(40)).await;
         assert!(late.machine.disk().used_bytes() <= 1 << 20);
+    });
+}
+
+#[test]
+fn the_corpus_outlives_nine_founders_who_die_one_by_one_soon_after_a_crowd_has_come() {
+    (1..=2).for_each(|seed| outlive_the_founders(seed, Duration::from_secs(24), Duration::from_secs(5)));
+}
+
+#[test]
+fn the_corpus_outlives_nine_founders_who_die_together_a_minute_after_a_crowd_has_come() {
+    (1..=2).for_each(|seed| outlive_the_founders(seed, Duration::from_secs(60), Duration::ZERO));
+}
+
+/// The corpus is as large as the benchmark's.
+fn outlive_the_founders(seed: u64, notice: Duration, between_deaths: Duration) {
+    hivemesh_testbed::run(seed, |bed| async move {
+        let cut = corpus_of(&bed, 150);
+        let first = founder(&bed, &cut).await;
+        let join = |_| member(&bed, bed.machine(), Some(&first.machine), config(&cut, PLENTY));
+        let founders = join_all((1..9).map(join)).await;
+        bed.sleep(Duration::from_secs(65)).await;
+        let crowd = join_all((0..15).map(join)).await;
+        bed.sleep(notice).await;
+        for founder in std::iter::once(&first).chain(&founders) {
+            founder.machine.kill();
+            bed.sleep(between_deaths).await;
+        }
+        for (digest, piece) in &cut.files {
+            let name = digest.file_name();
+            let reads = crowd.iter().map(|member| hivemesh_world::Disk::read(member.machine.disk(), &name));
+            let copies = join_all(reads).await;
+            assert!(copies.into_iter().any(|copy| copy.unwrap().as_ref() == Some(piece)), "{name} is lost");
+        }
+    });
+}
+
+#[test]
+fn a_member_whose_disk_is_full_seldom_tries_again_and_keeps_the_text_once_it_can() {
+    hivemesh_testbed::run(6, |bed| async move {
+        let cut = corpus(&bed);
+        let (founder, machine) = (founder(&bed, &cut).await, bed.machine());
+        machine.disk().set_full(true);
+        let volunteer = member(&bed, machine, Some(&founder.machine), config(&cut, PLENTY)).await;
+        bed.sleep(Duration::from_secs(200)).await;
+        assert!(founder.machine.sent_bytes() < 40 << 18, "{}", founder.machine.sent_bytes());
+        volunteer.machine.disk().set_full(false);
+        bed.sleep(Duration::from_secs(90)).await;
+        assert_eq!(volunteer.library.status().held, SHARDS + 1);
     });
 }
 
@@ -193,49 +246,4 @@ fn a_mirror_is_enough_and_is_believed_only_where_it_is_right() {
         assert_eq!(alone.library.status().in_memory, 2);
         assert!(alone.library.draw(&mut bed.rng(), 100, 65).unwrap().iter().all(|&token| token < 128));
     });
-}
-
-#[test]
-fn survey() {
-    for gap in [5, 0].into_iter().take(env("GAPS")) {
-        let out: Vec<_> = std::thread::scope(|s| {
-            let jobs: Vec<_> = (1..=env("N") as u64).map(|seed| s.spawn(move || founders_die(seed, gap))).collect();
-            jobs.into_iter().map(|job| job.join().unwrap()).collect()
-        });
-        println!("gap {gap}: seeds that lost {} , pieces lost {}, copies {:.1}, founder MB {:.0}", out.iter().filter(|o| o.0 > 0).count(), out.iter().map(|o| o.0).sum::<usize>(), out.iter().map(|o| o.1).sum::<f64>() / env("N") as f64, out.iter().map(|o| o.2).sum::<f64>() / 1e6 / env("N") as f64);
-    }
-}
-
-fn env(n: &str) -> usize { std::env::var(n).unwrap().parse().unwrap() }
-fn founders_die(seed: u64, gap_s: u64) -> (usize, f64, f64) {
-    hivemesh_testbed::run(seed, |bed| async move {
-        let mut text = vec![0; env("SH") << 18];
-        bed.rng().fill_bytes(&mut text);
-        let cut = Cut::new(&text, 1, TOKENIZER).unwrap();
-        let mut members = vec![founder(&bed, &cut).await];
-        let door = members[0].machine.clone();
-        for (count, wait_s) in [(8, 65), (env("CROWD"), env("WAIT") as u64)] {
-            let joins = (0..count).map(|_| member(&bed, bed.machine(), Some(&door), config(&cut, PLENTY)));
-            members.extend(futures::future::join_all(joins).await);
-            bed.sleep(Duration::from_secs(wait_s)).await;
-        }
-        let copies = members.iter().map(|m| m.library.status().held).sum::<usize>() as f64 / (env("SH") + 1) as f64;
-        let sent = door.sent_bytes() as f64;
-        let (only, peers) = (members[0].library.status().only_here, members[12].dht.members_known());
-        for founder in &members[..9] {
-            founder.machine.kill();
-            bed.sleep(Duration::from_secs(gap_s)).await;
-        }
-        bed.sleep(Duration::from_secs(10)).await;
-        let mut lost = 0;
-        for (digest, _) in &cut.files {
-            let mut kept = false;
-            for member in &members[9..] {
-                kept |= hivemesh_world::Disk::read(member.machine.disk(), &digest.file_name()).await.unwrap().is_some();
-            }
-            lost += usize::from(!kept);
-        }
-        if lost > 0 && gap_s > 0 || peers > 23 { println!("gap seed {seed}: lost {lost}, only at the organiser {only}, peers {peers}, uplink {:?}", door.access()); }
-        (lost, copies, sent)
-    })
 }

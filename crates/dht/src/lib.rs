@@ -174,9 +174,9 @@ impl Dht {
         net.contact_of(peer).is_some()
     }
 
-    /// How many members this node has heard of and doesn't know to be silent: nearly all, in a small swarm.
-    pub fn members_known(&self) -> usize {
-        self.shared.state().table.members().count()
+    /// Every member that this node has heard of and doesn't know to be silent: nearly all, in a small swarm.
+    pub fn members(&self) -> Vec<PeerId> {
+        self.shared.state().table.members().collect()
     }
 
     /// Other members that were alive within the last minute, in order. Never a pure client.

@@ -1,38 +1,35 @@
 //! Which pieces a node copies for the swarm's sake, and which it gives up.
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use super::Shelves;
 use crate::Manifest;
-use crate::census::Census;
-use crate::limits::{
-    CENSUS_EVERY_URGENT, COPIES_AT_ONCE, COPIES_WANTED, NEAREST_KEEPERS, SMALL_SWARM_PEERS_MAX,
-};
+use crate::limits::{CENSUS_EVERY_URGENT, COPIES_AT_ONCE, COPIES_WANTED, NEAREST_KEEPERS, WRITE_RETRY};
 
 impl Shelves {
     pub(super) async fn keep(&self, manifest: &Manifest) {
-        join_all((0..crate::v("L") as usize).map(|lane| async move {
+        let world = self.net.world();
+        let copy = async || {
             loop {
-                if lane == 0 {
-                    self.shrink(manifest).await;
-                }
                 if self.copy_one(manifest).await.is_none() {
-                    self.net.world().sleep(CENSUS_EVERY_URGENT).await;
+                    world.sleep(CENSUS_EVERY_URGENT).await;
                 }
             }
-        }))
-        .await;
+        };
+        let shrink = async {
+            loop {
+                while self.disk_bytes(manifest) > *self.disk_bytes_max.lock()
+                    && let Some((_, piece)) = self.most_spare(manifest)
+                {
+                    self.cache.remove(manifest.pieces[piece]).await;
+                }
+                world.sleep(CENSUS_EVERY_URGENT).await;
+            }
+        };
+        join(join_all((0..COPIES_AT_ONCE).map(|_| copy())), shrink).await;
     }
 
-    async fn shrink(&self, manifest: &Manifest) {
-        while self.disk_bytes(manifest) > *self.disk_bytes_max.lock()
-            && let Some((_, piece)) = self.most_spare(manifest)
-        {
-            self.cache.remove(manifest.pieces[piece]).await;
-        }
-    }
-
-    /// `None` if nothing needed copying, or it couldn't be done now.
+    /// `None` if nothing needed copying, or it couldn't be fetched now.
     async fn copy_one(&self, manifest: &Manifest) -> Option<()> {
         let has_room = self.has_room(manifest);
         // Trades are made one at a time, so that two can't count on the same spare piece.
@@ -51,24 +48,33 @@ impl Shelves {
             if let Some((_, spare)) = spare {
                 self.cache.remove(manifest.pieces[spare]).await;
             }
-            self.cache.write(manifest.pieces[piece], bytes).await.then_some(())
+            Some(self.cache.write(manifest.pieces[piece], bytes).await)
         };
-        let copied = copy.await;
+        let written = copy.await;
         self.coming.lock().remove(&piece);
-        copied
+        if !written? {
+            self.net.world().sleep(WRITE_RETRY).await;
+        }
+        Some(())
     }
 
     /// A piece that this node should copy, and how many copies it is seen to have.
     fn most_wanted(&self, manifest: &Manifest, has_room: bool) -> Option<(u16, usize)> {
-        let is_small = self.dht.members_known() <= SMALL_SWARM_PEERS_MAX;
+        let members = self.dht.members();
         let (census, coming) = (self.census.lock(), self.coming.lock());
-        let is_ours = |piece| has_room && is_small && self.nearer(&census, manifest, piece) < crate::v("K") as u16;
+        let distance = |piece: usize, peer| manifest.pieces[piece].distance_to(peer);
+        let is_ours = |piece| {
+            let own = distance(piece, self.net.id());
+            members.iter().filter(|&&member| distance(piece, member) < own).nth(NEAREST_KEEPERS - 1).is_none()
+        };
+        // Everybody sees the same rare pieces, and taking the nearest first shares them out. Only a last copy
+        // goes ahead of that, or the very rarest if another must be given up for it.
+        let urgency = |copies: u16| if has_room { copies.min(2) } else { copies };
         (0..manifest.pieces.len())
             .filter(|piece| !self.cache.holds(manifest.pieces[*piece]) && !coming.contains(piece))
             .map(|piece| (census.copies(piece), piece))
-            .filter(|&(copies, piece)| copies > 0 && (copies < COPIES_WANTED || is_ours(piece)))
-            // Everybody sees the same rarest pieces. Taking the nearest first shares them out.
-            .min_by_key(|&(copies, piece)| (if has_room { copies.min(crate::v("R") as u16) } else { copies }, manifest.pieces[piece].distance_to(self.net.id())))
+            .filter(|&(copies, piece)| copies > 0 && (copies < COPIES_WANTED || has_room && is_ours(piece)))
+            .min_by_key(|&(copies, piece)| (urgency(copies), distance(piece, self.net.id())))
     }
 
     /// The cached piece that can best be spared, and how many of its holders are nearer to it than this node.
@@ -77,13 +83,12 @@ impl Shelves {
     /// Whatever anyone believes, the holders nearest to a piece never see enough who are nearer.
     fn most_spare(&self, manifest: &Manifest) -> Option<(u16, usize)> {
         let census = self.census.lock();
+        let nearer = |piece: usize| {
+            let distance = |peer| manifest.pieces[piece].distance_to(peer);
+            census.holders(piece).filter(|&holder| distance(holder) < distance(self.net.id())).count() as u16
+        };
         let cached =
             (0..manifest.pieces.len()).filter(|&piece| self.cache.has_cached(manifest.pieces[piece]));
-        cached.map(|piece| (self.nearer(&census, manifest, piece), piece)).max()
-    }
-
-    fn nearer(&self, census: &Census, manifest: &Manifest, piece: usize) -> u16 {
-        let distance = |peer| manifest.pieces[piece].distance_to(peer);
-        census.holders(piece).filter(|&holder| distance(holder) < distance(self.net.id())).count() as u16
+        cached.map(|piece| (nearer(piece), piece)).max()
     }
 }

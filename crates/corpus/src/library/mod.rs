@@ -23,8 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::cache::Cache;
 use crate::census::{Census, Inventory};
 use crate::limits::{
-    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, MANIFEST_PATIENCE,
-    RETRY_EVERY,
+    ASK_TIMEOUT, CENSUS_ASKS_AT_ONCE, CENSUS_EVERY, CENSUS_EVERY_URGENT, MANIFEST_PATIENCE, RETRY_EVERY,
 };
 use crate::losses::Losses;
 use crate::transfer::{self, AskInventory, AskPiece};
@@ -157,7 +156,7 @@ impl Shelves {
         let world = self.net.world();
         loop {
             let mut peers = self.dht.peers();
-            if crate::v("DROP") > 0 { self.census.lock().keep_only(&peers); }
+            self.census.lock().keep_only(&peers);
             peers.shuffle(&mut world.rng());
             peers.sort_by_key(|&peer| self.census.lock().asked_at(peer));
             let asks = peers.into_iter().take(CENSUS_ASKS_AT_ONCE).map(|peer| async move {
