@@ -1,5 +1,8 @@
 //! Promises 2 and 3, as a caller sees them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use hivemesh_client::CallError;
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
@@ -254,5 +257,35 @@ fn after_one_timeout_two_more_calls_reach_an_owner_whose_router_drops_most_packe
             bed.heal();
         }
         assert!(missed * 100 <= TRIALS, "{missed} of {TRIALS} were missed");
+    });
+}
+
+#[test]
+fn a_host_that_is_busy_with_a_calls_first_copy_is_waited_for_though_it_refuses_the_second() {
+    hivemesh_testbed::run(8, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let swarm = Swarm::start(&bed, small_spec(), 6, 0).await;
+        let (owner, caller) = (&swarm.members[0], &swarm.members[3]);
+        let call = async || caller.run(caller.client.forward(EXPERT, &rows(1))).await.map(drop);
+        call().await.unwrap();
+        bed.block(&[&caller.machine], &[&owner.machine]);
+        assert!(call().await.is_err());
+        bed.heal();
+        bed.sleep(seconds(2)).await;
+
+        let (world, copies) = (owner.client.world().clone(), Arc::new(AtomicUsize::new(0)));
+        let count = copies.clone();
+        owner.client.net().serve::<Forward, _, _>(move |_, _| {
+            let is_first = count.fetch_add(1, Ordering::Relaxed) == 0;
+            let work = world.sleep(seconds(is_first.into()));
+            async move {
+                work.await;
+                // Any answer but `Busy` will do to tell the first copy's apart.
+                let refusal = if is_first { Refusal::Invalid } else { Refusal::Busy };
+                ForwardReply { results: vec![Err(refusal)], notice: Notice::default() }
+            }
+        });
+        assert!(matches!(call().await, Err(CallError::Invalid(_))));
+        assert_eq!(copies.load(Ordering::Relaxed), 2);
     });
 }
