@@ -8,13 +8,13 @@ use futures::future::try_join_all;
 use hivemesh_dht::Dht;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Net;
-use tokio::sync::Semaphore;
 
 use crate::config::{council_of, councils};
 use crate::directory::Directory;
 use crate::ledger::Copies;
-use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, FETCH_BYTES_AT_ONCE, SLOW_CALL_TIME, TICK};
+use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
 use crate::retrieve::{Miss, Retriever};
+use crate::window::Window;
 use crate::wire::{Survey, Whereabouts};
 use crate::{PartSurvey, Saved, Snapshot};
 
@@ -40,7 +40,7 @@ pub struct Archive {
     directory: Directory,
     parts: u32,
     retriever: Arc<Retriever>,
-    fetch_bytes: Arc<Semaphore>,
+    window: Arc<Window>,
 }
 
 type Lines = BTreeMap<PartId, Whereabouts>;
@@ -50,7 +50,7 @@ impl Archive {
         let directory = Directory::new(net, dht, organiser);
         Self {
             retriever: Arc::new(Retriever::new(directory.clone())),
-            fetch_bytes: Arc::new(Semaphore::new(FETCH_BYTES_AT_ONCE)),
+            window: Arc::new(Window::new()),
             directory,
             parts,
         }
@@ -81,15 +81,17 @@ impl Archive {
         for _ in 0..ARCHIVE_ATTEMPTS {
             let Some(copies) = self.find(part).await?.copies else { return Ok(None) };
             // Only now, so that a council that doesn't answer keeps nobody else waiting.
-            let bytes = bytes_max.min(FETCH_BYTES_AT_ONCE) as u32;
-            turn = turn.or_else(|| self.fetch_bytes.try_acquire_many(bytes).ok());
+            turn = turn.or_else(|| self.window.try_enter(bytes_max));
             if turn.is_none() {
                 // After such a wait, what was found is too old.
-                turn = self.fetch_bytes.acquire_many(bytes).await.ok();
+                turn = self.window.enter(bytes_max).await;
                 continue;
             }
             match self.retriever.retrieve(part, &copies, bytes_max).await {
-                Ok(checkpoint) => return Ok(Some(checkpoint.into_snapshot())),
+                Ok(checkpoint) => {
+                    self.window.widen(checkpoint.bytes.len());
+                    return Ok(Some(checkpoint.into_snapshot()));
+                }
                 Err(why) => miss = miss.max(why),
             }
         }

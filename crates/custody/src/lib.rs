@@ -25,6 +25,7 @@ mod status;
 mod tenant;
 mod vault;
 mod warrant;
+mod window;
 mod wire;
 
 #[cfg(test)]

@@ -233,6 +233,8 @@ pub const RESTORES_AT_ONCE: usize = 16;
 /// Checkpoints on their way to a reader: three full-size experts, so that their round trips overlap.
 /// The slowest planned link takes 8 s over them (journal/fetching-checkpoints.md).
 pub const FETCH_BYTES_AT_ONCE: usize = 10_000_000;
+/// Until some have arrived: one expert.
+pub const FETCH_BYTES_AT_FIRST: usize = 3_500_000;
 /// Second copies on their way, in case a holder is slow: one expert's.
 pub const HEDGE_BYTES_AT_ONCE: usize = 3_500_000;
 pub const FETCHES_CHECKED_EVERY: Duration = millis(500);

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use hivemesh_custody::ArchiveError;
+use hivemesh_custody::{Archive, ArchiveError};
+use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
+use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_testbed::{Testbed, run};
 
-use crate::swarm::Swarm;
+use crate::swarm::{Swarm, seconds};
 
 const EXPERT_BYTES: usize = 3_000_000;
 
-/// Eight nodes with a saved expert each, and a ninth that holds nothing and reads them all at once.
+/// Eight nodes with a saved expert each, and a client that reads them all at once.
 async fn read_all(
     bed: Testbed,
     down_mbps: f64,
@@ -28,11 +30,16 @@ async fn read_all(
     swarm.wait(150).await;
     let victims = swarm.voters()[1..][..dead].to_vec();
 
-    (swarm.config.parts_max, swarm.config.disk_bytes_max) = (Some(0), Some(0));
-    swarm.grow(1).await;
-    swarm.machine(8).set_mbps(10.0, down_mbps);
-    swarm.wait(5).await;
-    let (archive, began) = (&swarm.life(8).archive, swarm.bed.now());
+    let reader = swarm.bed.machine();
+    reader.set_mbps(10.0, down_mbps);
+    let (world, socket) = reader.boot();
+    let config =
+        NetConfig { listens: false, ..NetConfig::new(Identity::generate(&mut world.rng()), [7; 32]) };
+    let net = Net::start(world.clone(), socket, config).unwrap();
+    let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
+    let door = [swarm.machine(swarm.voters()[0]).address()];
+    reader.run(dht.join(&door, world.now() + seconds(10))).await.unwrap().unwrap();
+    let (archive, began) = (Archive::new(net, dht, 8, swarm.config.organiser), swarm.bed.now());
     let read = async |part: PartId| {
         let saved = swarm.saved(part).unwrap();
         assert!(archive.fetch(part, EXPERT_BYTES).await?.unwrap().version >= saved);
@@ -42,7 +49,7 @@ async fn read_all(
         swarm.wait(die_after_s).await;
         swarm.kill(&victims);
     };
-    let (outcomes, ()) = join(swarm.machine(8).run(join_all(swarm.parts().map(read))), deaths).await;
+    let (outcomes, ()) = join(reader.run(join_all(swarm.parts().map(read))), deaths).await;
     (outcomes.unwrap(), swarm.bed.now() - began)
 }
 
@@ -61,12 +68,14 @@ fn holders_that_die_halfway_through_their_replies_are_not_waited_out() {
     for seed in 1..=4 {
         let (outcomes, took) = run(seed, |bed| read_all(bed, 10.0, 3, 6));
         assert_eq!(outcomes, [Ok(()); 8]);
-        assert!(took < Duration::from_secs(60), "{took:?}");
+        assert!(took < seconds(60), "{took:?}");
     }
 }
 
 #[test]
 fn a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away() {
     let (outcomes, _) = run(4, |bed| read_all(bed, 0.5, 0, 0));
-    assert_eq!(outcomes[0], Err(ArchiveError::TooSlow(PartId(0))));
+    let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+    assert!(!failures.is_empty());
+    assert!(failures.iter().all(|why| matches!(why, ArchiveError::TooSlow(_))), "{failures:?}");
 }
