@@ -25,6 +25,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Rejoining](rejoining.md): voters that come back with old or empty disks.
 - [Waking](waking.md): how soon an owner that has slept may serve, and a race that only a clock can narrow.
 - [Saves](saves.md): how often parts are saved, and where.
+- [Fetching checkpoints](fetching-checkpoints.md): an export that starved itself on a slow link.
 - [Checkpoint format](checkpoint-format.md): why a version names 8-bit weights.
 - [Placement](placement.md): spreading parts evenly, and then leaving them be.
 - [Claims and overload](claims-and-overload.md): whom a client believes, and whom a host refuses.
@@ -43,7 +44,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 ## Volunteers, organisers and researchers
 
 - [Invites and founding](invites-and-founding.md): what an invite names, and founding a run only once.
-- [Corpus sharing](corpus-sharing.md): text for volunteers who bring none.
+- [Corpus sharing](corpus-sharing.md): text for volunteers who bring none, and how it outlives the founders.
 - [Pausing and limits](pausing-and-limits.md): why pausing is leaving, and how limits act.
 - [Python](python.md): a thin layer over the Rust client, and its speed on home links.
 

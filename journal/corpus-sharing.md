@@ -53,6 +53,39 @@ The test has 8 volunteers with room for half of the corpus each, and then kills 
 
 The last rule needs no fresh information: the three nearest holders can never see three who are nearer.
 
+## Outliving all the founders
+
+[The outside check](outside-check.md) killed nine founders, 5 s apart, soon after 15 others had joined, and text was lost. We first took that for a limit of caching. It was three defects.
+
+- A piece that had four copies was left alone, so its copies stayed with those who came first.
+- A dead holder went on counting until the census came round to it, up to a minute later, and a fetch from one waited for 20 s or more.
+- A node copied one piece a round trip, and all chose from the same few.
+
+The same story on virtual time, with the benchmark's 150 shards. The crowd has 24 s before the first death. Each cell is the seeds of 30 that lost text, and the pieces lost in all.
+
+| | deaths 5 s apart | all at once | copies of a piece, of 24 |
+| --- | --- | --- | --- |
+| as it was | 30; 465 | 30; 1,003 | 7.4 |
+| forget the dead sooner | 28; 341 | 30; 1,000 | 7.4 |
+| want 8 copies | 30; 420 | 30; 970 | 7.8 |
+| keep a piece unless 6 holders are nearer to it, by XOR | 30; 488 | 30; 1,007 | 7.8 |
+| only copy four at once | 24; 344 | 30; 857 | 9.5 |
+| four at once, and the rule of 6 holders | 6; 79 | 16; 387 | 13.1 |
+| those, taking the nearest first and not the rarest | 1; 3 | 6; 89 | 13.5 |
+| those, forgetting the dead sooner and not waiting for the silent | 0 | 6; 88 | 13.4 |
+| the same, eight at once | 3; 13 | 10; 658 | 12.9 |
+| **four at once, but keep a piece unless 8 known *members* are nearer** | 0 | 5; 96 | 12.9 |
+
+`7feffc3` has the variants. With a minute's notice the last row lost nothing, even when all nine died at once.
+
+**A wrong guess.** We began with 30 shards, where wanting 8 copies lost nothing in 60 seeds, and so did the rule of nearer holders. At 150 neither did any good, because the
+limit was how fast the crowd could copy. Nearest first matters for the same reason: it shares the work out among nodes that can't see each other's choices in time.
+
+**Why members and not holders.** A census is a new sample every minute, so sooner or later it shows every node too few nearer holders. Among 129 nodes a piece ended with 113 copies, against 47 before. Who is
+nearer among the members that a node knows hardly changes, and gave 59. That quarter more is what it costs. In the swarm of 24 the organiser also sent 118 MB for 101 before the first death.
+
+**Still possible:** text that hasn't left the organiser dies with it. With the rule of holders, one seed of 90 had an organiser on 11 Mbps who was killed while its `status` still showed pieces "seen nowhere else".
+
 ## Saying that text is lost
 
 A piece that none of 24 peers holds may only have been missed: in a large swarm about 1% are, at any time. So `status` counts a piece as lost only

@@ -86,6 +86,8 @@ didn't answer the last one is now sent again every 300 ms, until one copy is ans
 none now. At most 16 calls do this at once, and none while the caller's own link is behind, or it would feed [a collapse](the-roll-call.md).
 The outside check [has not yet passed on it](outside-check.md#seed-906-again): at a like load the slowest join took 6.2 s, and on a badly overloaded machine five were late.
 
+A host that was working on one copy could refuse the next as `busy`, and that refusal came back first and won. The call now waits for the copies that are still out.
+
 We didn't try giving saves back their smaller share of a link, which might also help, or letting one-packet answers overtake. The second does nothing for a request that is lost on its way in.
 
 ## Not built

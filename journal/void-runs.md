@@ -47,6 +47,12 @@ On a Linux machine with `sched_autogroup_enabled`, processor time is first share
 inside one. Beside niced compilers in other sessions, our 1,000 processes got 13% of the machine. Run large scenarios on an
 otherwise idle machine.
 
+## Nor is an idle machine, if it is virtual
+
+A whole `thousand` on `ba87d5f` was void, and we blamed a compiler beside it. It was void again with nothing beside it (seed 470, 200 s: 13% of packets over 100 ms late, 1,841 late calls, 35% of experts callable at the end).
+So we ran `494bc1c` there, which had been valid three times on another machine. It too fell behind while its swarm formed, and `vmstat` showed why: the machine's own host withheld 19 to 37% of the time of its 32 cores.
+Three seconds of arithmetic on all of them had lost only 1%, so look at steal while the lab runs.
+
 ## A miss that wasn't called void
 
 One run of `hot` (`296f4fe`, seed 211, 260 s) shared its 32 cores with a load of about 130. It broke the 3 s deadline 20 times, at least some of them during the scenario's `cpu` fault, and was not
