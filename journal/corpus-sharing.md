@@ -81,6 +81,8 @@ The same story on virtual time, with the benchmark's 150 shards. The crowd has 2
 **A wrong guess.** We began with 30 shards, where wanting 8 copies lost nothing in 60 seeds, and so did the rule of nearer holders. At 150 neither did any good, because the
 limit was how fast the crowd could copy. Nearest first matters for the same reason: it shares the work out among nodes that can't see each other's choices in time.
 
+Eight nearest of 24 are all among nine founders once in 80,000 times.
+
 **Why members and not holders.** A census is a new sample every minute, so sooner or later it shows every node too few nearer holders. Among 129 nodes a piece ended with 113 copies, against 47 before. Who is
 nearer among the members that a node knows hardly changes, and gave 59. That quarter more is what it costs. In the swarm of 24 the organiser also sent 118 MB for 101 before the first death.
 

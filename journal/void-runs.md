@@ -51,7 +51,7 @@ otherwise idle machine.
 
 A whole `thousand` on `ba87d5f` was void, and we blamed a compiler beside it. It was void again with nothing beside it (seed 470, 200 s: 13% of packets over 100 ms late, 1,841 late calls, 35% of experts callable at the end).
 So we ran `494bc1c` there, which had been valid three times on another machine. It too fell behind while its swarm formed, and `vmstat` showed why: the machine's own host withheld 19 to 37% of the time of its 32 cores.
-Three seconds of arithmetic on all of them had lost only 1%, so look at steal while the lab runs.
+Two seconds of arithmetic on all of them had lost only 1%, so look at steal while the lab runs.
 
 ## A miss that wasn't called void
 
