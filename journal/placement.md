@@ -33,6 +33,21 @@ To the owner's successors on a ring of its council's members, skipping those at 
 holders (one bundle each), and a death changes only its neighbours' partners. The price is that four neighbours dying together take all of one node's parts rather than one part; the expected loss is the same.
 Choosing holders afresh for each part was only reasoned about: it multiplies connections and syncs by the number of parts a node.
 
+### One copy outside the crowd
+
+[The outside check](outside-check.md) killed nine founders of 24 for good, 5 s apart, and two experts were lost: their owner and its three successors were all founders, and died within 15 s. That is more than
+the two crashes that are promised, but it was not bad luck. An owner's three successors are all founders 3% of the time, so some founder's are in about a quarter of such runs. And machines that came together do go together:
+the organiser's rack, or a room whose lights go out.
+
+| option | |
+| --- | --- |
+| Save again as soon as a holder dies | A death shows after 7.5 s and a save takes 3, so it is no help when all go at once. Not built. |
+| A fifth copy | A third more bytes for saves, always, and still 0.8% for each founder. Not built. |
+| **One of the seven partners that started over 30 s apart from the owner goes second** | No more bytes. All seven are founders three times in 100,000. |
+
+It applies only if a quarter of the ring is outside the owner's crowd. Otherwise one node that had restarted would be sent a copy by each of the seven before it. It does pass over the preference for fast links,
+for that one copy. A crowd is known only by how long its processes have run, so after a blackout all are one crowd again.
+
 ## After a crash
 
 A failover goes to the least burdened host, and to a holder only on a tie. Always choosing a holder saves one fetch, but piles a dead node's parts on three neighbours, from which they

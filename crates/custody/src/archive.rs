@@ -28,7 +28,7 @@ pub enum ArchiveError {
     NoCouncil(u16),
     #[error("every peer that holds part {} is away; try again when one has returned", .0.0)]
     NoHolder(PartId),
-    #[error("part {} arrives too slowly; try again when this machine's link is less busy, or from a faster one", .0.0)]
+    #[error("part {} arrives too slowly; try again when the links are less busy, or from a machine with a faster one", .0.0)]
     TooSlow(PartId),
     #[error("part {} was salvaged, and has not yet reached three peers; try again when three with room are running", .0.0)]
     NotYetSaved(PartId),

@@ -159,6 +159,10 @@ pub const RATING_MAX: u8 = 64;
 pub const RATED_GAIN_MIN: f32 = 1.5;
 /// How far along the ring to look for partners at other addresses.
 pub const SITES_SOUGHT_WITHIN: usize = 2 * PARTNERS;
+/// Nodes that began this close together may be one person's, or one room's. A guess.
+pub const CROWD_WITHIN: Duration = seconds(30);
+/// With so many outside a crowd, each of them holds about 40% more than its share.
+pub const OUTSIDERS_SHARE_MIN: f32 = 0.25;
 /// A host is overloaded above this share of its capacity, and has room below the other. Guesses.
 pub const LOAD_HIGH: f32 = 0.85;
 pub const LOAD_LOW: f32 = 0.4;

@@ -21,6 +21,8 @@ pub struct Member {
     /// When it was last heard from, or first waited for.
     heard: Duration,
     pub report: Option<Report>,
+    /// When its process began, perhaps before the leader took office. Only a life's first report counts, so it holds still.
+    pub began_ms: i64,
     pub polled: Option<Duration>,
     pub brief: Option<Brief>,
     pub edition: u64,
@@ -37,6 +39,7 @@ impl Members {
         self.all.entry(peer).or_insert_with(|| Member {
             heard: now,
             report: None,
+            began_ms: 0,
             polled: None,
             brief: None,
             edition: 0,
@@ -64,6 +67,9 @@ impl Members {
         }
         if last.is_some_and(|last| (last.load > LOAD_HIGH) != (report.load > LOAD_HIGH)) {
             member.steady_since = self.now;
+        }
+        if last.is_none_or(|last| last.life != report.life) {
+            member.began_ms = (self.now.as_millis() as i64).saturating_sub_unsigned(report.clock_ms);
         }
         // Links are rated at about the same time where nodes began together, and the first mustn't get it all.
         if arrives || last.is_some_and(|last| last.rating != report.rating) {

@@ -220,7 +220,7 @@ impl Chair {
                 released: report.leaving
                     && (last || (duties.is_empty() && seat.is_none() && !relied_on.contains(&peer))),
                 duties,
-                partners: ring.partners(peer, report.site),
+                partners: ring.partners(peer, report.site, member.began_ms),
                 voters: voters.clone(),
                 seat,
                 last_seat: roster.last_seat(),

@@ -56,6 +56,11 @@ impl Meeting {
         }
     }
 
+    fn partners_of_first(&self) -> Vec<PeerId> {
+        let members = &self.chair.members;
+        Ring::of(members).partners(peer(1), 1, members.all[&peer(1)].began_ms)
+    }
+
     /// Each member's experts, or its shards.
     fn counts(&self, vital: bool) -> Vec<usize> {
         let count = |&peer| {
@@ -113,6 +118,26 @@ fn no_host_gets_more_than_its_limit_even_if_parts_go_without() {
 }
 
 #[test]
+fn one_copy_leaves_its_owners_crowd_unless_hardly_anyone_is_outside_it_or_it_would_share_an_address() {
+    let partners = |outsiders: &[u8], site_of_sixth| {
+        let mut meeting = Meeting::of(8, 8, 0);
+        meeting.reports.entry(peer(6)).and_modify(|report| report.site = site_of_sixth);
+        for &number in outsiders {
+            meeting
+                .reports
+                .entry(peer(number))
+                .and_modify(|report| report.clock_ms = u64::MAX >> (8 - number));
+        }
+        meeting.run(A_WHILE);
+        meeting.partners_of_first()
+    };
+    assert_eq!(partners(&[6, 8], 6), [2, 6, 3, 4, 5, 7, 8].map(peer));
+    assert_eq!(partners(&[6, 8], 1), [2, 8, 3, 4, 5, 7, 6].map(peer));
+    assert_eq!(partners(&[3, 8], 6), [2, 3, 4, 5, 6, 7, 8].map(peer));
+    assert_eq!(partners(&[6], 6), [2, 3, 4, 5, 6, 7, 8].map(peer));
+}
+
+#[test]
 fn copies_go_to_other_addresses_first_and_never_to_a_full_disk() {
     let mut meeting = Meeting::of(7, 7, 0);
     for (number, site) in [(2, 1), (4, 3)] {
@@ -120,7 +145,7 @@ fn copies_go_to_other_addresses_first_and_never_to_a_full_disk() {
     }
     meeting.reports.entry(peer(5)).and_modify(|report| report.writable = false);
     meeting.run(A_WHILE);
-    assert_eq!(Ring::of(&meeting.chair.members).partners(peer(1), 1), [3, 6, 7, 2, 4].map(peer));
+    assert_eq!(meeting.partners_of_first(), [3, 6, 7, 2, 4].map(peer));
 }
 
 #[test]
@@ -171,5 +196,5 @@ fn copies_pass_over_a_slow_link() {
     let mut meeting = Meeting::of(6, 6, 0);
     meeting.rate(&[20, 4, 20, 20, 20, 40]);
     meeting.run(A_WHILE);
-    assert_eq!(Ring::of(&meeting.chair.members).partners(peer(1), 1), [3, 6, 4, 5, 2].map(peer));
+    assert_eq!(meeting.partners_of_first(), [3, 6, 4, 5, 2].map(peer));
 }

@@ -197,3 +197,18 @@ fn a_node_with_more_parts_than_fit_in_one_round_still_rests_between_saves() {
         assert!(swarm.saved(PartId(0)) > saved && swarm.machine(1).sent_bytes() - before < uplink_bytes / 10);
     });
 }
+
+#[test]
+fn every_save_has_a_copy_outside_the_founders_soon_after_a_crowd_has_come() {
+    for seed in 1..=12 {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::training(bed, 9, 48).await;
+            swarm.wait(45).await;
+            swarm.grow(15).await;
+            swarm.wait(40).await;
+            for part in swarm.parts() {
+                assert!(swarm.holders(part).iter().any(|&holder| holder >= 9), "seed {seed}, {part:?}");
+            }
+        });
+    }
+}

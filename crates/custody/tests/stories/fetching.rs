@@ -75,7 +75,8 @@ fn holders_that_die_halfway_through_their_replies_are_not_waited_out() {
 #[test]
 fn a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away() {
     let (outcomes, _) = run(4, |bed| read_all(bed, 0.5, 0, 0));
-    let failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
-    assert!(!failures.is_empty());
-    assert!(failures.iter().all(|why| matches!(why, ArchiveError::TooSlow(_))), "{failures:?}");
+    assert!(outcomes.iter().any(Result::is_err));
+    for (part, outcome) in (0..).map(PartId).zip(outcomes) {
+        assert!([Ok(()), Err(ArchiveError::TooSlow(part))].contains(&outcome), "{outcome:?}");
+    }
 }
