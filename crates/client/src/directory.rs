@@ -64,9 +64,9 @@ impl Tree {
         &self.keys
     }
 
-    /// Each part's claims. A part counts only if every prefix above it is alive.
-    pub fn walk(&self, records: impl Fn(Key) -> Vec<Record>) -> Vec<Vec<Claim>> {
-        let mut listings: Vec<_> = self.keys.iter().map(|&key| claims(&records(key))).collect();
+    /// Each part's claims, from the [`claims`] under each of [`Self::keys`]. A part counts only if every
+    /// prefix above it is alive.
+    pub fn walk(&self, mut listings: Vec<BTreeMap<u16, Vec<Claim>>>) -> Vec<Vec<Claim>> {
         let mut follow = |path: &Vec<(usize, u16)>| {
             let ((leaf, index), above) = path.split_last()?;
             let alive = above.iter().all(|(listing, index)| listings[*listing].contains_key(index));

@@ -49,15 +49,20 @@ impl Client {
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
             self.world().spawn_owned(async move {
                 while let Some(shared) = shared.upgrade() {
-                    Self(shared, bits).refresh(&tree);
+                    Self(shared, bits).refresh(&tree).await;
                     world.sleep(interval).await;
                 }
             })
         });
     }
 
-    fn refresh(&self, tree: &Tree) {
-        let claims = tree.walk(|key| self.0.dht.cached(key));
+    async fn refresh(&self, tree: &Tree) {
+        let mut listings = Vec::with_capacity(tree.keys().len());
+        for keys in tree.keys().chunks(LISTINGS_PER_TURN) {
+            listings.extend(keys.iter().map(|&key| directory::claims(&self.0.dht.cached(key))));
+            self.world().give_way().await;
+        }
+        let claims = tree.walk(listings);
         let now = self.world().now();
         let mut knowledge = self.0.knowledge.lock();
         knowledge.set_claims(claims);
