@@ -60,7 +60,9 @@ impl Client {
         let mut listings = Vec::with_capacity(tree.keys().len());
         for keys in tree.keys().chunks(LISTINGS_PER_TURN) {
             listings.extend(keys.iter().map(|&key| directory::claims(&self.0.dht.cached(key))));
-            self.world().give_way().await;
+            if keys.len() == LISTINGS_PER_TURN {
+                self.world().sleep(REST_BETWEEN_TURNS).await;
+            }
         }
         let claims = tree.walk(listings);
         let now = self.world().now();

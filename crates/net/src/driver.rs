@@ -1,11 +1,10 @@
 //! The one task that runs the engine.
 
 use std::future::poll_fn;
-use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Poll, ready};
 
-use hivemesh_world::{PACKET_BYTES_MAX, Socket, World};
+use hivemesh_world::{PACKET_BYTES_MAX, Socket, Timer, World};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::engine::{Engine, Request};
@@ -56,17 +55,19 @@ impl Drop for Running {
 pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output = ()> + Send {
     let mut armed = shared.world.now();
     let mut timer = shared.world.timer(armed);
+    let mut rest: Option<Box<dyn Timer>> = None;
     let mut buffer = [0; PACKET_BYTES_MAX];
     let mut requests = Vec::new();
-    let mut full_turns = 0;
     let running = Running(shared);
-    let world = running.0.world.clone();
-    // Pending only when there is nothing to do.
-    let mut work = move |context: &mut Context<'_>| {
+    poll_fn(move |context| {
         let Running(shared) = &running;
+        if let Some(timer) = &mut rest {
+            ready!(timer.poll(context));
+            rest = None;
+        }
         let mut engine = shared.engine();
         if engine.is_closed() {
-            return Poll::Ready(ControlFlow::Break(()));
+            return Poll::Ready(());
         }
         engine.tick_if_due();
         let drained = (0..limits::PACKETS_PER_TURN).any(|_| match socket.poll_recv(context, &mut buffer) {
@@ -79,11 +80,9 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             }
             Poll::Pending => true,
         });
-        full_turns = if drained { 0 } else { (full_turns + 1) % limits::TURNS_BEFORE_TIMERS };
-        let due = if full_turns == 0 { engine.advance() } else { armed };
+        let due = engine.advance();
         std::mem::swap(&mut requests, &mut engine.requests);
-        // While it gives way nothing else may wake it, or it would go on before the runtime's timers had rung.
-        engine.driver = drained.then(|| context.waker().clone());
+        engine.driver = Some(context.waker().clone());
         drop(engine);
 
         requests.drain(..).for_each(|request| shared.serve(request));
@@ -91,14 +90,13 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             timer.reset(due);
             armed = due;
         }
-        if drained && timer.poll(context).is_pending() {
-            return Poll::Pending;
+        // A runtime that always has a task ready seldom looks at its timers, and calls' deadlines are among them.
+        if !drained {
+            rest = Some(shared.world.timer(shared.world.now() + limits::REST_AFTER_FULL_TURN));
         }
-        Poll::Ready(ControlFlow::Continue(()))
-    };
-    async move {
-        while poll_fn(&mut work).await.is_continue() {
-            world.give_way().await;
+        if timer.poll(context).is_ready() || !drained {
+            context.waker().wake_by_ref();
         }
-    }
+        Poll::Pending
+    })
 }
