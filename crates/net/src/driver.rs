@@ -70,7 +70,9 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             return Poll::Ready(());
         }
         engine.tick_if_due();
-        let drained = (0..limits::PACKETS_PER_TURN).any(|_| match socket.poll_recv(context, &mut buffer) {
+        let end = shared.world.now() + limits::TURN_MAX;
+        let mut turn = (0..limits::PACKETS_PER_TURN).take_while(|_| shared.world.now() < end);
+        let drained = turn.any(|_| match socket.poll_recv(context, &mut buffer) {
             Poll::Ready(received) => {
                 // A long turn must not make its last packets seem to have come when it began.
                 engine.set_time(shared.world.now());

@@ -33,6 +33,8 @@ pub const PACKETS_PER_ACK: u8 = 16;
 /// Packets read before timers and other tasks get a turn: some 20 ms of work. With 64, a node that was short of
 /// processor repeated its questions while their answers lay unread (journal/the-roll-call.md).
 pub const PACKETS_PER_TURN: usize = 1024;
+/// A starved thread can take a second over that many, and no call's deadline is seen meanwhile (journal/void-runs.md).
+pub const TURN_MAX: Duration = ms(100);
 /// The shortest wait that tokio's timers can tell from none.
 pub const REST_AFTER_FULL_TURN: Duration = ms(1);
 
