@@ -60,9 +60,7 @@ impl Client {
         let mut listings = Vec::with_capacity(tree.keys().len());
         for keys in tree.keys().chunks(LISTINGS_PER_TURN) {
             listings.extend(keys.iter().map(|&key| directory::claims(&self.0.dht.cached(key))));
-            if keys.len() == LISTINGS_PER_TURN {
-                self.world().sleep(REST_BETWEEN_TURNS).await;
-            }
+            self.world().give_way().await;
         }
         let claims = tree.walk(listings);
         let now = self.world().now();

@@ -1,10 +1,11 @@
 //! The one task that runs the engine.
 
 use std::future::poll_fn;
+use std::ops::ControlFlow;
 use std::sync::Arc;
-use std::task::{Poll, ready};
+use std::task::{Context, Poll};
 
-use hivemesh_world::{PACKET_BYTES_MAX, Socket, Timer, World};
+use hivemesh_world::{PACKET_BYTES_MAX, Socket, World};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::engine::{Engine, Request};
@@ -55,24 +56,20 @@ impl Drop for Running {
 pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output = ()> + Send {
     let mut armed = shared.world.now();
     let mut timer = shared.world.timer(armed);
-    let mut rest: Option<Box<dyn Timer>> = None;
     let mut buffer = [0; PACKET_BYTES_MAX];
     let mut requests = Vec::new();
+    let mut full_turns = 0;
     let running = Running(shared);
-    poll_fn(move |context| {
+    let world = running.0.world.clone();
+    // Pending only when there is nothing to do.
+    let mut work = move |context: &mut Context<'_>| {
         let Running(shared) = &running;
-        if let Some(timer) = &mut rest {
-            ready!(timer.poll(context));
-            rest = None;
-        }
         let mut engine = shared.engine();
         if engine.is_closed() {
-            return Poll::Ready(());
+            return Poll::Ready(ControlFlow::Break(()));
         }
         engine.tick_if_due();
-        let end = shared.world.now() + limits::TURN_MAX;
-        let mut turn = (0..limits::PACKETS_PER_TURN).take_while(|_| shared.world.now() < end);
-        let drained = turn.any(|_| match socket.poll_recv(context, &mut buffer) {
+        let drained = (0..limits::PACKETS_PER_TURN).any(|_| match socket.poll_recv(context, &mut buffer) {
             Poll::Ready(received) => {
                 // A long turn must not make its last packets seem to have come when it began.
                 engine.set_time(shared.world.now());
@@ -82,9 +79,11 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             }
             Poll::Pending => true,
         });
-        let due = engine.advance();
+        full_turns = if drained { 0 } else { (full_turns + 1) % limits::TURNS_BEFORE_TIMERS };
+        let due = if full_turns == 0 { engine.advance() } else { engine.send_due() };
         std::mem::swap(&mut requests, &mut engine.requests);
-        engine.driver = Some(context.waker().clone());
+        // While it gives way nothing else may wake it, or it would go on before the runtime's timers had rung.
+        engine.driver = drained.then(|| context.waker().clone());
         drop(engine);
 
         requests.drain(..).for_each(|request| shared.serve(request));
@@ -92,13 +91,14 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             timer.reset(due);
             armed = due;
         }
-        // A runtime that always has a task ready seldom looks at its timers, and calls' deadlines are among them.
-        if !drained {
-            rest = Some(shared.world.timer(shared.world.now() + limits::REST_AFTER_FULL_TURN));
+        if drained && timer.poll(context).is_pending() {
+            return Poll::Pending;
         }
-        if timer.poll(context).is_ready() || !drained {
-            context.waker().wake_by_ref();
+        Poll::Ready(ControlFlow::Continue(()))
+    };
+    async move {
+        while poll_fn(&mut work).await.is_continue() {
+            world.give_way().await;
         }
-        Poll::Pending
-    })
+    }
 }

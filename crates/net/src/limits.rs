@@ -30,13 +30,12 @@ pub const TAIL_REPEATS: u8 = 2;
 /// QUIC's default, which the peer allows for.
 pub const ACK_DELAY: Duration = ms(25);
 pub const PACKETS_PER_ACK: u8 = 16;
-/// Packets read before timers and other tasks get a turn: some 20 ms of work. With 64, a node that was short of
-/// processor repeated its questions while their answers lay unread (journal/the-roll-call.md).
-pub const PACKETS_PER_TURN: usize = 1024;
-/// A starved thread can take a second over that many, and no call's deadline is seen meanwhile (journal/void-runs.md).
-pub const TURN_MAX: Duration = ms(100);
-/// The shortest wait that tokio's timers can tell from none.
-pub const REST_AFTER_FULL_TURN: Duration = ms(1);
+/// Packets read before other tasks get a turn, and calls' deadlines with them: about a millisecond of work,
+/// which a starved thread can take 50 ms over (journal/void-runs.md).
+pub const PACKETS_PER_TURN: usize = 64;
+/// Full turns before the engine acts on its own timers. With one, a node that was short of processor
+/// repeated its questions while their answers lay unread (journal/the-roll-call.md).
+pub const TURNS_BEFORE_TIMERS: usize = 16;
 
 const _: () = assert!(QUIC_PACKET_BYTES + 4 + 4 * PARITY_GROUP + 25 <= hivemesh_world::PACKET_BYTES_MAX);
 

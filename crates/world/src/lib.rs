@@ -78,6 +78,11 @@ impl World {
         self.sleep_until(self.now() + duration)
     }
 
+    /// Lets the tasks that are ready run, and the timers that are due ring, in the middle of long work.
+    pub fn give_way(&self) -> impl Future<Output = ()> + Send + use<> {
+        tokio::task::yield_now()
+    }
+
     /// The result of `work`, or `None` if `deadline` comes first.
     pub async fn before<T>(&self, deadline: Instant, work: impl Future<Output = T>) -> Option<T> {
         tokio::select! {

@@ -161,6 +161,11 @@ impl Engine {
             self.timers.pop_first();
             self.ring(number);
         }
+        self.send_due()
+    }
+
+    /// The same, but nothing is repeated or given up: its answer may still lie unread.
+    pub fn send_due(&mut self) -> Instant {
         let due = [self.send_grants(), self.start_dials(), self.write_queued()];
         self.flush_dirty();
         let timer = self.timers.first().map(|(due, _)| *due);

@@ -14,7 +14,7 @@ use hivemesh_world::real::{self, NoDisk};
 use crate::support::SECRET;
 
 /// Reading this many packets takes a millisecond or more, however fast the machine.
-const PACKETS_PER_MS: usize = 256;
+const PACKETS_PER_MS: usize = 64;
 
 #[derive(Default)]
 struct Flood(AtomicUsize);
@@ -36,7 +36,7 @@ impl Socket for Flood {
 
 /// It counts packets and not time, so a slow machine only makes it easier.
 #[test]
-fn a_flood_keeps_a_deadline_waiting_for_a_turn_or_two() {
+fn a_flood_keeps_a_deadline_waiting_for_only_a_few_short_turns() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(async {
         let (world, flood) = (real::world(Arc::new(NoDisk)), Arc::<Flood>::default());
@@ -46,7 +46,7 @@ fn a_flood_keeps_a_deadline_waiting_for_a_turn_or_two() {
             let before = flood.0.load(Ordering::Relaxed);
             world.sleep(Duration::from_millis(2)).await;
             let read = flood.0.load(Ordering::Relaxed) - before;
-            assert!(read <= 3 * 1024, "{read} packets were read first");
+            assert!(read <= 8 * PACKETS_PER_MS, "{read} packets were read first");
         }
         assert!(flood.0.load(Ordering::Relaxed) > 0);
     });
