@@ -76,7 +76,7 @@ impl Custody {
         let Member { wishes, posts, .. } = &*self.0;
         wishes.lock().leaving = true;
         let done = async {
-            while posts.iter().any(Post::is_engaged) {
+            while posts.iter().any(|post| self.0.is_needed(post)) {
                 self.0.world().sleep(CHORES_EVERY).await;
             }
         };

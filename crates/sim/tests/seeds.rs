@@ -134,3 +134,8 @@ fn a_swarm_that_has_lost_every_trainer_still_keeps_its_trunk() {
 fn a_node_with_a_corrupt_disk_and_a_dead_invite_gets_in_through_those_who_call_it() {
     pass([40987]);
 }
+
+#[test]
+fn voters_that_leave_just_after_a_blackout_wait_to_be_replaced() {
+    pass([120464]);
+}

@@ -26,10 +26,7 @@ impl Member {
         });
         let led = state.polled.is_some_and(|polled| self.world().since(polled) < LEADER_MISSED);
         // A council that this node no longer serves may still have left copies here.
-        let lingering = || {
-            self.world().since(self.started) >= AUDIT_EVERY
-                && self.vault.labels().0.iter().any(|&(part, _)| self.layout.council_of(part) == post.council)
-        };
+        let lingering = || self.world().since(self.started) >= AUDIT_EVERY && self.holds_copies(post.council);
         if !due || state.auditing.under_way {
             return;
         }

@@ -42,8 +42,8 @@ impl Post {
         Self { council, state: Mutex::default(), sitting: Mutex::default(), pen: Arc::default() }
     }
 
-    /// Whether the council still expects anything of this node.
-    pub fn is_engaged(&self) -> bool {
+    /// Whether the council has said that it expects something of this node.
+    fn is_engaged(&self) -> bool {
         let state = self.state.lock();
         state.polled.is_some() && !state.brief.released
     }
@@ -94,9 +94,23 @@ impl Member {
         }
     }
 
+    /// Whether the council may miss this node. Until a leader has spoken, only the disk can say.
+    pub fn is_needed(&self, post: &Post) -> bool {
+        let is_polled = post.state.lock().polled.is_some();
+        if is_polled { post.is_engaged() } else { post.is_seated() || self.holds_copies(post.council) }
+    }
+
+    pub(super) fn holds_copies(&self, council: u16) -> bool {
+        self.vault.labels().0.iter().any(|&(part, _)| self.layout.council_of(part) == council)
+    }
+
     /// How long ago a leader last polled this node, if one should be doing so.
     pub fn leaderless_for(&self, post: &Post) -> Option<Duration> {
-        let involved = self.wants(post.council) == Some(true) || post.is_engaged() || post.is_seated();
+        let is_leaving = self.wishes.lock().leaving;
+        let involved = self.wants(post.council) == Some(true)
+            || post.is_engaged()
+            || post.is_seated()
+            || (is_leaving && self.is_needed(post));
         involved.then(|| self.world().since(post.state.lock().polled.unwrap_or(self.started)))
     }
 

@@ -37,6 +37,40 @@ fn a_leader_that_leaves_hands_over_its_parts_its_copies_and_its_seat() {
     });
 }
 
+/// A voter that doesn't lead, and a holder of copies that has no seat.
+fn a_voter_and_a_holder(swarm: &Swarm) -> [usize; 2] {
+    let mut holders = swarm.parts().flat_map(|part| swarm.holders(part));
+    [swarm.voters()[1], holders.find(|&node| swarm.life(node).custody.status().seats.is_empty()).unwrap()]
+}
+
+#[test]
+fn a_node_that_leaves_as_soon_as_it_has_restarted_still_hands_over() {
+    run(43, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 32).await;
+        for node in a_voter_and_a_holder(&swarm) {
+            swarm.kill(&[node]);
+            swarm.restart(node).await;
+            assert_eq!(swarm.machine(node).run(swarm.life(node).custody.leave()).await, Some(true));
+            swarm.kill(&[node]);
+            assert!(!swarm.voters().contains(&node));
+            assert!(swarm.parts().all(|part| swarm.live_copies(part) >= 3));
+            swarm.settle(60).await;
+        }
+    });
+}
+
+#[test]
+fn a_node_that_restarts_alone_does_not_say_that_it_has_handed_over() {
+    run(44, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 32).await;
+        for node in a_voter_and_a_holder(&swarm) {
+            swarm.kill(&swarm.up());
+            swarm.restart(node).await;
+            assert_eq!(swarm.machine(node).run(swarm.life(node).custody.leave()).await, Some(false));
+        }
+    });
+}
+
 #[test]
 fn a_handover_dies_halfway() {
     for (heir_dies, delay_ms) in
