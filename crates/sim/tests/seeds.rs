@@ -139,3 +139,8 @@ fn a_node_with_a_corrupt_disk_and_a_dead_invite_gets_in_through_those_who_call_i
 fn voters_that_leave_just_after_a_blackout_wait_to_be_replaced() {
     pass([120464]);
 }
+
+#[test]
+fn a_council_does_not_invite_and_drop_one_member_for_ever() {
+    pass([121834]);
+}

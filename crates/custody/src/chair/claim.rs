@@ -22,7 +22,7 @@ pub struct Claim {
 
 impl Claim {
     pub fn of(peer: PeerId, members: &Members, salt: u32) -> Self {
-        let running_for = Duration::from_millis(members.live(peer).map_or(0, |report| report.clock_ms));
+        let running_for = members.running_for(peer);
         Self { behind_router: !members.is_open(peer), lot: lot(peer, salt), peer, running_for }
     }
 

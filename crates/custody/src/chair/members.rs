@@ -95,6 +95,13 @@ impl Members {
         self.all.get(&peer).map_or(Duration::ZERO, |member| self.now - member.heard)
     }
 
+    /// Not from the last report: reports differ in age, so the gap between two members would waver.
+    pub fn running_for(&self, peer: PeerId) -> Duration {
+        let began_ms = self.live(peer).and(self.all.get(&peer)).map(|member| member.began_ms);
+        let ms = began_ms.map_or(0, |began_ms| (self.now.as_millis() as i64).saturating_sub(began_ms));
+        Duration::from_millis(ms.try_into().unwrap_or(0))
+    }
+
     pub fn is_dead(&self, peer: PeerId) -> bool {
         let known = self.all.get(&peer).is_some_and(|member| member.report.is_some());
         self.silence(peer) >= if known { MEMBER_DEAD } else { MEMBER_AWAITED }
