@@ -153,12 +153,24 @@ We could have added that line. Instead the old owner, which has exactly the save
 *Seed 40987.* Corruption took a node's papers and its address book, and the one address in its invite moved. Four members remembered it and were connected to it, while it knocked at the dead address for ever.
 It now also knocks on those who have called.
 
+## A node that said it had handed over, and hadn't
+
+*Seed 120464.* Three newcomers had just been given seats when the power failed. They came back, and were told to leave before the council had a leader again. Each left at once, and the council never recovered.
+It looked like the known limit that a council needs seven of nine after a blackout. But `leave` may take a minute, and these took no time at all. A node counted itself as needed only once a leader had polled it, so one that had
+just restarted reported success with its seat and its copies still on its disk. The guide says that the folder may then be deleted, so this could have lost a copy, and it needs no blackout: Ctrl-C just after a restart is enough. Until a leader has spoken, a node now goes by what its disk holds.
+
+## A council that invited and dropped one member for ever
+
+*Seed 121834.* A member may take another's seat only if they began 4 s apart. The leader took each one's age from its last report, and reports differ in age by up to a poll. After a blackout two had begun about that far apart, so one
+seemed worth inviting while it had no seat, and not worth seating once it had caught up: a change of roster every 2 s, for good. Nothing was lost. Ages now come from a life's first report, as placement's already did. We got there by reading, and the seed then passed.
+
 ## Still open
 
 No seed that we know of fails. These could make one:
 
 - An heir that is cut off may still begin after its successor has saved, if its timer misleads it ([waking](waking.md#an-heir-that-begins-after-its-successor-has-saved)).
 - An owner that wakes from a long sleep among many dead nodes has taken 8.6 s to be found and to answer ([waking](waking.md#an-owner-that-wakes-to-no-leader)).
+- The simulator plays the organiser when too few voters are left, but counts only the old roster of a council that is changing. Where only the new one is short, it would report a stall that the design allows.
 - A node that has once passed the test of reachability tests again only when its address or its port mapping changes.
 
 ## The tally
@@ -194,6 +206,10 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | 494bc1c with the change to [waking](waking.md) | 70,000 to 71,999, new | 0 |
 | fb181c0 | 80,000 to 82,024, new | 0 |
 | ba87d5f | 90,000 to 92,024, new | 0 |
+| just before 321231d | 100,000 to 102,024, new | 0 |
+| e3888de | 110,000 to 112,024, new | 0 |
+| d5b0a46 | 120,000 to 122,024, new | 2: 120464, 121834; both fail on e3888de too |
+| edf861c | 130,000 to 132,024, new | 0 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.

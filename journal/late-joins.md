@@ -84,7 +84,7 @@ queue of ours, came up to 1.2 s late. So we take it that packets were being lost
 On far links a newcomer's first call always goes on finding and dialling the owner, which leaves two. The net repeats a lost packet only after a round trip, so each of those has two or three chances. A small call to a host that
 didn't answer the last one is now sent again every 300 ms, until one copy is answered. At a round trip of 900 ms, with the owner's router shut for 60% of all fifths of a second, both calls failed in 26 trials of 200 before, and in
 none now. At most 16 calls do this at once, and none while the caller's own link is behind, or it would feed [a collapse](the-roll-call.md).
-The outside check [has not yet passed on it](outside-check.md#seed-906-again): at a like load the slowest join took 6.2 s, and on a badly overloaded machine five were late.
+In [the outside check](outside-check.md#seed-906-again) the slowest join then took 6.2 s at a like load, and on a badly overloaded machine five were late. It [passed later](outside-check.md#the-last-round), on a quiet one.
 
 A host that was working on one copy could refuse the next as `busy`, and that refusal came back first and won. The call now waits for the copies that are still out.
 

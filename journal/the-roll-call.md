@@ -38,7 +38,7 @@ The share of experts reached, and what was sent, on the testbed; one run each.
 
 We kept 1,024, since the turn is also how long a flood can keep a node's other tasks waiting. We didn't measure that side, **and were wrong about it.** A task that wakes itself
 keeps tokio from resting, and tokio then looks at its timers only every 61 turns. With a socket that is never empty, a deadline that was due waited for 62,464 packets, which is over a second of work. After a full turn
-the net now waits on a timer of 1 ms, so every timer that is due rings first. `a_flood_keeps_a_deadline_waiting_for_only_a_few_short_turns` counts it on the real runtime.
+the net then waited on a timer of 1 ms, so that every timer that was due rang first; it now [gives way after 64 packets](a-starved-node.md). `a_flood_keeps_a_deadline_waiting_for_only_a_few_short_turns` counts it on the real runtime.
 
 Then seed 400 on real processes, for 130 s, with twelve roll callers at once, all on that link: two of each kind, and two more of each with the lab's processor at half speed.
 

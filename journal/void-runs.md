@@ -56,4 +56,4 @@ Two seconds of arithmetic on all of them had lost only 1%, so look at steal whil
 ## A miss that wasn't called void
 
 One run of `hot` (`296f4fe`, seed 211, 260 s) shared its 32 cores with a load of about 130. It broke the 3 s deadline 20 times, at least some of them during the scenario's `cpu` fault, and was not
-declared void. Its record was not kept, so we don't know whether that was the blind spot above. So did `thousand` with seed 400 (121 calls), when we ran `full-size` beside it: the measure is a mean over the run, and hides a bad half minute. No run on a machine with room has done it.
+declared void. Its record was not kept, so we don't know whether that was the blind spot above. So did `thousand` with seed 400 (121 calls), when we ran `full-size` beside it: the measure is a mean over the run, and hides a bad half minute. A later run did it twice with the machine to itself, and [that led to a change in the node](a-starved-node.md).

@@ -24,7 +24,7 @@ pub const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Less often in a large grid, since each part takes about a microsecond to read.
 pub const REFRESH_INTERVAL_PER_PART: Duration = Duration::from_micros(300);
 /// A large grid is read in turns of about a millisecond, between which calls' deadlines are seen.
-/// A starved thread can take half a second over what is 20 ms of work (journal/void-runs.md).
+/// A starved thread can take half a second over what is 20 ms of work (journal/a-starved-node.md).
 pub const LISTINGS_PER_TURN: usize = 8;
 
 /// A host that has had no call for this long is asked for its notice. That keeps the connection

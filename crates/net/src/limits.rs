@@ -31,7 +31,7 @@ pub const TAIL_REPEATS: u8 = 2;
 pub const ACK_DELAY: Duration = ms(25);
 pub const PACKETS_PER_ACK: u8 = 16;
 /// Packets read before other tasks get a turn, and calls' deadlines with them: about a millisecond of work,
-/// which a starved thread can take 50 ms over (journal/void-runs.md).
+/// which a starved thread can take 50 ms over (journal/a-starved-node.md).
 pub const PACKETS_PER_TURN: usize = 64;
 /// Full turns before the engine acts on its own timers. With one, a node that was short of processor
 /// repeated its questions while their answers lay unread (journal/the-roll-call.md).
