@@ -41,6 +41,8 @@ pub struct Settings {
     pub host_only: bool,
     pub no_port_mapping: bool,
     pub paused: bool,
+    /// From when the node joins until others have taken over all that it held.
+    pub folder_needed: bool,
     pub limits: Limits,
 }
 

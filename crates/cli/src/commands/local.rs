@@ -92,7 +92,10 @@ pub fn leave(args: Args) -> Result<()> {
     while args.home.is_locked() {
         sleep(TICK);
     }
-    args.print(&json!({ "state": "left" }), "The node has left. `hivemesh join` brings it back.")
+    let needed = args.home.settings()?.folder_needed;
+    let caveat = if needed { ", but others did not take over everything, so keep its folder" } else { "" };
+    let words = format!("The node has left{caveat}. `hivemesh join` brings it back.");
+    args.print(&json!({ "state": "left", "handed_over": !needed }), &words)
 }
 
 pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()> {

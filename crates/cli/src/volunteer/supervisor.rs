@@ -83,6 +83,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     volunteer.change_settings(|settings| {
         settings.invite = plan.config.invite.to_string();
         settings.port = Some(plan.address.port());
+        settings.folder_needed = true;
     });
     if plan.map_port && !plan.address.ip().is_loopback() {
         life.world.spawn(map_port(node.clone(), plan.address.port()));
@@ -103,7 +104,8 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     // Nobody would take anything from a node that is turned away, and asking takes a minute.
     let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
     if !node.status().banned && !is_turned_away {
-        hand_over(life, node, plan.config.corpus_originals.is_some()).await;
+        let is_done = hand_over(life, node, plan.config.corpus_originals.is_some()).await;
+        volunteer.change_settings(|settings| settings.folder_needed = !is_done);
     }
     Ok(())
 }
@@ -135,25 +137,29 @@ async fn notice_refusals(volunteer: &Volunteer, life: &Life, node: &Node) -> ! {
     }
 }
 
-async fn hand_over(life: &Life, node: Node, has_originals: bool) {
+/// Returns whether others have taken over everything.
+async fn hand_over(life: &Life, node: Node, has_originals: bool) -> bool {
     node.set_training(false);
     let only_here = || node.status().corpus.map_or(0, |corpus| corpus.only_here);
     let began = Instant::now();
     while has_originals && only_here() > 0 && node.status().peers > 0 && began.elapsed() < CORPUS_PATIENCE {
         sleep(TICK).await;
     }
-    if has_originals && only_here() > 0 {
+    let keeps_text = has_originals && only_here() > 0;
+    if keeps_text {
         eprintln!(
             "{} pieces of the corpus may be on this machine alone, and wait for its return.",
             only_here()
         );
     }
     let leave = life::within(&life.world, async move { node.leave().await });
-    if timeout(HAND_OVER_TIMEOUT, leave).await != Ok(Some(true)) {
+    let is_released = timeout(HAND_OVER_TIMEOUT, leave).await == Ok(Some(true));
+    if !is_released {
         eprintln!("Others could not take over everything. What was saved is still in this node's folder.");
     }
     // For the goodbyes to get out.
     sleep(TICK).await;
+    is_released && !keeps_text
 }
 
 async fn keep_books(volunteer: &Volunteer, life: &Life) -> ! {

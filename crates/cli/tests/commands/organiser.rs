@@ -80,7 +80,7 @@ fn the_key_pauses_the_run_scales_its_rate_and_bans() {
         status["node"]["peers"] == 0 && status["state"] == "refused"
     });
     nodes[0].until("it has let the outcast go", |status| status["node"]["peers"] == 2);
-    nodes[3].json("leave");
+    assert_eq!(nodes[3].json("leave")["handed_over"], false);
     assert!(!nodes[3].log().contains("could not take over"), "it waited for an heir");
 }
 

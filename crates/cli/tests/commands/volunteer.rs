@@ -16,7 +16,7 @@ fn pause_leave_and_ctrl_c_hand_everything_over_and_the_node_comes_back_as_itself
     nodes[4].json("resume");
     nodes[4].until("it hosts and trains again", |status| parts(status) > 0 && status["state"] == "training");
 
-    assert_eq!(nodes[4].json("leave")["state"], "left");
+    assert_eq!(nodes[4].json("leave"), serde_json::json!({ "state": "left", "handed_over": true }));
     assert!(nodes[4].process.wait().unwrap().success());
     assert!(!nodes[4].log().contains("could not take over"));
     let mut back = desk.join("v3", "");
