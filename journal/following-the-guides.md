@@ -14,7 +14,7 @@ healthy swarm worked. What was rough came after a node had stopped, or after a w
 For the first, the node could have written a fresh invite as it left. But a node that crashes writes nothing, and its address book is on disk already.
 
 **Left as it is.** The page shows the last look's figures for its first moments. A member of a swarm too small to take over its work waits
-up to a minute to leave, and only its own terminal says that the handover was incomplete.
+up to a minute to leave. Only its own terminal said that the handover was incomplete; since [a bug there](bugs-from-the-simulator.md#a-node-that-said-it-had-handed-over-and-hadnt), `leave` says so too.
 
 ## Dead code
 
