@@ -87,6 +87,8 @@ Eight nearest of 24 are all among nine founders once in 80,000 times.
 nearer among the members that a node knows hardly changes, and gave 59. That quarter more is what it costs. In the swarm of 24 the organiser also sent 118 MB for 101 before the first death.
 
 **Still possible:** text that hasn't left the organiser dies with it. With the rule of holders, one seed of 90 had an organiser on 11 Mbps who was killed while its `status` still showed pieces "seen nowhere else".
+So can text that has only just left. In the outside check's seed 924, five of 24 machines were destroyed at once, 57 s into the run and 5 s after the last piece had left the organiser, who was one of them. Three pieces of 150 had
+just three copies, all on those. Every survivor said so and trained on without them. Links bound how fast copies are made, so we changed only the guide, which had implied eight copies from the moment that there are two.
 
 ## Saying that text is lost
 
