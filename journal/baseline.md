@@ -8,7 +8,7 @@ preconditioned optimizer, 4-bit rows, early saves and just-in-time pulls, becaus
 the last of the rest was. Five files in it fail `cargo fmt --check`.
 
 `scenarios/home.toml`, seed 1, on `gcide.dict.dz`, on a 32-core machine that was also compiling. The
-report is [docs/results/baseline-home-1.json](../docs/results/baseline-home-1.json).
+report is [docs/results/earlier/baseline-home-1.json](../docs/results/earlier/baseline-home-1.json).
 
 | figure | value |
 | --- | --- |

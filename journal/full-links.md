@@ -71,7 +71,7 @@ failed calls. A slow downlink is full of *everything*, and spreading one part of
 **Counting saves in a link's use** makes hosts shed rows, and trainers slow down, while a save has its quarter. It cost 10% of the tokens on seed 412, and about 14% on seed 421, where other things changed too. It cost no loss, and took the worst gap from
 58 s to 47 and 48. We took the slack. Letting trainers fill 92% of a link instead of 80% won no tokens back (2,428 against 2,443).
 
-**With all 16 layers** on 15 nodes (seed 6, 240 s, one run, `docs/results/loom-fifth.json`), every promise held, 82% of calls succeeded, and the loss at 220 s was 2.38. The same swarm had 2.66 before,
+**With all 16 layers** on 15 nodes (seed 6, 240 s, one run, `docs/results/earlier/loom-fifth.json`), every promise held, 82% of calls succeeded, and the loss at 220 s was 2.38. The same swarm had 2.66 before,
 but on another few kilobytes of held-out text, so take that as no worse. We made no such run without the valve. Each of those nodes has 2 experts and 38 shards to save, and work went unsaved for up to 204 s.
 
 ## What a second reader found
