@@ -252,6 +252,26 @@ def export_is_due(export, events):
     return export.get("t") or max((status["t"] for status in events["status"]), default=0), SAVED_WITHIN_S
 
 
+def nodes_are_well(until_end, calm_t, timeline, verdict):
+    """By the last of these statuses, every living node speaks, has no trouble, and trains if it should."""
+    last_seen = {host: statuses[-1] for host, statuses in grouped(until_end, "host").items()}
+    for status in last_seen.values():
+        verdict.require(
+            status["t"] < calm_t or not status["troubles"],
+            "a node is in trouble at the end",
+            status["host"],
+            status["troubles"],
+        )
+    for host, status in last_seen.items():
+        gone = timeline.struck(host, inf, inf, ("down",))
+        verdict.require(gone or status["t"] > calm_t, "a node says nothing after the last fault", host)
+    calm = [status for status in until_end if status["trains"] and status["t"] > calm_t]
+    for host, statuses in grouped(calm, "host").items():
+        last = statuses[-1]
+        if earlier := [status for status in statuses if status["t"] < last["t"] - TRAINS_WITHIN_S]:
+            verdict.require(last["tokens"] > earlier[-1]["tokens"], "training didn't resume", host, last["tokens"])
+
+
 def progress(events, timeline):
     """Refusing everything would keep most promises. Once the faults are over, all must work again."""
     verdict, calm_t = Verdict(), max((fault["t"] for fault in timeline.faults), default=0)
@@ -264,22 +284,12 @@ def progress(events, timeline):
         )
     for e in finished.values():
         verdict.require(not e["silent"], "experts don't answer at the end", e)
-    last_seen = {host: statuses[-1] for host, statuses in grouped(events["status"], "host").items()}
-    for status in last_seen.values():
-        verdict.require(
-            status["t"] < calm_t or not status["troubles"],
-            "a node is in trouble at the end",
-            status["host"],
-            status["troubles"],
-        )
-    for host, status in last_seen.items():
-        gone = timeline.struck(host, inf, inf, ("down",))
-        verdict.require(gone or status["t"] > calm_t, "a node says nothing after the last fault", host)
-    calm = [status for status in events["status"] if status["trains"] and status["t"] > calm_t]
-    for host, statuses in grouped(calm, "host").items():
-        last = statuses[-1]
-        if earlier := [status for status in statuses if status["t"] < last["t"] - TRAINS_WITHIN_S]:
-            verdict.require(last["tokens"] > earlier[-1]["tokens"], "training didn't resume", host, last["tokens"])
+    # Taking the model can last minutes, which must not become more time to recover in.
+    taking_t = min([e["t"] for e in events["slowest_link"]] + [e["t0"] for e in events["exported"]], default=inf)
+    before_taking = [status for status in events["status"] if status["t"] < taking_t]
+    if len(before_taking) < len(events["status"]):
+        nodes_are_well(before_taking, calm_t, timeline, verdict)
+    nodes_are_well(events["status"], calm_t, timeline, verdict)
     for export in events["export"]:
         read_t, within_s = export_is_due(export, events)
         for part, all_claims in timeline.claims.items():

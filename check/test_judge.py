@@ -275,6 +275,23 @@ class Planted(unittest.TestCase):
         last["tokens"] = 121
         self.finds("progress: training didn't resume")
 
+    def test_a_trouble_that_passes_only_while_the_model_is_taken(self):
+        before = self.add("status", 121, "c", id="C", parts=[], trains=False, troubles=[])
+        self.add("slowest_link", 122)
+        after = self.add("status", 200, "c", id="C", parts=[], trains=False, troubles=[])
+        self.finds()
+        for before["troubles"], after["troubles"] in ((["no council"], []), ([], ["no council"])):
+            self.finds("progress: a node is in trouble at the end")
+
+    def test_training_resumes_only_while_the_model_is_taken(self):
+        self.add("status", 121, "c", id="C", parts=[], trains=True, tokens=1, troubles=[])
+        before = self.add("status", 200, "c", id="C", parts=[], trains=True, tokens=2, troubles=[])
+        self.add("exported", 280, t0=201, code=0)
+        self.add("status", 279, "c", id="C", parts=[], trains=True, tokens=3, troubles=[])
+        self.finds()
+        before["tokens"] = 1
+        self.finds("progress: training didn't resume")
+
     def recovered(self, version):
         """The council is founded anew at 121 s, after `c` has said that it was gone."""
         self.events["status"] = [e for e in self.events["status"] if e["t"] < 110]
