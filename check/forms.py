@@ -154,13 +154,15 @@ class Strain(Plan):
 class Waking(Plan):
     """Owners wake while their council has no majority. Then orders and an export go through a stopped node."""
 
-    LENGTH_S = 360
+    LENGTH_S = 380
     #: Shorter than a failover, longer than one, and longer than a record or a lease lives.
     SLEEPS_S = (6, 15, 34)
     SLEEPERS = 3
     #: Every join that began as they woke has had its time.
     HEADLESS_S = 18
     OBEYING_S = 24
+    #: The commands end about when the stopped node's records must be gone, so it stays down for this much longer.
+    LONG_DEAD_S = 20
 
     def owners_wake_to_no_council(self, sleep_s):
         """The council sleeps first, so that it gives nobody else their parts."""
@@ -185,7 +187,7 @@ class Waking(Plan):
 
     def stopped_node_is_the_way_in(self):
         """Nobody gives an invite, so the commands have only the members that it last knew."""
-        with claimed([node := self.those(lambda _: True)[0]]):
+        with claimed([node := self.owner()]):
             node.kill()
 
             def run(*words):
@@ -199,6 +201,7 @@ class Waking(Plan):
             time.sleep(self.OBEYING_S)
             self.log.write("order", command="resume", **run(*order, "resume"))
             self.log.write("order", command="export", **run("export", self.options.out / "early-model"))
+            time.sleep(self.LONG_DEAD_S)
             node.start()
 
     def run(self):
