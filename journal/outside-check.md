@@ -305,9 +305,58 @@ that we still have had 402 to 830. In seed 904 the experts that got the most lat
 | Lost text was seen only if a node said so | `founders` looks for each piece in the living nodes' folders. |
 | A node that never answered `status` after the last fault was excused | It is a violation, unless the node is down. |
 
+### A second reader's view of those changes
+
+They accepted the new rule on an export's age, and noted that the large form's `--settle-s` went from 60 to 90, so that it has 30 s more of calm. They also found that **two rules had become looser by accident.**
+"In trouble at the end" and "training didn't resume" read a node's last `status`, which now came after the downloads on the slowest link, and so gave a swarm longer to recover. Both now also read the last one
+before the model is taken, and each has a planted test. Every verdict below is by that judge.
+
+## The last round
+
+The client was built from 321231d throughout. Up to three runs shared the machine with a lab run, and its host withheld up to a quarter of the cores' time when we looked. The large form ran with no other.
+
+| seed | form | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 53 | founders | 321231d | 13 | 20,764 | 2.60 | 471 | 25.3 | held |
+| 27 | founders, the leader hunted, 45 s later | 321231d | 24 | 24,897 | 2.60 | 672 | 25.2 | **two experts were lost, and both exports failed** |
+| 911 | faults, training | 321231d | 24 | 26,400 | 2.60 | 547 | 24.6 | held |
+| 906 | faults, `loom` with 2 layers | 321231d | 47 | 37,485 | 2.82 | 697 | 23.6 | no violation, but **inconclusive**: 5.0% of packets late |
+| 53 | founders | e3888de | 47 | 19,406 | 2.68 | 494 | 24.9 | held |
+| 27 | founders, the leader hunted, 45 s later | e3888de | 47 | 23,529 | 2.62 | 688 | 24.6 | held |
+| 911 | faults, training | e3888de | 47 | 25,490 | 2.71 | 558 | 25.1 | held |
+| 907 | faults, no trainers | e3888de | 32 | 26,385 | 2.62 | 542 | 24.2 | held |
+| 912 | recovery | e3888de | 32 | 26,830 | 2.64 | 343 | 24.7 | held |
+| 913 | strain | e3888de | 32 | 26,997 | 2.62 | 520 | 22.5 | held |
+| 914 | waking | e3888de | 33 | 27,973 | 2.61 | 3,212 | 24.4 | no violation, but **inconclusive**: no host was long dead |
+| 915 | faults, 40% behind NAT, dense joins, relays killed | e3888de | 33 | 40,103 | 2.66 | 4,884 | 24.5 | held |
+| 906 | faults, `loom` with 2 layers | e3888de | 32 | 40,556 | 2.72 | 679 | 23.6 | no violation, but **inconclusive**: 1.1% of packets late |
+| 906 | the same, on a quiet machine | e3888de | 20 | | | 704 | | held |
+| | real machines, run 6 | e3888de | 2 | 43,719 | 2.63 | 2,385 | 25.5 | held |
+
+- **Seed 27 lost two experts.** 69 s after 15 newcomers had joined, they were the only 2 of the 52 parts that clients ask about with all four copies still on founders. Those four died for good 15, 20, 25 and 30 s
+  after the first founder, the owner third, and no save came in between. That is beyond the two crashes of promise 1, and no answer was wrong: the leader said that two parts were waiting, and so did `export`. But a run
+  is said to outlive its founders, so the verdict stands. e3888de [puts one copy outside the owner's crowd](placement.md#one-copy-outside-the-crowd). With it no such part was left on founders alone when they began to die.
+  **That is one run,** and a seed doesn't fix who follows whom on the ring, so it might have held without the change. In both runs of seed 27 a newcomer soon led, which ends the hunt.
+- **The text outlived the founders** in all four runs: the rarest piece had 9 or 10 copies.
+- **Seed 914** says nothing of dead records. The one node that this form stops before the blackout was down for 30 s, just too short; seed 905 had 3 such lookups by luck. The form now stops an owner, and for 20 s longer. All else held, and 8 joins
+  began within 3 s of their owner's waking. A run of the new form with this seed was broken off with no result, as was one of seed 917.
+- **Seed 906** now exports all 103 parts, in 74 to 87 s, also on a link of 11 Mbps and 451 ms. 571 and 438 gradients were refused as `Stale`. Work stayed unsaved for 85 and 83 s, **which leaves nothing to spare** against the judge's 85.
+  The slowest join that no fault excuses took 8.6 and 6.2 s. From the second run on, homelinks had two cores of its own, kept from halting by an idle loop.
+- **The large form first exited with 0** on the fourth start of seed 906 in this round. Two starts were inconclusive, and one was broken off with no result. It had 24,193 gradients, of which 709 were sent too stale and 681 refused as `Stale`,
+  and 55 lookups with a long-dead host at stake. Work stayed unsaved for 82 s at most, the exports took 82 and 73 s, and the slowest download 8 s. Its record is lost, hence the empty cells.
+- In the small forms, the slowest such join took 7.0 s, and the exports that worked took 3 to 7 s. Seed 913's storm got 1,517 answers, 1,315 refusals and 33 timeouts.
+
+**Run 6** had the faults of run 5, with the `tiny` model and 48 experts, on virtual machines of one core: seven with two nodes each, and two with four clients and two joiners. They were 200 ms apart,
+with 0.5% loss, packets of 1,500 bytes and no cap on the rate. The client was built from 321231d, whose code for it is the same. In order: an owner, who was also the founder, returned empty after 42 s;
+an owner and the leader were paused for 20 s; an owner and the leader returned with disks a minute old; two machines and two clients were cut off for 32 s; one machine lost power for 36 s, then all seven,
+and all again a minute later; and the founder's machine was destroyed. 140 s of calm followed. 183 saves were followed by a new owner, 105 restored weights were compared with the saved ones, and
+227 gradients were sent too stale, of which 216 were refused as `Stale` and none was taken. 216 more joins were late or failed, each excused by a fault. The unsynced file came back empty from all 15 power cuts.
+Work stayed unsaved for 10 s at most after the faults. Two exports took 2 s each and had all 77 parts, and the one that was scored gave 1.96 bits per byte. It was made once, and says nothing of large parts.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
-- The form `strain` after d08e5a1, a clean run with no trainers since then, and `founders` after c13585b. A run of ba87d5f that homelinks kept up with, or one on real machines. A clean run of the usual faults on homelinks after c13585b, or of large parts on home links at all.
-- Hostile members, wrong clocks, full disks, a loss of every copy, and faults aimed at any council but the first.
+- Large parts on real machines, or a pass with them on a busy machine.
+- More than one seed of each form on e3888de, but for `founders`. Several councils, since d08e5a1.
+- Hostile members, wrong clocks, full disks, a loss of every copy that lasts until it is reported, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
