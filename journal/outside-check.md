@@ -353,6 +353,30 @@ and all again a minute later; and the founder's machine was destroyed. 140 s of 
 227 gradients were sent too stale, of which 216 were refused as `Stale` and none was taken. 216 more joins were late or failed, each excused by a fault. The unsynced file came back empty from all 15 power cuts.
 Work stayed unsaved for 10 s at most after the faults. Two exports took 2 s each and had all 77 parts, and the one that was scored gave 1.96 bits per byte. It was made once, and says nothing of large parts.
 
+### The final code
+
+d5b0a46 has the network's thread work in shorter turns, so that a starved process sees its deadlines. Client and binary were built from it, and each form was run once, with a new seed. No rule or form was changed.
+The small forms ran two at a time, beside lab runs.
+
+| seed | form | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 921 | faults, training | d5b0a46 | 46 | 26,832 | 2.61 | 538 | 25.4 | held |
+| 922 | waking | d5b0a46 | 46 | 31,564 | 2.62 | 3,428 | 25.0 | held |
+| 923 | founders | d5b0a46 | 37 | 20,717 | 2.62 | 494 | 24.4 | held |
+| 924 | recovery | d5b0a46 | 37 | 27,737 | 2.61 | 387 | 24.6 | the five held; **text was lost** |
+| 925 | strain | d5b0a46 | 33 | 27,410 | 2.61 | 528 | 21.7 | held |
+| 926 | faults, no trainers | d5b0a46 | 33 | 27,508 | 2.61 | 576 | 24.3 | held |
+
+- **Seed 924 lost 3 of the 150 pieces of text.** Its first fault destroyed 5 of the 24 nodes at once, the organiser's among them, 57 s after the swarm began. The text was still spreading: by the files' times, a piece had 5 copies
+  at the median, and 30 had 3 or fewer. The lost three were on the organiser's node and two other victims. Within 45 s all 19 survivors said so, and training went on. Both recoveries worked, and no save was lost.
+  The form picks its victims to spare the saves, but not the text. Still, no node may be in trouble at the end, so the verdict stands, and the seed was not run again. Nothing in the record points to d5b0a46, but no older build was compared.
+- **Found there:** every piece had left the organiser's node 5 s before. The [organisers' guide](../docs/organisers.md) lets that machine go at that point, and says that 8 members keep each piece from then on. But some pieces had only one other
+  copy, and 131 had fewer than 8. Half a minute later, all that survived had 8.
+- **Seed 922** is the first run of the stricter `waking` to reach its end. It had 65 lookups with a long-dead host at stake, and 10 joins began within 3 s of their owner's waking.
+
+**The lab, judged again,** at d5b0a46. `history.py` agreed with it on every promise and on the report, for `home` with 64 nodes (seed 601; 2.6 million calls, and no gradient sent twice).
+`rescore.py` gave 1.884 ± 0.013 bits per byte against a reported 1.921. As both times before, the report is the worse by 0.03 or so.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
