@@ -366,6 +366,9 @@ The small forms ran two at a time, beside lab runs.
 | 924 | recovery | d5b0a46 | 37 | 27,737 | 2.61 | 387 | 24.6 | the five held; **text was lost** |
 | 925 | strain | d5b0a46 | 33 | 27,410 | 2.61 | 528 | 21.7 | held |
 | 926 | faults, no trainers | d5b0a46 | 33 | 27,508 | 2.61 | 576 | 24.3 | held |
+| 927 | faults, 40% behind NAT, dense joins, relays killed | d5b0a46 | 74 | 41,735 | 2.62 | 5,017 | 24.8 | held |
+| 928 | faults, 26 nodes, 1,152 experts | d5b0a46 | 74 | 30,916 | 2.61 | 564 | 25.4 | held |
+| 929 | 12 nodes, no trainers, `--all-stale` | d5b0a46 | 65 | 26,787 | 2.61 | 528 | 23.5 | broke, as it must |
 
 - **Seed 924 lost 3 of the 150 pieces of text.** Its first fault destroyed 5 of the 24 nodes at once, the organiser's among them, 57 s after the swarm began. The text was still spreading: by the files' times, a piece had 5 copies
   at the median, and 30 had 3 or fewer. The lost three were on the organiser's node and two other victims. Within 45 s all 19 survivors said so, and training went on. Both recoveries worked, and no save was lost.
@@ -373,9 +376,13 @@ The small forms ran two at a time, beside lab runs.
 - **Found there:** every piece had left the organiser's node 5 s before. The [organisers' guide](../docs/organisers.md) lets that machine go at that point, and says that 8 members keep each piece from then on. But some pieces had only one other
   copy, and 131 had fewer than 8. Half a minute later, all that survived had 8.
 - **Seed 922** is the first run of the stricter `waking` to reach its end. It had 65 lookups with a long-dead host at stake, and 10 joins began within 3 s of their owner's waking.
+- **Seed 929** takes every disk back a minute, as seed 8 did. The judge objected on saves (70 times), versions (24), gradients (3), one join, the roll call (4) and downloads (37). The rules on saves, versions, gradients and joins
+  found nothing before that blackout. The late join began 12 s after it and took 10.7 s: an epoch had been granted again to the same node, so the judge saw an owner that had never been away.
+- In the other eight small runs, the slowest join that no fault excuses took 6.6 s. Exports took 3 to 7 s, and 14 and 22 s for the 1,205 parts of seed 928. Work stayed unsaved for 31 s at most there, and 21 s elsewhere.
+  Seed 925's storm got 822 answers, 1,948 refusals and 112 timeouts. In seed 923 the rarest piece of text had 9 copies.
 
 **The lab, judged again,** at d5b0a46. `history.py` agreed with it on every promise and on the report, for `home` with 64 nodes (seed 601; 2.6 million calls, and no gradient sent twice).
-`rescore.py` gave 1.884 ± 0.013 bits per byte against a reported 1.921. As both times before, the report is the worse by 0.03 or so.
+`rescore.py` gave 1.884 ± 0.013 bits per byte against a reported 1.921. As both times before, the reported figure is 0.03 to 0.04 higher.
 
 ## Not covered
 
