@@ -313,7 +313,7 @@ before the model is taken, and each has a planted test. Every verdict below is b
 
 ## The last round
 
-The client was built from 321231d throughout. Up to three runs shared the machine with a lab run, and its host withheld up to a quarter of the cores' time when we looked. The large form ran with no other.
+Up to [the final code](#the-final-code), the client was built from 321231d. Up to three runs shared the machine with a lab run, and its host withheld up to a quarter of the cores' time when we looked. The large form ran with no other.
 
 | seed | form | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -356,7 +356,8 @@ Work stayed unsaved for 10 s at most after the faults. Two exports took 2 s each
 ### The final code
 
 d5b0a46 has the network's thread work in shorter turns, so that a starved process sees its deadlines. Client and binary were built from it, and each form was run once, with a new seed. No rule or form was changed.
-The small forms ran two at a time, beside lab runs.
+The small forms ran two at a time, beside lab runs. The large form ran on a quiet machine, with homelinks on two cores of its own as before. homelinks delivered at most 0.01% of packets late.
+**Run 6, on real machines, was not repeated on d5b0a46.**
 
 | seed | form | commit | peak load | calls | slowest, s | joins in time | dead host last returned after, s | verdict |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -369,6 +370,7 @@ The small forms ran two at a time, beside lab runs.
 | 927 | faults, 40% behind NAT, dense joins, relays killed | d5b0a46 | 74 | 41,735 | 2.62 | 5,017 | 24.8 | held |
 | 928 | faults, 26 nodes, 1,152 experts | d5b0a46 | 74 | 30,916 | 2.61 | 564 | 25.4 | held |
 | 929 | 12 nodes, no trainers, `--all-stale` | d5b0a46 | 65 | 26,787 | 2.61 | 528 | 23.5 | broke, as it must |
+| 930 | faults, `loom` with 2 layers | d5b0a46 | 13 | 44,390 | 2.63 | 704 | 25.1 | held |
 
 - **Seed 924 lost 3 of the 150 pieces of text.** Its first fault destroyed 5 of the 24 nodes at once, the organiser's among them, 57 s after the swarm began. The text was still spreading: by the files' times, a piece had 5 copies
   at the median, and 30 had 3 or fewer. The lost three were on the organiser's node and two other victims. Within 45 s all 19 survivors said so, and training went on. Both recoveries worked, and no save was lost.
@@ -380,6 +382,8 @@ The small forms ran two at a time, beside lab runs.
   found nothing before that blackout. The late join began 12 s after it and took 10.7 s: an epoch had been granted again to the same node, so the judge saw an owner that had never been away.
 - In the other eight small runs, the slowest join that no fault excuses took 6.6 s. Exports took 3 to 7 s, and 14 and 22 s for the 1,205 parts of seed 928. Work stayed unsaved for 31 s at most there, and 21 s elsewhere.
   Seed 925's storm got 822 answers, 1,948 refusals and 112 timeouts. In seed 923 the rarest piece of text had 9 copies.
+- **Seed 930,** the large form, held at its first start. 485 gradients were sent too stale, of which 473 were refused as `Stale` and none was taken. The slowest join that no fault excuses took 5.8 s. The exports took 42 and 89 s,
+  and the slowest download 9 s. Work stayed unsaved for 83 s, again close to the judge's 85.
 
 **The lab, judged again,** at d5b0a46. `history.py` agreed with it on every promise and on the report, for `home` with 64 nodes (seed 601; 2.6 million calls, and no gradient sent twice).
 `rescore.py` gave 1.884 ± 0.013 bits per byte against a reported 1.921. As both times before, the reported figure is 0.03 to 0.04 higher.
@@ -387,7 +391,9 @@ The small forms ran two at a time, beside lab runs.
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
-- Large parts on real machines, or a pass with them on a busy machine.
-- More than one seed of each form on e3888de, but for `founders`. Several councils, since d08e5a1.
+- d5b0a46 on real machines. Experts of 3 MB on real machines at all, or a pass with them on a busy machine.
+- What d5b0a46 was made for. No client stalled for even 0.1 s in its runs, so they don't show that a starved caller now keeps its deadline.
+- More than one seed of each form on d5b0a46, and so a run of `recovery` on it that exits with 0. `--hunt-leader`, since e3888de.
+- Text that is still spreading when its holders die. Seed 924 met that by chance, and no form aims at it.
 - Hostile members, wrong clocks, full disks, a loss of every copy that lasts until it is reported, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.
