@@ -52,6 +52,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 ## Evidence
 
 - [Baseline](baseline.md): the first whole version, and its figures.
+- [Earlier benchmarks](earlier-benchmarks.md): the figures between that and the present code, with their misses.
 - [Link emulation](link-emulation.md): home links between 1,000 processes, without root.
 - [Lab faults](lab-faults.md): pauses, power loss and bad disks for real processes.
 - [Void runs](void-runs.md): telling a slow lab from a slow swarm.

@@ -72,3 +72,12 @@ That came too late, because saves and the trunk starve on a slow link before any
 its experts' answers take 17% of its link. In whole runs of `full-size`, on different seeds, timeouts fell from 5.0% to 2.2% and the
 worst gap in the trunk's exchange from 296 s to 126 s. The unsaved age did not improve (125 s, then 137).
 That rule could not see a full downlink, and [was replaced](slow-links.md).
+
+## Memory over 45 minutes
+
+In the soak of `edf861c` the median node's memory rose from 91 MB at the tenth minute to 104 at the last, and the largest from 115 to 156. Earlier soaks had risen by 3 and 5%, so we suspected a leak, and ran the same seed again for 17 minutes with
+the counting wrapper ([each minute](../docs/results/soak-heap.csv)). Blocks of 2 and 4 MB went from 21 MB a node to 25. All the rest of the heap, taken at each size's lowest in half a minute, stayed between 9.6 and 12.6 MB with no trend.
+
+The blocks of 2 MB numbered one for each worker thread, and the matrix library keeps a scratch buffer on each; we take those of 4 MB to be the like. They began to grow just when other runs filled the machine, and the soak had shared it too.
+A job that finds every worker busy starts another, and tokio hands work round so evenly that no worker idles long enough to end. So this is a high-water mark and not a leak. A volunteer's node has at most 8 workers, but the lab's
+has no such cap, and one had 17. Giving it the same cap is the obvious next step; we haven't run that. One small size did grow throughout, by 10 KB a minute and more slowly at the end. It may be the probes that join, whom a node remembers for 15 minutes.

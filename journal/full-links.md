@@ -94,4 +94,4 @@ learn anyway, and that seed gained most because it was the fullest. The slowest 
 ## What is left
 
 Every link is now about 70% full, and nearly all of the calls' bytes are useful, so more tokens need fewer other bytes. The link limit counts uplinks only, and a call needs both directions: seed 421, whose downlinks are mostly slow,
-made a third of it in its first 140 s, and passed 4.0 only at 60 s. [The benchmarks](../docs/performance.md#full-size) use other seeds than these two.
+made a third of it in its first 140 s, and passed 4.0 only at 60 s. [The benchmarks](earlier-benchmarks.md#full-size) use other seeds than these two.

@@ -60,7 +60,7 @@ share one, except in their first saves. A save whose keepers fall silent asks a 
 
 ## Whole runs
 
-Seeds 301, 302 and 303; the reports are `docs/results/earlier/slow-links-*`. We worked on these seeds, so [the benchmarks](../docs/performance.md) use others.
+Seeds 301, 302 and 303; the reports are `docs/results/earlier/slow-links-*`. We worked on these seeds, so [the benchmarks](earlier-benchmarks.md#full-size) use others.
 
 | | before | both thresholds at 75% | **kept** |
 | --- | --- | --- | --- |
