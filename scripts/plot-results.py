@@ -8,12 +8,12 @@ import matplotlib.pyplot as plt
 
 DOCS = Path(__file__).parent.parent / "docs"
 CURVES = {
-    "home-4*": "home: 64 trainers",
-    "one-round-a-layer-4*": "home, one round a layer",
-    "solo-home-4*": "one core, no network",
-    "thousand-4*": "thousand: 100 trainers",
-    "many-1000-4*": "thousand: 1,000 trainers",
-    "full-size-44*": "full-size: 16 trainers (its target is 4.0)",
+    "home-*": "home: 64 trainers",
+    "one-round-a-layer-*": "home, one round a layer",
+    "solo-home-*": "one core, no network",
+    "thousand-*": "thousand: 100 trainers",
+    "earlier/many-1000-4*": "thousand: 1,000 trainers (earlier code)",
+    "full-size-*": "full-size: 16 trainers (its target is 4.0)",
 }
 
 
@@ -41,9 +41,10 @@ def loss_against_time():
 
 def throughput_against_nodes():
     _, axes = plt.subplots(figsize=(8, 4.2))
-    points = sorted((report["nodes"], report["useful_tokens_per_s"]) for report in reports("many-*-4*"))
+    runs = reports("earlier/many-*-4*")
+    points = sorted((report["nodes"], report["useful_tokens_per_s"]) for report in runs)
     nodes, rates = zip(*points)
-    axes.loglog(nodes, rates, "o", label="measured, every node training")
+    axes.loglog(nodes, rates, "o", label="measured on earlier code, every node training")
     axes.loglog(nodes, [rates[0] / nodes[0] * count for count in nodes], "--", color="grey", label="linear")
     axes.set(xlabel="nodes", ylabel="useful tokens a second")
     axes.set_xticks(sorted(set(nodes)), [f"{count:,}" for count in sorted(set(nodes))])
