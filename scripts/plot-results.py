@@ -24,7 +24,7 @@ def reports(pattern):
 def finish(axes, name):
     axes.grid(alpha=0.25)
     axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(frameon=False)
+    axes.legend(frameon=False, fontsize=9, labelspacing=0.35)
     axes.figure.savefig(DOCS / "images" / name, dpi=100, bbox_inches="tight")
 
 
