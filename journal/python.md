@@ -82,6 +82,7 @@ Again at `494bc1c`, on 14 cores shared with other work. Both runs met every targ
 | --- | --- | --- | --- | --- | --- |
 | 1 | 3,999, 782 | **4,468, 726** | 0 of 67,080 | 4,319, 722 | 97% |
 | 2 | 4,190, 794 | **4,510, 724** | 0 of 67,692 | 4,373, 716 | 97% |
+| 601, later, at `edf861c` | 4,156, 792 | **4,442, 729** | 0 of 66,925 | 4,347, 720 | 98% |
 
 ## Wrong guesses, and what is untested
 
