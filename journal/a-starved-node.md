@@ -28,4 +28,6 @@ It also makes a crowded lab run a little likelier to be void. **It narrows the g
 **Wrong guesses.** That halving the stalls, by mending the directory alone, would be enough: it made no difference that we could see. And that the net's short turns cost too many timeouts to keep (up to three times as many).
 They did while a node that was behind sent nothing for 16 turns.
 
+**A test changed with it.** The flood test now allows 512 packets, or 8 ms of its flood, before a deadline is seen, where it allowed 3,072, or 12 ms. The old net fails it, and a second reader found it stricter.
+
 **Not built.** Giving up sooner than 2.6 s would not have covered a stall of 0.96 s, and full-size calls need the time. Raising the trainers' priority in the lab would mend the test and not the node.

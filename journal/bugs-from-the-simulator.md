@@ -159,6 +159,9 @@ It now also knocks on those who have called.
 It looked like the known limit that a council needs seven of nine after a blackout. But `leave` may take a minute, and these took no time at all. A node counted itself as needed only once a leader had polled it, so one that had
 just restarted reported success with its seat and its copies still on its disk. The guide says that the folder may then be deleted, so this could have lost a copy, and it needs no blackout: Ctrl-C just after a restart is enough. Until a leader has spoken, a node now goes by what its disk holds.
 
+Two new stories fail without that. Our first draft of one demanded that the leaver be on no list of holders, and failed: a holder is rightly let go while three others stay, and is listed until the next save. It now demands three live copies.
+A second reader agreed that the draft was wrong, and noted that neither story makes a restarted leaver wait for a new copy.
+
 ## A council that invited and dropped one member for ever
 
 *Seed 121834.* A member may take another's seat only if they began 4 s apart. The leader took each one's age from its last report, and reports differ in age by up to a poll. After a blackout two had begun about that far apart, so one
