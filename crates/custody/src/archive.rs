@@ -16,7 +16,7 @@ use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
 use crate::retrieve::{Miss, Retriever};
 use crate::window::Window;
 use crate::wire::{Survey, Whereabouts};
-use crate::{PartSurvey, Saved, Snapshot};
+use crate::{PartState, PartSurvey, Saved};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -75,7 +75,7 @@ impl Archive {
     ///
     /// After a recovery it may be a salvaged one, so that a swarm too small to save can still be exported.
     /// Any number may be asked for at once: they take turns by their `bytes_max`.
-    pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<Snapshot>, ArchiveError> {
+    pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<PartState>, ArchiveError> {
         let (mut turn, mut miss) = (None, Miss::Away);
         // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
         for _ in 0..ARCHIVE_ATTEMPTS {
@@ -90,7 +90,7 @@ impl Archive {
             match self.retriever.retrieve(part, &copies, bytes_max).await {
                 Ok(checkpoint) => {
                     self.window.widen(checkpoint.bytes.len());
-                    return Ok(Some(checkpoint.into_snapshot()));
+                    return Ok(Some(checkpoint.into_state()));
                 }
                 Err(why) => miss = miss.max(why),
             }

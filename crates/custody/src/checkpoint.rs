@@ -5,7 +5,7 @@ use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_world::World;
 use serde::{Deserialize, Serialize};
 
-use crate::Snapshot;
+use crate::PartState;
 use crate::codec::encode;
 use crate::limits::HASH_INLINE_BYTES_MAX;
 
@@ -29,8 +29,8 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub fn new(part: PartId, snapshot: Snapshot) -> Self {
-        let Snapshot { version, weights, bytes } = snapshot;
+    pub fn new(part: PartId, state: PartState) -> Self {
+        let PartState { version, weights, bytes } = state;
         let label = Label { version, weights, digest: digest(part, version, weights, &bytes) };
         Self { part, label, bytes }
     }
@@ -39,8 +39,8 @@ impl Checkpoint {
         digest(self.part, self.label.version, self.label.weights, &self.bytes) == self.label.digest
     }
 
-    pub fn into_snapshot(self) -> Snapshot {
-        Snapshot { version: self.label.version, weights: self.label.weights, bytes: self.bytes }
+    pub fn into_state(self) -> PartState {
+        PartState { version: self.label.version, weights: self.label.weights, bytes: self.bytes }
     }
 }
 

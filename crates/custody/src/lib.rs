@@ -35,6 +35,6 @@ pub use archive::{Archive, ArchiveError};
 pub use config::{CustodyConfig, council_of, councils};
 pub use custody::{Custody, RecoverError, StartError};
 pub use status::{CustodyStatus, PartSurvey, Saved, SeatStatus};
-pub use tenant::{InstallError, Snapshot, Tenant};
+pub use tenant::{InstallError, PartState, Tenant};
 pub use vault::{is_checkpoint_file, read_checkpoint};
 pub use warrant::{Deed, Warrant};

@@ -10,7 +10,7 @@ use crate::Deed;
 
 /// Everything needed to carry on from one version of a part. Custody never looks inside `bytes`.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Snapshot {
+pub struct PartState {
     pub version: Version,
     pub weights: Fingerprint,
     pub bytes: Bytes,
@@ -29,7 +29,7 @@ pub trait Tenant: Send + Sync + 'static {
         &self,
         part: PartId,
         version: Version,
-        from: Option<Snapshot>,
+        from: Option<PartState>,
     ) -> Result<(), InstallError>;
 
     /// Comes right after `install` and before any lease: the proof for callers that the part is this node's.
@@ -39,10 +39,10 @@ pub trait Tenant: Send + Sync + 'static {
     fn version(&self, part: PartId) -> Option<Version>;
 
     /// One version always gives the same weights.
-    async fn snapshot(&self, part: PartId) -> Option<Snapshot>;
+    async fn state(&self, part: PartId) -> Option<PartState>;
 
     /// Applies pending gradients and takes no more, for a handover. Only `install` undoes it.
-    async fn freeze(&self, part: PartId) -> Option<Snapshot>;
+    async fn freeze(&self, part: PartId) -> Option<PartState>;
 
     fn evict(&self, part: PartId);
 

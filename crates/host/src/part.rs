@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_custody::{Deed, Snapshot};
+use hivemesh_custody::{Deed, PartState};
 use hivemesh_ids::{CallId, Fingerprint, PartId, Version};
 use hivemesh_model::{Learner, Pace, Packed};
 use hivemesh_protocol::STALENESS_MAX;
@@ -225,7 +225,7 @@ impl State {
         self.stepped_at + if self.has_pending() { interval } else { interval.max(IDLE_STEP_INTERVAL) }
     }
 
-    pub fn snapshot(&self) -> Snapshot {
-        Snapshot { version: self.version, weights: self.weights, bytes: self.learner.checkpoint().into() }
+    pub fn export(&self) -> PartState {
+        PartState { version: self.version, weights: self.weights, bytes: self.learner.checkpoint().into() }
     }
 }

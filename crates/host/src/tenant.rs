@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use async_trait::async_trait;
-use hivemesh_custody::{Deed, InstallError, Snapshot, Tenant};
+use hivemesh_custody::{Deed, InstallError, PartState, Tenant};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::Learner;
 use hivemesh_world::history::Event;
@@ -23,24 +23,23 @@ impl Tenant for Host {
         &self,
         id: PartId,
         version: Version,
-        from: Option<Snapshot>,
+        from: Option<PartState>,
     ) -> Result<(), InstallError> {
         let host = self.this.upgrade().filter(|_| id.0 < self.spec.parts());
         let host = host.ok_or_else(|| InstallError(format!("this run has no part {}", id.0)))?;
-        let parent = from.as_ref().map(|snapshot| snapshot.version);
+        let parent = from.as_ref().map(|saved| saved.version);
         let spec = self.spec.clone();
         let build = move || {
             let learner = match &from {
                 None => Learner::initial(&spec, id),
-                Some(snapshot) => Learner::restore(&spec, id, &snapshot.bytes)
+                Some(saved) => Learner::restore(&spec, id, &saved.bytes)
                     .map_err(|error| InstallError(error.to_string()))?,
             };
             let weights = learner.fingerprint();
             match from {
-                Some(snapshot) if snapshot.weights != weights => Err(InstallError(format!(
-                    "the checkpoint doesn't hold the weights of {}",
-                    snapshot.version
-                ))),
+                Some(saved) if saved.weights != weights => {
+                    Err(InstallError(format!("the checkpoint doesn't hold the weights of {}", saved.version)))
+                }
                 _ => Ok((learner, weights)),
             }
         };
@@ -65,18 +64,18 @@ impl Tenant for Host {
         Some(self.held(part)?.summary.lock().version)
     }
 
-    async fn snapshot(&self, id: PartId) -> Option<Snapshot> {
+    async fn state(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         let state = part.lock().await;
-        Some(self.processor.run(flops(&part), move || state.snapshot()).await)
+        Some(self.processor.run(flops(&part), move || state.export()).await)
     }
 
-    async fn freeze(&self, id: PartId) -> Option<Snapshot> {
+    async fn freeze(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         part.summary.lock().closed = true;
         let state = part.lock().await;
         let state = if state.has_pending() { self.step(&part, state).await } else { state };
-        Some(self.processor.run(flops(&part), move || state.snapshot()).await)
+        Some(self.processor.run(flops(&part), move || state.export()).await)
     }
 
     fn evict(&self, id: PartId) {

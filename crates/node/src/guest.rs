@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use hivemesh_client::Client;
-use hivemesh_custody::{Archive, ArchiveError, Snapshot};
+use hivemesh_custody::{Archive, ArchiveError, PartState};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -46,7 +46,7 @@ pub async fn connect(
 
 impl Guest {
     /// The part's last save. `None` if it is still at its initial weights.
-    pub async fn fetch(&self, part: PartId) -> Result<Option<Snapshot>, ArchiveError> {
+    pub async fn fetch(&self, part: PartId) -> Result<Option<PartState>, ArchiveError> {
         self.archive.fetch(part, self.run.model.checkpoint_bytes(part)).await
     }
 

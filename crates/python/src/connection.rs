@@ -134,15 +134,15 @@ impl Connection {
     /// The last saved weights, or the initial ones and no version.
     fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, Option<Triple>)> {
         let (guest, part, spec) = (self.guest.clone(), self.part(part)?, self.client.spec());
-        let snapshot = self.worker.run(py, async move { guest.fetch(part).await })?;
-        let snapshot = snapshot.map_err(|error| Unavailable::new_err(error.to_string()))?;
-        let learner = match &snapshot {
-            Some(snapshot) => Learner::restore(spec, part, &snapshot.bytes).map_err(|why| {
+        let saved = self.worker.run(py, async move { guest.fetch(part).await })?;
+        let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
+        let learner = match &saved {
+            Some(saved) => Learner::restore(spec, part, &saved.bytes).map_err(|why| {
                 Invalid::new_err(format!("{why}; check that this package is of the run's version"))
             })?,
             None => Learner::initial(spec, part),
         };
-        Ok((learner.weights().to_vec().into_pyarray(py), snapshot.map(|snapshot| triple(snapshot.version))))
+        Ok((learner.weights().to_vec().into_pyarray(py), saved.map(|saved| triple(saved.version))))
     }
 
     fn gate_width(&self, layer: usize) -> PyResult<usize> {

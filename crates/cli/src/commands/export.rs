@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
-use hivemesh_custody::Snapshot;
+use hivemesh_custody::PartState;
 use hivemesh_ids::PartId;
 use hivemesh_model::Model;
 use hivemesh_model::files::{self as model_files, Versions};
@@ -95,7 +95,7 @@ async fn export(guest: &Guest, args: &Args) -> Result<()> {
 }
 
 /// `None` for a part that has never been saved.
-async fn fetch(guest: &Guest, part: PartId) -> Result<Option<Snapshot>> {
+async fn fetch(guest: &Guest, part: PartId) -> Result<Option<PartState>> {
     for _ in 1..EXPORT_TRIES {
         if let Ok(saved) = guest.fetch(part).await {
             return Ok(saved);

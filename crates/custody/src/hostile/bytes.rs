@@ -11,7 +11,7 @@ use crate::ledger::{Command, Ledger, Owner, Save, SaveBatch};
 use crate::vault::Bundle;
 use crate::warrant::Mandate;
 use crate::wire::*;
-use crate::{Deed, Snapshot, Warrant};
+use crate::{Deed, PartState, Warrant};
 
 fn decode_call<R: Rpc>(bytes: &[u8]) {
     drop((decode::<R>(bytes), decode::<R::Reply>(bytes)));
@@ -35,7 +35,7 @@ fn checkpoint(part: u32) -> Checkpoint {
     let version = Version { generation: 0, epoch: 1, step: 7 };
     Checkpoint::new(
         PartId(part),
-        Snapshot { version, weights: Default::default(), bytes: vec![part as u8; 40].into() },
+        PartState { version, weights: Default::default(), bytes: vec![part as u8; 40].into() },
     )
 }
 

@@ -139,7 +139,7 @@ impl Member {
                     if let Ok(checkpoint) = self.retriever.retrieve(part, &copies, bytes_max).await
                         && self.is_sure_of(part)
                     {
-                        break (Some(copies.label), Some(checkpoint.into_snapshot()), turn);
+                        break (Some(copies.label), Some(checkpoint.into_state()), turn);
                     }
                 }
                 _ => {}

@@ -1,4 +1,4 @@
-//! One round of saves: snapshots, then copies on other disks, then the council's word.
+//! One round of saves: checkpoints, then copies on other disks, then the council's word.
 
 use std::time::Instant;
 
@@ -58,15 +58,14 @@ impl Member {
                 owned.phase = Phase::Frozen(taken);
             }
         })?;
-        let snapshot =
-            if job.handover { self.tenant.freeze(part).await } else { self.tenant.snapshot(part).await }?;
+        let state =
+            if job.handover { self.tenant.freeze(part).await } else { self.tenant.state(part).await }?;
         let (serial, keep) = self.with_owned(part, job.epoch, |owned| {
-            let wanted = owned.is_in(snapshot.version) && (job.repair || owned.lacks(snapshot.version));
+            let wanted = owned.is_in(state.version) && (job.repair || owned.lacks(state.version));
             owned.serial += u32::from(wanted);
             wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest)))
         })??;
-        let checkpoint =
-            hashing(self.world(), snapshot.bytes.len(), move || Checkpoint::new(part, snapshot)).await;
+        let checkpoint = hashing(self.world(), state.bytes.len(), move || Checkpoint::new(part, state)).await;
         Some(Draft {
             deposit: Deposit { checkpoint, serial, keep },
             taken,

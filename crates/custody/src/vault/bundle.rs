@@ -7,7 +7,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_world::Disk;
 use serde::{Deserialize, Serialize};
 
-use crate::Snapshot;
+use crate::PartState;
 use crate::codec::decode;
 use crate::wire::Deposit;
 
@@ -39,7 +39,7 @@ pub fn is_checkpoint_file(name: &str) -> bool {
 }
 
 /// A checkpoint from a node's folder, if it is there and intact. The node may be running.
-pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) -> Option<Snapshot> {
+pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) -> Option<PartState> {
     let number = part.0.to_string();
     for name in disk
         .list(PREFIX)
@@ -56,7 +56,7 @@ pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) ->
         if let Some(found) =
             checkpoints.find(|one| (one.part, one.label.version) == (part, version) && one.is_intact())
         {
-            return Some(found.into_snapshot());
+            return Some(found.into_state());
         }
     }
     None

@@ -30,7 +30,7 @@ fn an_expert_has_four_copies_and_a_shard_six_and_a_client_can_read_them() {
 
         let archive = &swarm.life(5).archive;
         let fetched = swarm.machine(5).run(archive.fetch(PartId(3), 2000)).await.unwrap().unwrap();
-        assert_eq!(fetched.map(|snapshot| snapshot.version), swarm.saved(PartId(3)));
+        assert_eq!(fetched.map(|state| state.version), swarm.saved(PartId(3)));
         let survey = swarm.machine(5).run(archive.survey()).await.unwrap().unwrap();
         let versions: Vec<_> = survey.into_iter().map(|line| line.saved.map(|saved| saved.version)).collect();
         assert_eq!(versions, swarm.parts().map(|part| swarm.saved(part)).collect::<Vec<_>>());

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
-use hivemesh_custody::{CustodyConfig, Deed, InstallError, Snapshot, Tenant};
+use hivemesh_custody::{CustodyConfig, Deed, InstallError, PartState, Tenant};
 use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_world::World;
 use hivemesh_world::history::Event;
@@ -73,7 +73,7 @@ impl Tenant for Learner {
         &self,
         part: PartId,
         version: Version,
-        from: Option<Snapshot>,
+        from: Option<PartState>,
     ) -> Result<(), InstallError> {
         self.world.sleep(Duration::from_millis(5)).await;
         if let Some(from) = &from {
@@ -94,16 +94,16 @@ impl Tenant for Learner {
         Some(self.parts.lock().get(&part)?.version)
     }
 
-    async fn snapshot(&self, part: PartId) -> Option<Snapshot> {
+    async fn state(&self, part: PartId) -> Option<PartState> {
         let &Part { version, weights, .. } = self.parts.lock().get(&part)?;
         let (expert_bytes, shard_bytes) = self.config.checkpoint_bytes;
         let bytes = if part.0 < self.config.vital_from { expert_bytes } else { shard_bytes };
-        Some(Snapshot { version, weights, bytes: weights.0.repeat(bytes / 8).into() })
+        Some(PartState { version, weights, bytes: weights.0.repeat(bytes / 8).into() })
     }
 
-    async fn freeze(&self, part: PartId) -> Option<Snapshot> {
+    async fn freeze(&self, part: PartId) -> Option<PartState> {
         self.parts.lock().get_mut(&part)?.frozen = true;
-        self.snapshot(part).await
+        self.state(part).await
     }
 
     fn evict(&self, part: PartId) {

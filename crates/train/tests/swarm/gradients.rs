@@ -147,7 +147,7 @@ fn bad_gradients_never_reach_the_weights() {
         for (part, input, len) in
             [(EXPERT, Some(input), spec.expert_width), (shard, None, spec.shard_len(shard))]
         {
-            let before = owner.snapshot(part).await;
+            let before = owner.state(part).await;
             let misshapen = [vec![1.0; len - 1], vec![1.0; 2 * len], Vec::new()];
             for bad in
                 [f32::NAN, f32::INFINITY, 1e30].map(|value| vec![value; len]).into_iter().chain(misshapen)
@@ -159,7 +159,7 @@ fn bad_gradients_never_reach_the_weights() {
                 assert!(matches!(result, Err(CallError::Invalid(_))), "{result:?}");
             }
             bed.sleep(seconds(10)).await;
-            assert_eq!(owner.snapshot(part).await, before);
+            assert_eq!(owner.state(part).await, before);
         }
     });
 }

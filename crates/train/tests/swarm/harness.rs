@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_client::Client;
-use hivemesh_custody::{Snapshot, Tenant, Warrant};
+use hivemesh_custody::{PartState, Tenant, Warrant};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig};
 use hivemesh_ids::{CallId, PartId, Version};
@@ -63,7 +63,7 @@ pub struct Member {
 }
 
 impl Member {
-    pub async fn own(&self, part: PartId, version: Version, from: Option<Snapshot>) {
+    pub async fn own(&self, part: PartId, version: Version, from: Option<PartState>) {
         self.own_by_word_of(&organiser(), part, version, from).await;
     }
 
@@ -72,7 +72,7 @@ impl Member {
         signer: &Identity,
         part: PartId,
         version: Version,
-        from: Option<Snapshot>,
+        from: Option<PartState>,
     ) {
         self.machine.run(self.host.install(part, version, from)).await.unwrap().unwrap();
         let mut deeds = Warrant::founding(signer).deeds(self.client.net().id(), &[(part, version.epoch)]);
@@ -80,8 +80,8 @@ impl Member {
         self.host.lease(part, self.client.world().now() + seconds(10_000));
     }
 
-    pub async fn snapshot(&self, part: PartId) -> Snapshot {
-        self.machine.run(self.host.snapshot(part)).await.unwrap().unwrap()
+    pub async fn state(&self, part: PartId) -> PartState {
+        self.machine.run(self.host.state(part)).await.unwrap().unwrap()
     }
 
     pub async fn run<T>(&self, work: impl Future<Output = T>) -> T {

@@ -28,7 +28,7 @@ fn start_trainers(swarm: &Swarm) -> Vec<Trainer> {
 async fn owners_loss(swarm: &Swarm) -> f64 {
     let mut model = Model::initial(&small_spec());
     for part in (0..small_spec().parts()).map(PartId) {
-        model.load(part, &swarm.members[part.0 as usize % HOSTS].snapshot(part).await.bytes).unwrap();
+        model.load(part, &swarm.members[part.0 as usize % HOSTS].state(part).await.bytes).unwrap();
     }
     model.bits_per_token(&TEXT.bytes().map(u32::from).collect::<Vec<_>>())
 }
@@ -118,11 +118,11 @@ fn a_trainer_that_owns_shards_trains_them_too() {
             let swarm = Swarm::start(&bed, small_spec(), hosts, 1).await;
             let owner = &swarm.members[0];
             let shard = small_spec().shard_parts().find(|&part| owner.host.version(part).is_some()).unwrap();
-            let before = owner.snapshot(shard).await.weights;
+            let before = owner.state(shard).await.weights;
             let trainer = start_trainer(owner);
             bed.sleep(seconds(30)).await;
             assert!(trainer.status().steps >= 5, "{:?}", trainer.status());
-            assert_ne!(owner.snapshot(shard).await.weights, before);
+            assert_ne!(owner.state(shard).await.weights, before);
         });
     }
 }
