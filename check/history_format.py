@@ -60,6 +60,7 @@ EVENTS = {
     "saved": {**STATE, "holders": list_of(text)},
     "lookup": {**SPAN, "client": text, "hosts": list_of(text)},
     "join": {**SPAN, "part": part, "bootstrap": text, "outcome": one_of("ok", "failed", "excused")},
+    "order": {"t": number, "kind": text},
     "fault": {"node": text, "t": number, "kind": text},
 }
 SPREADS = "step_s call_s lookup_s join_s failover_s unsaved_age_s repair_s staleness node_rss_mb node_cores"

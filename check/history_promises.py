@@ -3,7 +3,7 @@
 from collections import Counter, defaultdict
 from math import inf
 
-from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, GIVE_UP_S, JOIN_S, STALENESS_MAX, Verdict
+from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, JOIN_S, STALENESS_MAX, Verdict
 
 #: A process dies a moment before the lab writes that down.
 KILL_LAG_S = 0.1
@@ -68,10 +68,26 @@ class Faults:
         )
 
     def lost_copy(self, node, stored_t, t):
-        wiped = any(
+        return any(
             f["kind"] in ("disk_lost", "disk_stale", "disk_corrupt") and stored_t <= f["t"] <= t for f in self.of[node]
         )
-        return wiped or any(a + GIVE_UP_S <= t <= b for a, b in self.down[node])
+
+
+class Orders:
+    """The organiser's orders that let a part go on from something older. Each does so once for a part."""
+
+    def __init__(self, events):
+        self.given = in_time_order(e for e in events["order"] if e["kind"] in ("give_up", "rollback"))
+        self.spent = set()
+
+    def spend(self, part, saved_t, t):
+        for index, order in enumerate(self.given):
+            # Owners go on saving until a rollback reaches them, but only what is saved can be given up.
+            in_time = order["t"] <= t and (order["kind"] == "rollback" or saved_t <= order["t"])
+            if in_time and order.get("part") in (None, part) and (index, part) not in self.spent:
+                self.spent.add((index, part))
+                return True
+        return False
 
 
 def saved(events, lineage, faults):
@@ -79,10 +95,11 @@ def saved(events, lineage, faults):
     for e in in_time_order(events["stored"]):
         synced[state(e), e["weights"]].setdefault(e["node"], e["t"])
     hashes = {state(e): e["weights"] for e in events["step"] + events["own"]}
-    newest = {}
+    newest, first_saved_t, orders = {}, {}, Orders(events)
     for e in in_time_order(events["saved"] + events["own"]):
         part, last = e["part"], newest.get(e["part"])
         if e["ev"] == "saved":
+            first_saved_t.setdefault(state(e), e["t"])
             holders = {node for node, t in synced[state(e), e["weights"]].items() if t <= e["t"]}
             verdict.require(len(holders) >= COPIES, "reported saved before 3 peers had synced it", e)
             verdict.require(holders >= set(e["holders"]), "names a holder that hadn't synced it", e)
@@ -101,7 +118,10 @@ def saved(events, lineage, faults):
             continue
         kept = lineage.distance(part, last["version"], start) is not None
         times = synced[state(last), last["weights"]]
-        if not kept and all(faults.lost_copy(node, times.get(node, -inf), e["t"]) for node in last["holders"]):
+        if not kept and e["ev"] == "own" and orders.spend(part, first_saved_t[state(last)], e["t"]):
+            verdict.seen["losses that the organiser ordered"] += 1
+            del newest[part]
+        elif not kept and all(faults.lost_copy(node, times.get(node, -inf), e["t"]) for node in last["holders"]):
             verdict.seen["excused losses"] += 1
         else:
             verdict.require(kept, "a saved version was lost", last, e)

@@ -64,6 +64,28 @@ class Planted(unittest.TestCase):
             self.add("fault", node=node, t=55, kind="disk_lost")
         self.finds()
 
+    def test_no_absence_excuses_a_loss(self):
+        for node in "BC":
+            self.add("fault", node=node, t=50, kind="down")
+        self.add("own", node="D", t=9000, parent=None, version=[0, 3, 0], weights="w0")
+        self.finds("a saved version was lost")
+
+    def test_an_order_excuses_one_loss_of_the_part_that_it_names(self):
+        self.add("own", node="D", t=200, parent=None, version=[0, 3, 0], weights="w0")
+        order = self.add("order", t=150, kind="give_up")
+        self.finds()
+        for change in ({"part": "0.1"}, {"kind": "pause"}, {"t": 201}, {"t": 41}):
+            self.events["order"] = [order | change]
+            self.finds("a saved version was lost")
+        self.events["order"] = [{"ev": "order", "t": 41, "kind": "rollback"}]
+        self.finds()
+        for node in "DEF":
+            self.add("stored", node=node, t=201, version=[0, 3, 0], weights="w0")
+        self.add("saved", t=202, version=[0, 3, 0], weights="w0", holders=list("DEF"))
+        self.finds()
+        self.add("own", node="E", t=300, parent=None, version=[0, 4, 0], weights="w0")
+        self.finds("a saved version was lost")
+
     def test_other_weights_are_restored(self):
         self.heir["weights"] = self.last["weights"] = "other"
         self.finds("restored weights differ from the version named")

@@ -8,7 +8,6 @@ DEADLINE_S = 3.0
 STALENESS_MAX = 32
 JOIN_S = 10.0
 DEAD_RECORD_S = 30.0
-GIVE_UP_S = 600.0
 
 
 @dataclass

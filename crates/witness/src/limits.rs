@@ -2,8 +2,6 @@
 
 /// Promise 1: distinct peers that must have synced a checkpoint before it counts as saved.
 pub const COPIES_MIN: usize = 3;
-/// Promise 1: a holder that has been down this long counts as gone.
-pub const HOLDER_GONE_S: f64 = 600.0;
 /// Promise 3.
 pub const CALL_DEADLINE_S: f64 = 3.0;
 /// Promise 4: steps between a gradient's forward version and the parent of the step that applies it.

@@ -25,7 +25,10 @@ pub enum Event<'a> {
         gradients: &'a [(CallId, Version)],
         visits: u64,
     },
-    /// A new owner starts from `parent`, or from the initial weights.
+    /// An heir has loaded its weights, and is about to ask its council whether the part is still its own.
+    Loaded { part: PartId },
+    /// A new owner starts from `parent`, or from the initial weights. It is dated from the part's last `Loaded`,
+    /// since that is the moment for which the council has vouched.
     Own { part: PartId, parent: Option<Version>, version: Version, weights: Fingerprint },
     /// An owner has stopped because its council gave the part to another, and not by a handover.
     Deposed { part: PartId, version: Version },
@@ -37,6 +40,8 @@ pub enum Event<'a> {
     Saved { part: PartId, version: Version, weights: Fingerprint, holders: &'a [PeerId] },
     /// Every copy of the saved version `lost` is gone, and the part goes on from `resumed`.
     Lost { part: PartId, lost: Version, resumed: Option<Version> },
+    /// The organiser's order, such as `give_up` or `rollback`, is about to be given. No `part` means all.
+    Order { kind: &'static str, part: Option<PartId> },
     /// A lookup returns.
     Lookup { client: ClientId, took: Duration, hosts: &'a [PeerId] },
 }

@@ -71,6 +71,13 @@ pub struct Lookup {
     pub hosts: Vec<Name>,
 }
 
+pub struct Order {
+    pub t: f64,
+    pub kind: String,
+    /// `None` for all parts.
+    pub part: Option<String>,
+}
+
 #[derive(Default)]
 pub struct Facts {
     names: IndexSet<String>,
@@ -78,6 +85,8 @@ pub struct Facts {
     /// This group's share of all parts' gradients, by id: each with its step's part, version and time.
     pub applied: Vec<(Name, Name, Version, f64)>,
     pub lookups: Vec<Lookup>,
+    /// In order of time.
+    pub orders: Vec<Order>,
     pub outages: Outages,
 }
 
@@ -113,6 +122,7 @@ impl Facts {
             volume.read(0, wanted, |line| _ = facts.take(line, group, &mut faults))?;
         }
         facts.outages = Outages::new(faults);
+        facts.orders.sort_by(|a, b| a.t.total_cmp(&b.t));
         for part in facts.parts.values_mut() {
             part.calls.sort_by(|a, b| a.t1.total_cmp(&b.t1));
             part.owns.sort_by_key(|own| own.version);
@@ -127,7 +137,7 @@ impl Facts {
 
     /// `None` if the line is about another group's part.
     fn take(&mut self, line: Line, group: Group, faults: &mut Vec<FaultLine>) -> Option<()> {
-        let Self { names, parts, applied, lookups, .. } = self;
+        let Self { names, parts, applied, lookups, orders, .. } = self;
         let mut name = |text: String| Name(names.insert_full(text).0 as u32);
         match line {
             Line::Ask { node, part, op, id, t, .. } => {
@@ -182,6 +192,7 @@ impl Facts {
                 group.part(parts, part)?.deposed.push((version(last), t))
             }
             Line::Lost { part, lost, .. } => group.part(parts, part)?.reported_lost.push(version(lost)),
+            Line::Order { t, kind, part } => orders.push(Order { t, kind, part }),
             Line::Join(join) => group.part(parts, join.part.clone())?.joins.push(join),
             Line::Lookup { t0, t1, hosts, .. } if group.index == 0 => {
                 lookups.push(Lookup { t0, t1, hosts: hosts.into_iter().map(name).collect() });

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::ancestry::Ancestry;
-use super::facts::{Birth, Facts, Name, Part, Saved};
+use super::facts::{Birth, Facts, Name, Order, Part, Saved};
 use super::verdict::{Loss, Verdict};
-use crate::limits::{COPIES_MIN, HOLDER_GONE_S};
+use crate::limits::COPIES_MIN;
 
 pub fn check(facts: &Facts, name: &str, part: &Part, ancestry: &Ancestry, verdict: &mut Verdict) {
     for reports in part.saves.chunk_by(|a, b| a.version == b.version) {
@@ -14,6 +14,8 @@ pub fn check(facts: &Facts, name: &str, part: &Part, ancestry: &Ancestry, verdic
         }
     }
     let mut written_off = BTreeSet::new();
+    let mut orders: Vec<&Order> =
+        facts.orders.iter().filter(|order| order.part.as_deref().is_none_or(|named| named == name)).collect();
     for own in &part.owns {
         let inherited: BTreeSet<_> = own
             .parent
@@ -33,7 +35,8 @@ pub fn check(facts: &Facts, name: &str, part: &Part, ancestry: &Ancestry, verdic
             let before_the_owner = |save: &&&Saved| save.version == newest.version && save.t <= own.t;
             dropped.iter().rfind(before_the_owner).map_or(newest, |&save| save)
         });
-        let broken = newest.and_then(|save| unexcused(facts, part, own, save));
+        let unordered = newest.filter(|save| !spend_order(&mut orders, part, own, save));
+        let broken = unordered.and_then(|save| unexcused(facts, part, own, save));
         if let Some(save) = newest.filter(|_| broken.is_none()) {
             let resumed = own.parent.map(|parent| parent.to_string());
             verdict.losses.push(Loss {
@@ -91,15 +94,24 @@ fn is_later(part: &Part, own: &Birth, save: &Saved) -> bool {
     }
 }
 
+/// Takes the order that lets `own` go on without `save`, if there is one. An order excuses one loss of a part.
+fn spend_order(orders: &mut Vec<&Order>, part: &Part, own: &Birth, save: &Saved) -> bool {
+    let excuses = |order: &&Order| match order.kind.as_str() {
+        "give_up" => part.saves.iter().any(|report| report.version == save.version && report.t <= order.t),
+        // Owners go on saving until the order reaches their council.
+        "rollback" => true,
+        _ => false,
+    };
+    let found = orders.iter().position(|order| order.t <= own.t && excuses(order));
+    found.map(|index| orders.remove(index)).is_some()
+}
+
 fn unexcused(facts: &Facts, part: &Part, own: &Birth, save: &Saved) -> Option<String> {
     let still_has_it = |&&holder: &&Name| {
         let stored = part.stored.get(&(save.version, save.weights)).into_iter().flatten();
         let stored_t =
             stored.filter(|(node, t)| *node == holder && *t <= own.t).map(|(_, t)| *t).reduce(f64::max);
-        let (outages, holder) = (&facts.outages, facts.text(holder));
-        let mut now = outages.during(holder, own.t, own.t);
-        !now.any(|outage| outage.stops_the_node() && own.t - outage.from >= HOLDER_GONE_S)
-            && !outages.lost_file(holder, stored_t.unwrap_or(save.t), own.t)
+        !facts.outages.lost_file(facts.text(holder), stored_t.unwrap_or(save.t), own.t)
     };
     let why = match save.holders.iter().find(still_has_it) {
         Some(holder) => format!("{:.8} still held it", facts.text(*holder)),

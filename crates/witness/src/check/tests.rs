@@ -154,16 +154,36 @@ fn a_deposed_owners_save_is_caught_though_it_comes_after_its_successor_began() {
 }
 
 #[test]
-fn a_loss_is_excused_only_when_every_holder_is_gone_and_it_is_reported() {
+fn a_loss_is_excused_when_every_holder_has_lost_its_disk_and_it_is_reported_but_by_no_absence() {
     let restart = |history: History, t| history.own(t, "d", None, (2, 0));
     let confess = |history: History| history.with(json!({"ev": "lost", "t": 60, "lost": version((1, 10))}));
     let crashed = History::saved_once().fault(50.0, &["a", "b"], "disk_lost").fault(50.0, &["c"], "down");
-    restart(confess(crashed.clone()), 649.0).breaks("saved");
-    restart(crashed.clone(), 650.0).breaks("saved");
-    restart(confess(crashed.clone().fault(640.0, &["c"], "up")), 660.0).breaks("saved");
+    restart(confess(crashed.clone()), 650.0).breaks("saved");
+    restart(confess(crashed.clone()), 1e6).breaks("saved");
 
-    let verdict = restart(confess(crashed), 650.0).own(700.0, "e", Some((2, 0)), (3, 0)).verdict();
+    let wiped = crashed.fault(55.0, &["c"], "disk_lost");
+    restart(wiped.clone(), 70.0).breaks("saved");
+    let verdict = restart(confess(wiped), 70.0).own(700.0, "e", Some((2, 0)), (3, 0)).verdict();
     assert_eq!((verdict.promises.violations(), verdict.losses.len()), (0, 1));
+}
+
+#[test]
+fn an_order_excuses_one_loss_of_the_parts_that_it_names() {
+    let order = |t: f64, kind| History::saved_once().with(json!({"ev": "order", "t": t, "kind": kind}));
+    let restart = |history: History| history.own(60.0, "d", None, (2, 0));
+    for kind in ["give_up", "rollback"] {
+        assert_eq!(restart(order(50.0, kind)).verdict().losses.len(), 1);
+        restart(order(50.0, kind)).holds();
+        restart(order(50.0, kind).but("part", Value::Null)).holds();
+        restart(order(50.0, kind).but("part", "trunk.7")).breaks("saved");
+        restart(order(61.0, kind)).breaks("saved");
+
+        let saved_again = restart(order(50.0, kind)).stored(61.0, &["d", "e", "f"], (2, 0));
+        saved_again.saved(62.0, &["d", "e", "f"], (2, 0)).own(70.0, "e", None, (3, 0)).breaks("saved");
+    }
+    restart(order(50.0, "pause")).breaks("saved");
+    restart(order(11.0, "give_up")).breaks("saved");
+    restart(order(11.0, "rollback")).holds();
 }
 
 #[test]

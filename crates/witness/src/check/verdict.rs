@@ -87,7 +87,7 @@ pub struct Exercised {
     pub lookups_with_a_host_long_dead: u64,
 }
 
-/// A saved version whose every copy was gone: excused, and never hidden.
+/// A saved version whose every copy was gone, or that the organiser gave up or rolled back: excused, and never hidden.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Loss {
     pub part: String,

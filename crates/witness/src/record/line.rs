@@ -102,6 +102,13 @@ pub enum Line {
         lost: Stamp,
         resumed: Option<Stamp>,
     },
+    Order {
+        t: f64,
+        kind: String,
+        /// Absent for all parts.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        part: Option<String>,
+    },
     Lookup {
         client: String,
         t0: f64,
@@ -148,6 +155,7 @@ impl Line {
             | Self::Deposed { t, .. }
             | Self::Stored { t, .. }
             | Self::Saved { t, .. }
+            | Self::Order { t, .. }
             | Self::Lost { t, .. } => *t = change(*t),
             Self::Unknown => {}
         }

@@ -25,6 +25,8 @@ pub struct Scribe {
 struct Memory {
     /// When each call in flight began. A resend may overlap the call that it repeats.
     asked: BTreeMap<(CallId, Op), VecDeque<f64>>,
+    /// When each part that is not yet owned was last said to be loaded.
+    loaded: BTreeMap<PartId, f64>,
     trunk_pushed: BTreeMap<PartId, f64>,
     trunk_gap_s: f64,
     sampled: (f64, Readings, Usage),
@@ -140,6 +142,7 @@ impl Scribe {
             }
             Event::Own { part, parent, version, weights } => {
                 let (parent, version, weights) = (parent.map(stamp), stamp(version), weights.to_string());
+                let t = self.memory.lock().loaded.remove(&part).unwrap_or(t);
                 Line::Own { node, part: name(part), t, parent, version, weights }
             }
             Event::Deposed { part, version } => {
@@ -165,7 +168,8 @@ impl Scribe {
                 t1: t,
                 hosts: names(hosts),
             },
-            Event::Answered { .. } => Line::Unknown,
+            Event::Order { kind, part } => Line::Order { t, kind: kind.into(), part: part.map(name) },
+            Event::Answered { .. } | Event::Loaded { .. } => Line::Unknown,
         }
     }
 }
@@ -184,6 +188,12 @@ impl Recorder for Scribe {
             Event::Ask { .. } | Event::Call { .. } | Event::Lookup { .. } => {
                 let line = self.line(event, self.witness.clock());
                 self.pen.lock().history(line);
+            }
+            Event::Loaded { part } => _ = self.memory.lock().loaded.insert(part, self.witness.clock()),
+            Event::Order { .. } => {
+                let (line, mut pen) = (self.line(event, self.witness.clock()), self.pen.lock());
+                pen.history(line.clone());
+                pen.event(line);
             }
             Event::Answered { part, version } => {
                 let note = Note::Answered(self.witness.part_name(part), stamp(version));
