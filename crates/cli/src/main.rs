@@ -12,7 +12,6 @@ mod mirror;
 mod organiser_folder;
 mod page;
 mod status;
-mod tokens;
 mod volunteer;
 mod words;
 

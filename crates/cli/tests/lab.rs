@@ -190,3 +190,18 @@ fn names_in(dir: &Path) -> Vec<String> {
     names.sort();
     names
 }
+
+#[test]
+fn a_model_of_words_is_scored_in_bits_per_byte_and_keeps_its_tokenizer() {
+    let bench = Bench::new();
+    let vocab = serde_json::json!({ "?": 0, "sheep": 1, "and": 2, "goats.": 1023 });
+    let model = serde_json::json!({ "type": "WordLevel", "unk_token": "?", "vocab": vocab });
+    let tokenizer = serde_json::json!({ "pre_tokenizer": { "type": "WhitespaceSplit" }, "model": model });
+    fs::write(bench.0.path().join("words.json"), tokenizer.to_string()).unwrap();
+    let solo = "solo test.toml --calm --data text --tokenizer words.json --out run --set train_s=1";
+    assert!(bench.lab(solo).status().unwrap().success());
+    // An untrained model pays 10 bits a word, and five words take a little over 22 bytes.
+    let untrained = bench.report("run")["saved_bpb"][0][1].as_f64().unwrap();
+    assert!((2.1..2.5).contains(&untrained), "{untrained}");
+    assert!(bench.0.path().join("run/model/tokenizer.json").exists());
+}

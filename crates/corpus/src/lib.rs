@@ -8,6 +8,7 @@ pub mod limits;
 mod losses;
 mod manifest;
 mod text;
+mod tokens;
 mod transfer;
 mod working_set;
 
@@ -15,4 +16,5 @@ pub use batches::{Batches, FileBatches};
 pub use library::{Library, LibraryConfig, LibraryStatus};
 pub use manifest::{Cut, Digest, Manifest, TooLarge};
 pub use text::{Text, TextError, read_text};
+pub use tokens::{Token, Tokens};
 pub use transfer::{Mirror, fetch_tokenizer};

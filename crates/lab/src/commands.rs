@@ -4,10 +4,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hivemesh_corpus::Text;
+use hivemesh_dataset::{TOKENIZER_FILE, Tokenized, Tokenizer};
 use hivemesh_weather::{Overrides, Scenario};
 
 use crate::conductor::{self, Experiment};
 use crate::error::LabError;
+use crate::folder::MODEL;
 use crate::limits::SCORE_EVERY_S;
 use crate::progress::Progress;
 use crate::slices::SliceArgs;
@@ -49,6 +51,9 @@ struct Inputs {
     /// Text to score the model on [default: the last 2% of the data]
     #[arg(long, value_name = "PATH")]
     held_out: Option<PathBuf>,
+    /// A Hugging Face tokenizer.json, which also sets model.vocab [default: one token a byte]
+    #[arg(long, value_name = "FILE")]
+    tokenizer: Option<PathBuf>,
     /// Where the report and the history go: a folder that is new, empty or an earlier run's
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -91,6 +96,7 @@ pub fn main(args: Args) -> ExitCode {
         Command::Run(args) => run(args),
         Command::Solo(SoloArgs { inputs, step_tokens }) => inputs.load().and_then(|(scenario, text)| {
             solo::train(&scenario, &text, &inputs.out, step_tokens)?;
+            inputs.export_tokenizer()?;
             judge(&[inputs.out])
         }),
         Command::Check { dirs } => judge(&dirs),
@@ -123,6 +129,7 @@ fn run(RunArgs { inputs, form_s, keep_disks, slice }: RunArgs) -> Result<ExitCod
     conductor::conduct(experiment, &mut progress)?;
     drop(progress);
     if reports {
+        inputs.export_tokenizer()?;
         return judge(&[inputs.out]);
     }
     println!("This slice is done. The first machine writes the report.");
@@ -140,15 +147,24 @@ fn judge(dirs: &[PathBuf]) -> Result<ExitCode, LabError> {
 }
 
 impl Inputs {
-    fn load(&self) -> Result<(Scenario, Text), LabError> {
-        let overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
+    fn load(&self) -> Result<(Scenario, Tokenized), LabError> {
+        let tokenizer = Tokenizer::read(self.tokenizer.as_deref())?;
+        let mut overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
+        overrides.sets.push(format!("model.vocab={}", tokenizer.vocab()));
         let scenario = Scenario::load(&self.scenario, &overrides)?;
-        let text = Text::load(&self.data, self.held_out.as_deref())?;
+        let text = tokenizer.tokenize(&Text::load(&self.data, self.held_out.as_deref())?)?;
         let context = scenario.model_spec().context;
-        if text.train.len() <= context || text.held_out.len() < 2 {
-            let problem = format!("the text is too short for a model that sees {context} bytes; give more");
+        if text.train.count() <= context || text.held_out.len() < 2 {
+            let problem = format!("the text is too short for a model that sees {context} tokens; give more");
             return Err(LabError::Usage(problem));
         }
         Ok((scenario, text))
+    }
+
+    /// So that `eval` and `generate` can use the model that the run left.
+    fn export_tokenizer(&self) -> Result<(), LabError> {
+        let model = self.out.join(MODEL);
+        let Some(tokenizer) = self.tokenizer.as_ref().filter(|_| model.exists()) else { return Ok(()) };
+        std::fs::copy(tokenizer, model.join(TOKENIZER_FILE)).map(drop).map_err(LabError::folder(model))
     }
 }

@@ -3,6 +3,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use hivemesh_corpus::TextError;
+use hivemesh_dataset::TokenizerError;
 use hivemesh_model::files::FileError;
 use hivemesh_weather::ScenarioError;
 use hivemesh_witness::WitnessError;
@@ -13,6 +14,8 @@ pub enum LabError {
     Scenario(#[from] ScenarioError),
     #[error(transparent)]
     Text(#[from] TextError),
+    #[error(transparent)]
+    Tokenizer(#[from] TokenizerError),
     #[error(transparent)]
     Witness(#[from] WitnessError),
     #[error(transparent)]

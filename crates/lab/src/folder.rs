@@ -13,7 +13,7 @@ const MARK: &str = ".hivemesh-lab";
 const CORPUS: &str = "corpus";
 const NODES: &str = "nodes";
 const LOGS: &str = "logs";
-const MODEL: &str = "model";
+pub const MODEL: &str = "model";
 const RECORD: [&str; 6] = ["history", "ledger", "setup.json", "scenario.toml", "report.json", "report.html"];
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ impl RunFolder {
         &self.0
     }
 
-    /// The training text, unpacked once for all processes to read from.
+    /// The training tokens, written once for all processes to read from.
     pub fn corpus(&self) -> PathBuf {
         self.0.join(CORPUS)
     }

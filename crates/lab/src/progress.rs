@@ -62,8 +62,9 @@ impl Progress {
             self.tokens_per_s = (tokens - tokens_then) / (now_s - then_s);
         }
         let nodes = census.running().filter(|&(host, _)| stage.plan.member(host).is_node()).count();
-        let loss =
-            census.train_bits_per_byte().map_or(String::new(), |loss| format!("training at {loss:.2}, "));
+        let loss = census
+            .train_bits_per_token()
+            .map_or(String::new(), |loss| format!("training at {loss:.2} bits a token, "));
         let late = [census.punctuality.slightly_late, census.punctuality.late]
             .map(|late| 100.0 * late as f64 / census.punctuality.packets.max(1) as f64);
         let state = format!(

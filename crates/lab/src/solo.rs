@@ -4,7 +4,8 @@ use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
-use hivemesh_corpus::{Batches, Text};
+use hivemesh_corpus::Batches;
+use hivemesh_dataset::Tokenized;
 use hivemesh_model::solo::Solo;
 use hivemesh_model::{Batch, Model, files};
 use hivemesh_weather::Scenario;
@@ -22,7 +23,7 @@ pub const STEP_TOKENS: usize = 4096;
 /// Tokens that go through the model together, which bounds its memory.
 const PASS_TOKENS: usize = 2048;
 
-pub fn train(scenario: &Scenario, text: &Text, out: &Path, step_tokens: usize) -> Result<(), LabError> {
+pub fn train(scenario: &Scenario, text: &Tokenized, out: &Path, step_tokens: usize) -> Result<(), LabError> {
     let (folder, _claim) = RunFolder::claim(out)?;
     folder.write("scenario.toml".as_ref(), scenario.to_toml().as_bytes())?;
     let mut setup = scenario.setup(1);
@@ -55,7 +56,10 @@ pub fn train(scenario: &Scenario, text: &Text, out: &Path, step_tokens: usize) -
                     text.train.draw(rng, sequences, spec.context + 1).expect("the text was long enough");
                 let nats = solo.learn(Batch::new(drawn, spec.context));
                 tokens += sequences * spec.context;
-                progress.set(clock.now_s(), format!("training at {:.2}", nats / std::f32::consts::LN_2));
+                progress.set(
+                    clock.now_s(),
+                    format!("training at {:.2} bits a token", nats / std::f32::consts::LN_2),
+                );
             }
             // The weights have stood since the last step, so they are those of any sample now overdue.
             while sample_s <= clock.now_s().min(scenario.train_s) {

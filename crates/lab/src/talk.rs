@@ -72,7 +72,7 @@ pub struct Pulse {
     pub parts_owned: usize,
     /// Each council that it leads, with its voters.
     pub councils: Vec<(u16, Vec<PeerId>)>,
-    pub train_bits_per_byte: Option<f32>,
+    pub train_bits_per_token: Option<f32>,
     /// Since the last pulse.
     pub punctuality: Punctuality,
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use hivemesh_corpus::Text;
+use hivemesh_corpus::{Text, Token};
 use hivemesh_weather::{Director, Plan, Scenario};
 use hivemesh_witness::{Gathered, Report, Scorer, View, Witness};
 
@@ -48,7 +48,7 @@ impl Trial {
         let formed = swarm.form(director).await;
         swarm.begin();
         formed?;
-        let scorer = Scorer::new(&swarm.witness().setup().spec, &self.text.held_out, 1);
+        let scorer = Scorer::new(&swarm.witness().setup().spec, &Token::of_bytes(&self.text.held_out), 1);
         let (bed, zero, length) = (swarm.bed(), swarm.bed().now(), self.scenario.length());
         let (mut bound, mut view) = (Bound::default(), View::new(swarm.witness().setup()));
         let mut look = Duration::ZERO;

@@ -35,7 +35,7 @@ pub const EXAMPLES_MAX: usize = 10;
 /// Held-out bytes that the scorer reads. The sample is the same for every score of every run.
 pub const SCORED_BYTES: usize = 64 << 10;
 /// The sample is made of stretches of about this length, spread evenly over the held-out text.
-pub const SCORED_STRETCH_BYTES: usize = 256;
+pub const SCORED_STRETCH_TOKENS: usize = 256;
 /// Saves of one part that the scorer falls back on. Holders delete older ones.
 pub const SAVES_REMEMBERED: usize = 3;
 

@@ -3,10 +3,11 @@
 use std::thread;
 
 use bytes::Bytes;
+use hivemesh_corpus::Token;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{Model, ModelSpec};
 
-use crate::limits::{SCORED_BYTES, SCORED_STRETCH_BYTES};
+use crate::limits::{SCORED_BYTES, SCORED_STRETCH_TOKENS};
 use crate::{View, Witness, WitnessError};
 
 /// For each part, the newest saved checkpoint that a running node had, if any did.
@@ -49,21 +50,26 @@ impl Gathered {
 pub struct Scorer {
     initial: Model,
     stretches: Vec<Vec<u32>>,
+    /// The mean length of the tokens that the stretches predict.
+    bytes_per_token: f64,
     threads: usize,
 }
 
 impl Scorer {
-    pub fn new(spec: &ModelSpec, held_out: &[u8], threads: usize) -> Self {
-        // Each stretch is whole windows of context, and one more byte for the last to predict.
+    pub fn new(spec: &ModelSpec, held_out: &[Token], threads: usize) -> Self {
+        // Each stretch is whole windows of context, and one more token for the last to predict.
         let scored =
-            SCORED_STRETCH_BYTES.next_multiple_of(spec.context).min(held_out.len().saturating_sub(1));
-        let count =
-            SCORED_BYTES.div_ceil(scored.max(1)).min(held_out.len().saturating_sub(1) / scored.max(1));
-        let stretch = |index| {
-            let start = index * (held_out.len() - 1) / count;
-            held_out[start..=start + scored].iter().map(|&byte| byte.into()).collect()
-        };
-        Self { initial: Model::initial(spec), stretches: (0..count).map(stretch).collect(), threads }
+            SCORED_STRETCH_TOKENS.next_multiple_of(spec.context).min(held_out.len().saturating_sub(1));
+        let wanted = (SCORED_BYTES as f64 / Token::mean_bytes(held_out)) as usize;
+        let count = wanted.div_ceil(scored.max(1)).min(held_out.len().saturating_sub(1) / scored.max(1));
+        let stretches = (0..count).map(|index| &held_out[index * (held_out.len() - 1) / count..][..=scored]);
+        let predicted: Vec<_> = stretches.clone().flat_map(|stretch| &stretch[1..]).copied().collect();
+        Self {
+            initial: Model::initial(spec),
+            stretches: stretches.map(|stretch| stretch.iter().map(|token| token.id).collect()).collect(),
+            bytes_per_token: Token::mean_bytes(&predicted),
+            threads,
+        }
     }
 
     /// A part with no checkpoint, or with one that can't be read, counts at its initial weights.
@@ -86,7 +92,7 @@ impl Scorer {
             let workers: Vec<_> = shares.map(|share| scope.spawn(move || score(share))).collect();
             workers.into_iter().map(|worker| worker.join().unwrap_or(f64::NAN)).sum()
         });
-        total / self.stretches.len() as f64
+        total / self.stretches.len() as f64 / self.bytes_per_token
     }
 
     /// The same, with every expert back at its initial weights.
@@ -104,9 +110,20 @@ mod tests {
     #[test]
     fn the_sample_is_large_enough_and_spans_the_text() {
         let text: Vec<u8> = (0..1_000_000).map(|at| (at / 4000) as u8).collect();
-        let stretches = Scorer::new(&ModelSpec::tiny(), &text, 1).stretches;
+        let stretches = Scorer::new(&ModelSpec::tiny(), &Token::of_bytes(&text), 1).stretches;
         assert!(stretches.iter().map(|stretch| stretch.len() - 1).sum::<usize>() >= SCORED_BYTES);
         assert_eq!((stretches[0][0], stretches[stretches.len() - 1][0]), (0, 249));
-        assert_eq!(Scorer::new(&ModelSpec::tiny(), b"abc", 1).stretches, [[97, 98, 99]]);
+        assert_eq!(Scorer::new(&ModelSpec::tiny(), &Token::of_bytes(b"abc"), 1).stretches, [[97, 98, 99]]);
+    }
+
+    #[test]
+    fn bits_are_shared_among_the_bytes_of_the_tokens_that_were_predicted() {
+        let (spec, words) =
+            (ModelSpec::tiny(), [(7, 90), (8, 3), (9, 5)].map(|(id, bytes)| Token { id, bytes }));
+        let model = Model::initial(&spec);
+        assert_eq!(
+            Scorer::new(&spec, &words, 1).bits_per_byte(&model),
+            model.bits_per_token(&[7, 8, 9]) / 4.0
+        );
     }
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::StreamExt;
 use hivemesh_custody::PartState;
+use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
 use hivemesh_ids::PartId;
 use hivemesh_model::Model;
 use hivemesh_model::files::{self as model_files, Versions};
@@ -13,7 +14,6 @@ use indicatif::ProgressBar;
 
 use crate::guest::{self, Target};
 use crate::limits::{EXPORT_PARTS_AT_ONCE, EXPORT_TRIES, TOKENIZER_TIMEOUT};
-use crate::tokens::{TOKENIZER_FILE, Tokenizer};
 use crate::{files, mirror, words};
 
 #[derive(clap::Args)]

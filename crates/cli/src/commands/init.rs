@@ -5,13 +5,13 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hivemesh_corpus::{Cut, Text};
+use hivemesh_corpus::{Cut, Text, Tokens};
+use hivemesh_dataset::Tokenizer;
 use hivemesh_run::{Data, Invite, Organiser, RunFile};
 
 use super::run_template;
 use crate::limits::DEFAULT_PORT;
 use crate::organiser_folder::{CORPUS, INVITE, KEY, KeyFile, RUN_FILE};
-use crate::tokens::Tokenizer;
 use crate::{files, words};
 
 #[derive(clap::Args)]
@@ -109,23 +109,21 @@ fn draft(args: &Args, dir: &Path) -> Result<RunFile> {
 
 /// Also fits the run to the corpus.
 fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Cut> {
-    let (tokenizer, json) =
-        args.tokenizer.as_deref().map_or(Ok((Tokenizer::Bytes, Vec::new())), Tokenizer::read)?;
+    let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
+    let json = tokenizer.json();
     let text = Text::load(data, args.held_out.as_deref())?;
     let vocab = tokenizer.vocab();
     ensure!(
         json.is_empty() || vocab != Tokenizer::Bytes.vocab(),
         "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
     );
-    let token_bytes = [1, 2].into_iter().find(|bytes| vocab <= 1 << (8 * bytes)).unwrap_or(4);
-    let mut tokens = Vec::new();
-    tokenizer.encode_into(&text.train, |token| tokens.extend(&token.to_le_bytes()[..token_bytes]))?;
+    let tokens = tokenizer.tokenize(&text)?.train;
     ensure!(
-        tokens.len() / token_bytes > run.model.context,
+        tokens.count() > run.model.context,
         "the corpus is shorter than the model's context; give more text"
     );
 
-    let cut = Cut::new(&tokens, token_bytes as u8, &json)?;
+    let cut = Cut::new(tokens.bytes(), Tokens::width_for(vocab) as u8, json)?;
     if !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab")) {
         run.model.vocab = vocab;
     }

@@ -4,11 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use hivemesh_corpus::{Text, read_text};
+use hivemesh_dataset::Tokenizer;
 use hivemesh_model::{Model, files};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
-
-use crate::tokens::Tokenizer;
 
 #[derive(clap::Args)]
 pub struct EvalArgs {

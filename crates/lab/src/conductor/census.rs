@@ -59,8 +59,8 @@ impl Census {
             && self.running().all(|(_, pulse)| pulse.settled)
     }
 
-    pub fn train_bits_per_byte(&self) -> Option<f64> {
-        let losses: Vec<_> = self.running().filter_map(|(_, pulse)| pulse.train_bits_per_byte).collect();
+    pub fn train_bits_per_token(&self) -> Option<f64> {
+        let losses: Vec<_> = self.running().filter_map(|(_, pulse)| pulse.train_bits_per_token).collect();
         (!losses.is_empty()).then(|| f64::from(losses.iter().sum::<f32>()) / losses.len() as f64)
     }
 }

@@ -13,7 +13,7 @@ mod stage;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use hivemesh_corpus::Text;
+use hivemesh_dataset::Tokenized;
 use hivemesh_weather::scenario::Kind;
 use hivemesh_weather::{Plan, Scenario};
 
@@ -32,7 +32,7 @@ use performance::Performance;
 
 pub struct Experiment {
     pub scenario: Scenario,
-    pub text: Text,
+    pub text: Tokenized,
     pub out: PathBuf,
     pub slice: Option<Slice>,
     pub form_s: Option<f64>,
@@ -58,10 +58,9 @@ pub fn conduct(experiment: Experiment, audience: &mut dyn Audience) -> Result<()
     let (folder, _claim) = RunFolder::claim(&out)?;
     folder.write("scenario.toml".as_ref(), scenario.to_toml().as_bytes())?;
     let meeting = slice.as_ref().map(Slice::meet).transpose()?;
-    folder.write(&folder.corpus(), &text.train)?;
-    // A copy, so that the rest of the text can be freed.
-    let held_out = bytes::Bytes::copy_from_slice(&text.held_out);
-    drop(text);
+    let Tokenized { train, held_out } = text;
+    folder.write(&folder.corpus(), train.bytes())?;
+    drop(train);
 
     let clock = meeting.as_ref().map_or_else(|| LabClock::showing(0.0), |meeting| meeting.clock);
     let machine = slice.as_ref().map_or(0, |slice| slice.index);

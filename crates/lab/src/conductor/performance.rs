@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use hivemesh_corpus::Token;
 use hivemesh_links::Host;
 use hivemesh_weather::{Director, Order, Role, Start, probe};
 use hivemesh_witness::View;
@@ -55,7 +55,12 @@ impl<'a> Performance<'a> {
         }
     }
 
-    pub async fn give(mut self, form_s: f64, held_out: Bytes, score_every_s: f64) -> Result<(), LabError> {
+    pub async fn give(
+        mut self,
+        form_s: f64,
+        held_out: Vec<Token>,
+        score_every_s: f64,
+    ) -> Result<(), LabError> {
         let stage = self.stage.clone();
         let follower = tokio::spawn(follow_record(stage.clone(), self.view.clone()));
         let acts = async {

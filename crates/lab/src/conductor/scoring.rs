@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use hivemesh_corpus::Token;
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::files::{self, Versions};
@@ -29,7 +30,7 @@ const CATCH_UP_LEADS_S: [f64; 2] = [4.0, 1.0];
 type Sample = (Gathered, Versions);
 
 impl Scoring {
-    pub fn start(stage: Arc<Stage>, held_out: Bytes, zero_s: f64, every_s: f64) -> Self {
+    pub fn start(stage: Arc<Stage>, held_out: Vec<Token>, zero_s: f64, every_s: f64) -> Self {
         let (samples, receiver) = mpsc::sync_channel(SCORES_WAITING_MAX);
         let gatherer = thread::spawn({
             let stage = stage.clone();
@@ -90,7 +91,7 @@ async fn read(stage: &Stage, holder: PeerId, part: PartId, version: Version) -> 
     Some(read_checkpoint(&disk, part, version).await?.bytes)
 }
 
-fn score(stage: &Stage, held_out: &[u8], samples: Receiver<Sample>) -> Result<(), LabError> {
+fn score(stage: &Stage, held_out: &[Token], samples: Receiver<Sample>) -> Result<(), LabError> {
     let scorer = scorer(&stage.witness.setup().spec, held_out);
     let mut last = None;
     for (gathered, versions) in samples {
@@ -105,6 +106,6 @@ fn score(stage: &Stage, held_out: &[u8], samples: Receiver<Sample>) -> Result<()
     Ok(files::save(&stage.folder.model(), &model, &versions)?)
 }
 
-pub fn scorer(spec: &hivemesh_model::ModelSpec, held_out: &[u8]) -> Scorer {
+pub fn scorer(spec: &hivemesh_model::ModelSpec, held_out: &[Token]) -> Scorer {
     Scorer::new(spec, held_out, crate::os::cores().div_ceil(CORES_PER_SCORING_THREAD))
 }

@@ -8,7 +8,8 @@ use std::process::ExitCode;
 
 use bytes::Bytes;
 use console::style;
-use hivemesh_corpus::Text;
+use hivemesh_corpus::{Token, Tokens};
+use hivemesh_dataset::Tokenized;
 use hivemesh_model::{Model, files};
 use hivemesh_weather::{Overrides, Scenario};
 use hivemesh_witness::Report;
@@ -80,13 +81,13 @@ fn scenario() -> Result<Scenario, LabError> {
     Ok(scenario)
 }
 
-fn text() -> Text {
+fn text() -> Tokenized {
     let stretches = |held_out: bool| -> Bytes {
         let chosen =
             PROSE.chunks(STRETCH_BYTES).enumerate().filter(|(at, _)| (at % HELD_OUT_ONE_IN == 0) == held_out);
         chosen.flat_map(|(_, stretch)| stretch).copied().collect()
     };
-    Text { train: stretches(false), held_out: stretches(true) }
+    Tokenized { train: Tokens::new(stretches(false), 1), held_out: Token::of_bytes(&stretches(true)) }
 }
 
 fn sample(model: &Model, length: usize, scenario: &Scenario) -> String {

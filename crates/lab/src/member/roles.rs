@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use hivemesh_client::Client;
-use hivemesh_corpus::FileBatches;
+use hivemesh_corpus::{FileBatches, Tokens};
 use hivemesh_ids::PartId;
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
 use hivemesh_run::{Invite, Organiser, RunFile};
@@ -50,7 +50,7 @@ async fn volunteer(machine: &Machine, trains: bool, joined: &OnceLock<Joined>) -
         founding,
         train: trains,
         start_paused: true,
-        batches: Some(Arc::new(FileBatches::open(&folder.corpus())?)),
+        batches: Some(Arc::new(FileBatches::open(&folder.corpus(), Tokens::width_for(setup.spec.vocab))?)),
         allowance: Allowance { cpu_cores, disk_bytes: brief.disk_bytes(), ..Allowance::default() },
         ..NodeConfig::new(talk::identity(member), invite(brief))
     };
@@ -177,7 +177,7 @@ impl Joined {
             settled: led().all(|seat| seat.settled) && (node.trainer().is_none() || knows_all()),
             parts_owned: custody.owned.len(),
             councils: led().map(|seat| (seat.council, seat.voters.clone())).collect(),
-            train_bits_per_byte: node.trainer().and_then(|trainer| trainer.status().bits_per_token),
+            train_bits_per_token: node.trainer().and_then(|trainer| trainer.status().bits_per_token),
             ..Pulse::default()
         }
     }

@@ -11,7 +11,8 @@ mod swarm;
 use std::path::PathBuf;
 
 use clap::Parser;
-use hivemesh_corpus::Text;
+use hivemesh_corpus::{Text, Token};
+use hivemesh_dataset::Tokenizer;
 use hivemesh_model::{Bits, ModelSpec, Skew, SkewLayout};
 
 use swarm::Swarm;
@@ -21,6 +22,9 @@ use swarm::Swarm;
 struct Args {
     #[arg(long)]
     data: PathBuf,
+    /// A Hugging Face tokenizer.json, in place of one token a byte.
+    #[arg(long)]
+    tokenizer: Option<PathBuf>,
     #[arg(long, default_value = "tiny")]
     preset: String,
     #[arg(long, value_delimiter = ',', default_value = "8,8,8")]
@@ -100,7 +104,7 @@ fn parse_bits(text: &str) -> Result<Bits, &'static str> {
 }
 
 impl Args {
-    fn spec(&self) -> Result<ModelSpec, Box<dyn std::error::Error>> {
+    fn spec(&self, vocab: usize) -> Result<ModelSpec, Box<dyn std::error::Error>> {
         let preset = ModelSpec::preset(&self.preset).ok_or("the presets are tiny and loom")?;
         let mut spec = preset.clone().with_layers(self.layers.unwrap_or(preset.layers));
         if let Some(width) = self.width {
@@ -110,25 +114,26 @@ impl Args {
         let layout = if self.same_prefix { SkewLayout::SamePrefix } else { SkewLayout::Scattered };
         spec.skew = (self.skew > 0.0).then_some(Skew { expert_share: 0.05, call_share: self.skew, layout });
         spec.rounds = self.rounds.unwrap_or(spec.rounds);
-        (spec.vocab, spec.grid, spec.seed) = (256, self.grid.clone(), self.seed);
+        (spec.vocab, spec.grid, spec.seed) = (vocab, self.grid.clone(), self.seed);
         spec.validate()?;
         Ok(spec)
     }
 }
 
 /// Windows from all over the held-out text, scored each on its own.
-fn held_out_bpb(model: &hivemesh_model::Model, text: &[u8], windows: usize) -> f64 {
+fn held_out_bpb(model: &hivemesh_model::Model, text: &[Token], windows: usize) -> f64 {
     let span = 4 * 64 + 1;
     let starts = (0..windows / 4).map(|index| index * (text.len() - span) / (windows / 4));
-    let tokens: Vec<u32> =
-        starts.flat_map(|start| &text[start..start + span - 1]).map(|&byte| byte.into()).collect();
-    model.bits_per_token(&tokens)
+    let tokens: Vec<Token> = starts.flat_map(|start| &text[start..start + span - 1]).copied().collect();
+    model.bits_per_token(&Vec::from_iter(tokens.iter().map(|token| token.id)))
+        / Token::mean_bytes(&tokens[1..])
 }
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
-    let text = Text::load(&args.data, None)?;
-    let mut swarm = Swarm::new(args.spec()?, args.timing.clone(), &text.train);
+    let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
+    let text = tokenizer.tokenize(&Text::load(&args.data, None)?)?;
+    let mut swarm = Swarm::new(args.spec(tokenizer.vocab())?, args.timing.clone(), &text.train);
     let score = |model: &_| held_out_bpb(model, &text.held_out, args.held_out_windows);
 
     let (mut now_s, mut bpb, mut reached_s) = (0.0, 8.0, f64::NAN);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hivemesh_corpus::Tokens;
 use hivemesh_ids::PartId;
 use hivemesh_model::{Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, Trunk, Visit};
 use rand::{Rng, SeedableRng};
@@ -17,7 +18,7 @@ const PUSH_S: f64 = 0.3;
 pub struct Swarm<'a> {
     spec: Arc<ModelSpec>,
     timing: Timing,
-    text: &'a [u8],
+    text: &'a Tokens,
     rng: ChaCha8Rng,
     now_s: f64,
     owners: Vec<Owner>,
@@ -59,7 +60,7 @@ enum Stage {
 }
 
 impl<'a> Swarm<'a> {
-    pub fn new(spec: ModelSpec, timing: Timing, text: &'a [u8]) -> Self {
+    pub fn new(spec: ModelSpec, timing: Timing, text: &'a Tokens) -> Self {
         let spec = Arc::new(spec);
         let mut rng = ChaCha8Rng::seed_from_u64(spec.seed);
         let (trunk, routes) = (Trunk::initial(&spec), Routes::full(&spec));
@@ -184,8 +185,8 @@ impl<'a> Swarm<'a> {
         }
         let length = self.timing.length.unwrap_or(self.spec.context);
         let starts =
-            (0..self.timing.tokens / length).map(|_| self.rng.random_range(0..self.text.len() - length));
-        let tokens = starts.flat_map(|start| &self.text[start..=start + length]).map(|&byte| byte.into());
+            (0..self.timing.tokens / length).map(|_| self.rng.random_range(0..self.text.count() - length));
+        let tokens = starts.flat_map(|start| self.text.ids(start..start + length + 1));
         Pass::begin(&trainer.trunk, Batch::new(tokens.collect(), length))
     }
 

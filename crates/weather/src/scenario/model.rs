@@ -5,7 +5,7 @@ use toml::{Table, Value};
 use super::Scenario;
 use super::load::one_line;
 
-/// The lab trains on bytes, whatever a preset's own vocabulary.
+/// Without `model.vocab` the lab trains on bytes, whatever a preset's own vocabulary.
 const VOCAB: usize = 256;
 
 impl Scenario {
@@ -50,7 +50,9 @@ impl Scenario {
             spec.seed = self.seed;
         }
         spec.skew = self.traffic.skew.or(spec.skew);
-        spec.vocab = VOCAB;
+        if !self.model.contains_key("vocab") {
+            spec.vocab = VOCAB;
+        }
         spec.validate().map_err(|error| error.to_string())?;
         match spec.dense_params {
             Some(_) => Err("the lab trains the built-in model; remove model.dense_params".into()),

@@ -1,0 +1,61 @@
+//! Tokens as they are stored, and as they are scored.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Little-endian numbers of one width, end to end.
+#[derive(Clone)]
+pub struct Tokens {
+    bytes: Bytes,
+    width: usize,
+}
+
+impl Tokens {
+    /// The fewest bytes that hold any token of a vocabulary.
+    pub fn width_for(vocab: usize) -> usize {
+        [1, 2].into_iter().find(|bytes| vocab <= 1 << (8 * bytes)).unwrap_or(4)
+    }
+
+    pub fn new(bytes: Bytes, width: usize) -> Self {
+        Self { bytes, width }
+    }
+
+    pub fn pack(ids: &[u32], width: usize) -> Self {
+        Self::new(ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(width)).collect(), width)
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn count(&self) -> usize {
+        self.bytes.len() / self.width
+    }
+
+    pub fn ids(&self, range: Range<usize>) -> impl Iterator<Item = u32> + use<'_> {
+        let tokens = self.bytes[range.start * self.width..range.end * self.width].chunks_exact(self.width);
+        tokens.map(|token| token.iter().rfold(0, |id, &byte| id << 8 | u32::from(byte)))
+    }
+}
+
+/// A token of held-out text. Its length turns bits per token into bits per byte, which compare across
+/// tokenizers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    pub id: u32,
+    pub bytes: u32,
+}
+
+impl Token {
+    /// One token a byte.
+    pub fn of_bytes(text: &[u8]) -> Vec<Self> {
+        text.iter().map(|&byte| Self { id: byte.into(), bytes: 1 }).collect()
+    }
+
+    /// The mean length of these tokens.
+    pub fn mean_bytes(tokens: &[Self]) -> f64 {
+        tokens.iter().map(|token| f64::from(token.bytes)).sum::<f64>() / tokens.len() as f64
+    }
+}
