@@ -5,9 +5,9 @@ use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_world::World;
 use serde::{Deserialize, Serialize};
 
-use crate::PartState;
 use crate::codec::encode;
 use crate::limits::HASH_INLINE_BYTES_MAX;
+use crate::{PartState, Tenant};
 
 /// A hash of a checkpoint's part, version, fingerprint and bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,6 +37,11 @@ impl Checkpoint {
 
     pub fn is_intact(&self) -> bool {
         digest(self.part, self.label.version, self.label.weights, &self.bytes) == self.label.digest
+    }
+
+    /// Intact, and not damaged before it was hashed either.
+    pub fn is_sound(&self, tenant: &dyn Tenant) -> bool {
+        self.is_intact() && tenant.verify(self.part, &self.clone().into_state())
     }
 
     pub fn into_state(self) -> PartState {

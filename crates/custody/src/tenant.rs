@@ -41,6 +41,10 @@ pub trait Tenant: Send + Sync + 'static {
     /// One version always gives the same weights.
     async fn state(&self, part: PartId) -> Option<PartState>;
 
+    /// Whether `install` would take this state. Only such a state may replace a saved one. It reads
+    /// every byte, so call it away from the network's thread.
+    fn verify(&self, part: PartId, state: &PartState) -> bool;
+
     /// Applies pending gradients and takes no more, for a handover. Only `install` undoes it.
     async fn freeze(&self, part: PartId) -> Option<PartState>;
 

@@ -70,6 +70,10 @@ impl Tenant for Host {
         Some(self.processor.run(flops(&part), move || state.export()).await)
     }
 
+    fn verify(&self, id: PartId, state: &PartState) -> bool {
+        id.0 < self.spec.parts() && self.spec.verify(id, &state.bytes) == Ok(state.weights)
+    }
+
     async fn freeze(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         part.summary.lock().closed = true;

@@ -60,15 +60,14 @@ impl Checkpoint {
         saved.weights.unpack_row(spec.shard_len(part))?;
         Ok(saved)
     }
-
-    /// Of the weights alone.
-    pub fn fingerprint(&self) -> Fingerprint {
-        let hash = blake3::hash(self.weights.bytes());
-        Fingerprint(std::array::from_fn(|byte| hash.as_bytes()[byte]))
-    }
 }
 
 impl ModelSpec {
+    /// The hash of a checkpoint's weights, if an owner could carry on from it.
+    pub fn verify(&self, part: PartId, checkpoint: &[u8]) -> Result<Fingerprint, CheckpointError> {
+        Ok(Checkpoint::decode(self, part, checkpoint)?.weights.fingerprint())
+    }
+
     /// An upper bound on the size of a part's checkpoint.
     pub fn checkpoint_bytes(&self, part: PartId) -> usize {
         Packed::bytes_for(1, self.shard_len(part), Bits::Eight) + HEADER_BYTES_MAX

@@ -5,6 +5,7 @@
 //! At 2 bits a group has two sizes in place of a step.
 
 use half::bf16;
+use hivemesh_ids::Fingerprint;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAGNITUDE_MAX;
@@ -141,8 +142,10 @@ impl Packed {
         rows.saturating_mul(width / GROUP * bits.group_bytes(GROUP) + last_group)
     }
 
-    pub(crate) fn bytes(&self) -> &[u8] {
-        &self.bytes
+    /// The hash by which a version names a part's weights.
+    pub fn fingerprint(&self) -> Fingerprint {
+        let hash = blake3::hash(&self.bytes);
+        Fingerprint(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 
     /// The numbers, unchecked: for what this process packed itself.

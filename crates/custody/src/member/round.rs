@@ -50,7 +50,7 @@ impl Member {
         failed
     }
 
-    /// `None` if there is nothing new to save.
+    /// `None` if there is nothing new to save, or nothing sound.
     async fn draft(&self, job: &Job) -> Option<Draft> {
         let (part, taken) = (job.part, self.world().now());
         self.with_owned(part, job.epoch, |owned| {
@@ -65,7 +65,15 @@ impl Member {
             owned.serial += u32::from(wanted);
             wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest)))
         })??;
-        let checkpoint = hashing(self.world(), state.bytes.len(), move || Checkpoint::new(part, state)).await;
+        let (tenant, bytes) = (self.tenant.clone(), state.bytes.len());
+        let seal = move || Some(Checkpoint::new(part, state)).filter(|sealed| sealed.is_sound(&*tenant));
+        let Some(checkpoint) = hashing(self.world(), bytes, seal).await else {
+            tracing::error!(
+                part = part.0,
+                "a checkpoint was damaged in memory, and is not saved; test this machine's memory"
+            );
+            return None;
+        };
         Some(Draft {
             deposit: Deposit { checkpoint, serial, keep },
             taken,

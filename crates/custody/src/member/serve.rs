@@ -99,10 +99,10 @@ impl Member {
             return false;
         }
         let bytes = deposits.iter().map(|deposit| deposit.checkpoint.bytes.len()).sum();
-        let copies = deposits.clone();
+        let (copies, tenant) = (deposits.clone(), self.tenant.clone());
         let intact = from == self.id()
             || hashing(self.world(), bytes, move || {
-                copies.iter().all(|deposit| deposit.checkpoint.is_intact())
+                copies.iter().all(|deposit| deposit.checkpoint.is_sound(&*tenant))
             })
             .await;
         // Checked again, since a new generation may have taken stock while this was being written.

@@ -212,3 +212,22 @@ fn every_save_has_a_copy_outside_the_founders_soon_after_a_crowd_has_come() {
         });
     }
 }
+
+#[test]
+fn a_checkpoint_that_was_damaged_before_it_was_hashed_never_replaces_the_last_good_one() {
+    run(39, async |bed| {
+        let swarm = Swarm::training(bed, 10, 20).await;
+        let (part, owner) = swarm.ordinary_part();
+        *swarm.life(owner).learner.flipping.lock() = Some(part);
+        swarm.wait(5).await;
+        let good = swarm.saved(part).unwrap();
+        swarm.wait(40).await;
+        assert_eq!(swarm.saved(part), Some(good));
+        for other in swarm.parts().filter(|&other| other != part) {
+            assert!(swarm.saved(other).unwrap().step > good.step + 10, "one bad part held up {other:?}");
+        }
+
+        swarm.kill(&[owner]);
+        swarm.until("an heir saves", 60, |swarm| swarm.saved(part) > Some(good)).await;
+    });
+}

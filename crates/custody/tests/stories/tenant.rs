@@ -18,6 +18,8 @@ pub struct Learner {
     config: CustodyConfig,
     parts: Mutex<BTreeMap<PartId, Part>>,
     pub load_per_part: Mutex<f32>,
+    /// A part whose checkpoints come out with one bit flipped, as from bad memory.
+    pub flipping: Mutex<Option<PartId>>,
 }
 
 struct Part {
@@ -31,7 +33,8 @@ impl Learner {
     /// Every part that is served steps once a second while `training`.
     pub fn start(world: World, config: CustodyConfig, training: Arc<AtomicBool>) -> Arc<Self> {
         let (parts, load_per_part) = (Mutex::default(), Mutex::new(0.005));
-        let learner = Arc::new(Self { world: world.clone(), config, parts, load_per_part });
+        let learner =
+            Arc::new(Self { world: world.clone(), config, parts, load_per_part, flipping: Mutex::default() });
         let (this, mut rng) = (learner.clone(), world.rng());
         world.spawn(async move {
             loop {
@@ -98,7 +101,13 @@ impl Tenant for Learner {
         let &Part { version, weights, .. } = self.parts.lock().get(&part)?;
         let (expert_bytes, shard_bytes) = self.config.checkpoint_bytes;
         let bytes = if part.0 < self.config.vital_from { expert_bytes } else { shard_bytes };
-        Some(PartState { version, weights, bytes: weights.0.repeat(bytes / 8).into() })
+        let mut bytes = weights.0.repeat(bytes / 8);
+        bytes[0] ^= u8::from(*self.flipping.lock() == Some(part));
+        Some(PartState { version, weights, bytes: bytes.into() })
+    }
+
+    fn verify(&self, _: PartId, state: &PartState) -> bool {
+        state.bytes.chunks(8).all(|chunk| chunk == state.weights.0)
     }
 
     async fn freeze(&self, part: PartId) -> Option<PartState> {
