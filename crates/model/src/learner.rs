@@ -47,7 +47,7 @@ impl Learner {
         Self {
             spec: spec.clone(),
             recipe,
-            fingerprint: named.fingerprint(),
+            fingerprint: named.weights.fingerprint(),
             optimizer: Optimizer::new(recipe, spec.blocks(named.part), &weights),
             gradient: vec![0.0; weights.len()],
             gradient_rows: 0.0,
@@ -85,9 +85,9 @@ impl Learner {
         Expert::new(&self.spec, &self.weights).backward(x, dy, &trust, &mut self.gradient)
     }
 
-    /// A shard's weights as trainers should use them: the newest, of which `weights` is a running average.
+    /// The same weights as they travel.
     pub fn served(&self) -> Packed {
-        Packed::pack(self.optimizer.master(), self.weights.len(), Bits::Eight)
+        self.named.weights.clone()
     }
 
     /// Keeps a shard's gradient, a sum over `tokens`, for the next step.
@@ -101,7 +101,8 @@ impl Learner {
         Ok(())
     }
 
-    /// Applies the gradients kept since the last step. If all were zero, nothing changes.
+    /// Applies the gradients kept since the last step. If all were zero, nothing changes. Nor does it if
+    /// the result could not be loaded again, as after a fault of memory: the optimizer then starts afresh.
     pub fn step(&mut self, pace: Pace) {
         let rows = std::mem::take(&mut self.gradient_rows);
         if rows == 0.0 {
@@ -110,9 +111,16 @@ impl Learner {
         scale(&mut self.gradient, rows.recip());
         self.optimizer.step(&self.gradient, rows, pace, &mut self.named.age);
         self.gradient.fill(0.0);
-        self.named.weights = Packed::pack(self.optimizer.best(), self.weights.len(), Bits::Eight);
-        self.weights = self.named.weights.values();
-        self.fingerprint = self.named.fingerprint();
+        let stepped = Packed::pack(self.optimizer.master(), self.weights.len(), Bits::Eight);
+        match stepped.unpack_row(self.weights.len()) {
+            Ok(weights) => {
+                (self.fingerprint, self.weights) = (stepped.fingerprint(), weights);
+                self.named.weights = stepped;
+            }
+            Err(_) => {
+                self.optimizer = Optimizer::new(self.recipe, self.spec.blocks(self.named.part), &self.weights)
+            }
+        }
     }
 
     /// How long to gather gradients before each step, if they come back `turnaround` after the
@@ -130,5 +138,27 @@ impl Learner {
     /// Steers the bias, given the expert's rows a second over its layer's mean during `elapsed`.
     pub fn balance(&mut self, load: f32, elapsed: Duration) {
         self.named.bias = balance::rebalanced(self.named.bias, load, elapsed, self.named.age.seconds as f32);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_would_spoil_the_weights_is_not_taken_and_the_next_one_is() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let (part, pace) =
+            (PartId(0), Pace { elapsed: Duration::ZERO, planned: None, rate_scale: 1.0, staleness: 0.0 });
+        let (mut expert, rows) = (Learner::initial(&spec, part), vec![0.5; 64 * spec.expert_width]);
+        let good = expert.fingerprint();
+        expert.backward(&rows, &rows);
+        expert.gradient[7] = f32::NAN;
+        expert.step(pace);
+        assert_eq!(spec.verify(part, &expert.checkpoint()), Ok(good));
+
+        expert.backward(&rows, &rows);
+        expert.step(pace);
+        assert_ne!(spec.verify(part, &expert.checkpoint()).unwrap(), good);
     }
 }

@@ -17,9 +17,6 @@ pub const USUAL_GRADIENT_MAX: f32 = 1e6;
 /// The organiser's factor on the learning rates is held under this. Two already hurts.
 pub const RATE_SCALE_MAX: f32 = 100.0;
 
-/// A longer wait between steps is a pause of the run, and ages a part no more than this.
-pub const STEP_AGE_MAX: Duration = Duration::from_secs(60);
-
 /// A step takes about 20 ns a weight, and the part answers nothing meanwhile. This keeps that to 3% of its time.
 pub const STEP_INTERVAL_PER_WEIGHT: Duration = Duration::from_nanos(700);
 

@@ -6,10 +6,15 @@ use faer::MatMut;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Block;
-use crate::limits::{RATE_SCALE_MAX, STEP_AGE_MAX};
-use crate::matrix::{blend, view};
+use crate::limits::RATE_SCALE_MAX;
+use crate::matrix::view;
 use crate::recipe::{self, MEAN_MEMORY, PANEL_COLUMNS, Recipe, SQUARE_MEMORY};
 use crate::whitener::{Forgetting, Whitener};
+
+/// A wait between steps of this many times the usual one is a pause of the run, and ages a part no more than that.
+const PAUSE_RATIO: u32 = 4;
+/// The usual wait is taken to be at least this.
+const USUAL_WAIT_MIN: Duration = Duration::from_secs(15);
 
 /// What a part's owner knows about the timing of a step.
 #[derive(Clone, Copy, Debug)]
@@ -42,12 +47,13 @@ pub(crate) struct Optimizer {
     recipe: Recipe,
     /// The weights at full precision, so that small steps add up.
     master: Vec<f32>,
-    average: Option<Vec<f32>>,
     matrices: Vec<Matrix>,
     /// Steps in a turnaround, lately.
     staleness: f32,
     /// Turnarounds since this optimizer was made.
     seen: f32,
+    /// The longest of the recent waits between steps.
+    usual_wait: Duration,
 }
 
 impl Optimizer {
@@ -55,21 +61,16 @@ impl Optimizer {
         Self {
             recipe,
             master: weights.to_vec(),
-            average: recipe.averaged.then(|| weights.to_vec()),
             matrices: blocks.into_iter().map(Matrix::new).collect(),
             staleness: recipe.steps_per_turnaround,
             seen: 0.0,
+            usual_wait: USUAL_WAIT_MIN,
         }
     }
 
     /// The newest weights.
     pub fn master(&self) -> &[f32] {
         &self.master
-    }
-
-    /// The weights to save.
-    pub fn best(&self) -> &[f32] {
-        self.average.as_ref().unwrap_or(&self.master)
     }
 
     /// `gradient` is a mean over `rows`.
@@ -79,7 +80,9 @@ impl Optimizer {
         self.seen += share;
         // The wait for the first gradient is not training.
         if age.turnarounds > 0.0 {
-            age.seconds += pace.elapsed.min(STEP_AGE_MAX).as_secs_f64();
+            let trained = pace.elapsed.min(self.usual_wait * PAUSE_RATIO);
+            self.usual_wait = self.usual_wait.mul_f32(0.9).max(trained).max(USUAL_WAIT_MIN);
+            age.seconds += trained.as_secs_f64();
         }
         age.turnarounds += f64::from(share);
 
@@ -97,9 +100,6 @@ impl Optimizer {
             let own = start..start + matrix.block.len();
             matrix.step(&mut self.master[own.clone()], &gradient[own.clone()], forgetting, scale);
             start = own.end;
-        }
-        if let Some(average) = &mut self.average {
-            blend(average, -(-share / recipe::average_memory(age.turnarounds as f32)).exp_m1(), &self.master);
         }
     }
 }

@@ -26,13 +26,10 @@ pub struct Recipe {
     pub steps_per_turnaround: f32,
     /// With fewer rows than this in a turnaround, noise and not delay is the limit, and steps shrink.
     pub plenty_of_rows: f32,
-    /// Whether the saved weights are a running average of those in use. An expert's can't be, since
-    /// a version must name the weights that answer its calls.
-    pub averaged: bool,
 }
 
-pub const EXPERT: Recipe = Recipe { steps_per_turnaround: 2.0, plenty_of_rows: 30.0, averaged: false };
-pub const SHARD: Recipe = Recipe { steps_per_turnaround: 4.0, plenty_of_rows: 4000.0, averaged: true };
+pub const EXPERT: Recipe = Recipe { steps_per_turnaround: 2.0, plenty_of_rows: 30.0 };
+pub const SHARD: Recipe = Recipe { steps_per_turnaround: 4.0, plenty_of_rows: 4000.0 };
 
 /// How far each of a matrix's weights may move in a turnaround.
 pub fn rate(block: &Block) -> f32 {
@@ -59,9 +56,4 @@ pub fn schedule(turnarounds: f32, progress: f32) -> f32 {
     // The rates were chosen on runs of 200 turnarounds; longer runs, and endless ones, need smaller.
     let settled = (1.0 + turnarounds / 200.0).sqrt().recip();
     settled.max(0.05) * (1.0 - progress).max(0.05)
-}
-
-/// Of a shard's saved average, in turnarounds: short while it learns fast, longer once it mostly jitters.
-pub fn average_memory(turnarounds: f32) -> f32 {
-    (turnarounds / 8.0).clamp(1.0, 3.0)
 }

@@ -193,3 +193,40 @@ fn an_untrained_shard_serves_exactly_the_initial_weights() {
         assert_eq!(shard.served().unpack_row(shard.weights().len()).unwrap(), shard.weights());
     }
 }
+
+#[test]
+fn a_shard_serves_the_weights_that_its_version_names_and_its_checkpoint_holds() {
+    let (spec, mut rng) = (small(), rng(11));
+    let part = spec.shard_parts().next().unwrap();
+    let mut shard = Learner::initial(&spec, part);
+    for _ in 0..10 {
+        push(&mut shard, &noise(&mut rng, spec.shard_len(part)), 10_000);
+        shard.step(PACE);
+    }
+    let restored = Learner::restore(&spec, part, &shard.checkpoint()).unwrap();
+    assert!(shard.served() == restored.served());
+}
+
+/// The schedule ends when the part's age reaches the run's length, so two cadences must end together.
+#[test]
+fn a_part_that_steps_seldom_keeps_to_the_schedule_but_a_pause_does_not_age_it() {
+    let last_move = |gaps_s: &[u64]| {
+        let (spec, planned) = (small(), Some(Duration::from_secs(6000)));
+        let part = spec.shard_parts().next().unwrap();
+        let (mut shard, gradient) = (Learner::initial(&spec, part), vec![1e3; spec.shard_len(part)]);
+        let mut before = Vec::new();
+        for (step, &gap_s) in gaps_s.iter().enumerate() {
+            before = shard.weights().to_vec();
+            push(&mut shard, &gradient, 10_000);
+            let rate_scale = if step + 1 == gaps_s.len() { 50.0 } else { 0.0 };
+            shard.step(Pace { elapsed: Duration::from_secs(gap_s), planned, rate_scale, ..PACE });
+        }
+        let change = moved(shard.weights(), -1.0, &before);
+        dot(&change, &change).sqrt()
+    };
+    let mut paused = [10; 21];
+    paused[10] = 86_400;
+    let (early, late) = (last_move(&[10; 21]), last_move(&[300; 21]));
+    assert!(late < 0.15 * early, "{late} at the run's end, and {early} at its start");
+    assert!(last_move(&paused) > 0.9 * early);
+}
