@@ -63,6 +63,8 @@ def doubts(events, verdicts):
         yield guides.STORM_TOO_WEAK
     if events["woke"] and not verdicts["waking"].seen[guides.JOINS_AT_WAKING]:
         yield f"never happened: {guides.JOINS_AT_WAKING}"
+    if any(e["trains"] for e in events["status"]) and not verdicts["versions"].seen[promises.SHARDS_COMPARED]:
+        yield f"never happened: {promises.SHARDS_COMPARED}"
     saves = verdicts["saved"].seen
     if saves[promises.FIRST_SEEN_SHORT] > SHORT_SHARE_MAX * saves[promises.SAVES_SEEN]:
         yield f"too many {promises.FIRST_SEEN_SHORT}"

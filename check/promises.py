@@ -23,6 +23,7 @@ LARGE_EXPERT_BYTES = 2_000_000
 TRAINS_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
+SHARDS_COMPARED = "saved shards compared with a pull"
 SAVES_SEEN = "saved versions seen"
 FIRST_SEEN_SHORT = "saved versions first seen with under 3 holders"
 
@@ -127,6 +128,11 @@ def versions(events, timeline):
             verdict.seen["versions seen again by another client"] += other["by"] != e["by"]
             verdict.seen["downloads compared with an owner's answer"] += other["op"] != e["op"]
             verdict.require(same(other, e), "one version gave two outputs", other, e)
+    hashed = {}
+    for e in (e for e in forwards + with_version(events["download"]) if e["part"].startswith("trunk.")):
+        other = hashed.setdefault((e["part"], *e["version"]), e)
+        verdict.seen[SHARDS_COMPARED] += other["op"] != e["op"]
+        verdict.require(other["hash"] == e["hash"], "one version of a shard has two hashes", other, e)
     for downloads in grouped(with_version(events["download"]), "part").values():
         for a, b in pairwise(sorted(downloads, key=lambda e: e["version"])):
             verdict.require(a["version"] != b["version"] or a["hash"] == b["hash"], "one version has two hashes", a, b)

@@ -20,6 +20,7 @@ HOLD_S = 60
 ROLL_CALL_S = 15
 #: Of the tickets of the expert that is driven, those that are held until they are too stale.
 DRIVEN_LATE_SHARE = 0.05
+SHARD_DOWNLOAD_SHARE = 0.2
 
 
 def fingerprint(output):
@@ -37,6 +38,11 @@ def describe_weights(version, first, second):
     output = np.maximum(fixed_rows(first.shape[1]) @ first.T, 0) ** 2 @ second.T
     digest = hashlib.sha256(first.tobytes() + second.tobytes()).hexdigest()[:16]
     return {"version": version, "output": fingerprint(output), "hash": digest}
+
+
+def describe_shard(shard):
+    digest = hashlib.sha256(shard.values.tobytes()).hexdigest()[:16]
+    return {"version": shard.version, "output": fingerprint(shard.values), "hash": digest}
 
 
 class Recorder:
@@ -124,6 +130,12 @@ class Recorder:
 
         self.ask("download", part, lambda: self.swarm.expert_weights(part), describe)
 
+    def pull(self, part):
+        """A pull is a shard's forward call. Now and then the saved shard is fetched too, to be compared with pulls."""
+        self.ask("forward", part, lambda: self.swarm.pull(part), describe_shard)
+        if random.random() < SHARD_DOWNLOAD_SHARE * self.options.download_weight:
+            self.ask("download", part, lambda: self.swarm.shard_weights(part), describe_shard)
+
     def answers_at_last(self, part):
         end = time.time() + ROLL_CALL_S
         while self.forward(part)[0] is None:
@@ -135,13 +147,15 @@ class Recorder:
     def run(self):
         self.record.write("experts", names=self.experts)
         shards = [f"trunk.{index}" for index in range(self.options.shards)]
-        actions = (self.visit, self.lookup, self.saved, self.download)
-        end, rate = time.time() + self.options.seconds, self.options.calls_per_s
+        actions = (self.visit, self.lookup, self.saved, self.download, self.pull)
+        # Pulls come on top of the rate, which is of the other calls.
+        others = 18 + self.options.download_weight
+        end, rate = time.time() + self.options.seconds, self.options.calls_per_s * (1 + self.options.pull_weight / others)
         if self.options.drive_per_s:
             threading.Thread(target=self.drive, args=(self.experts[-1],), daemon=True).start()
         while time.time() < end:
-            action = random.choices(actions, (12, 3, 3, self.options.download_weight))[0]
-            parts = self.experts + shards if action == self.saved else self.experts
+            action = random.choices(actions, (12, 3, 3, self.options.download_weight, self.options.pull_weight))[0]
+            parts = {self.saved: self.experts + shards, self.pull: shards}.get(action, self.experts)
             part = random.choice(parts[:HOT] if random.random() < 0.25 else parts)
             # Calls never wait for each other, so a slow swarm gets no less to do.
             threading.Thread(target=action, args=(part,), daemon=True).start()
@@ -160,6 +174,7 @@ if __name__ == "__main__":
     parser.add_argument("--calls-per-s", type=float, default=25)
     parser.add_argument("--backward-share", type=float, default=0.1, help="for all but the hot experts")
     parser.add_argument("--download-weight", type=float, default=1, help="against 18 for all other kinds of call")
+    parser.add_argument("--pull-weight", type=float, default=1, help="pulls of whole shards, on the same scale")
     parser.add_argument("--drive-per-s", type=float, default=0, help="more gradients, sent at once, to the last expert")
     parser.add_argument("--hold-s", type=float, default=HOLD_S, help="the longest wait for a ticket to grow stale")
     parser.add_argument("--shards", type=int, default=4, help="how many trunk shards to ask about")

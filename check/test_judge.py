@@ -63,6 +63,11 @@ class Planted(unittest.TestCase):
         self.finds()
         self.assertIn("never happened: gradients first sent over 32 versions stale", self.doubts())
 
+    def test_a_shard_is_served_with_other_weights_than_were_saved(self):
+        for op, digest in (("forward", "served"), ("download", "saved")):
+            self.call(op, 12, version=[0, 1, 7], output=OUTPUT, hash=digest)["part"] = "trunk.0"
+        self.finds("versions: one version of a shard has two hashes")
+
     def test_two_holders(self):
         self.save["holders"] = ["A", "B", "B"]
         self.finds("saved: a save has fewer than 3 holders")

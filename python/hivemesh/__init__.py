@@ -23,7 +23,7 @@ from .errors import (
     Unavailable,
 )
 from .local import LocalSwarm, local_swarm
-from .swarm import Answer, ExpertWeights, Run, Saved, Swarm, Version, connect
+from .swarm import Answer, ExpertWeights, Run, Saved, ShardWeights, Swarm, Version, connect
 
 __all__ = [
     "Answer",
@@ -40,6 +40,7 @@ __all__ = [
     "Moved",
     "Run",
     "Saved",
+    "ShardWeights",
     "Stale",
     "Swarm",
     "Ticket",

@@ -40,6 +40,14 @@ class Saved(NamedTuple):
     """The ids of the peers that have it on disk."""
 
 
+class ShardWeights(NamedTuple):
+    """Whole rows of one of the trunk's matrices, flattened."""
+
+    values: Numbers
+    version: Version | None
+    """`None` for the initial weights of a shard that has never been saved."""
+
+
 class ExpertWeights(NamedTuple):
     """An expert computes `relu(x @ input.T) ** 2 @ output.T`."""
 
@@ -72,6 +80,12 @@ def connect(invite: str, *, bits: Literal[4, 8, 32] = 8) -> Swarm:
     block, or close it. Raises `ConnectError` if nobody at the invite's addresses answers.
     """
     return Swarm(_native.Connection(invite, bits))
+
+
+def _shard(name: str) -> str:
+    if not name.startswith("trunk."):
+        raise ValueError(f'{name} is not a shard of the trunk; those are "trunk.0", "trunk.1" and so on')
+    return name
 
 
 class Swarm:
@@ -146,6 +160,16 @@ class Swarm:
         """The last version that at least 3 peers have on disk, if there is one yet."""
         saved = self._connection.saved(part)
         return None if saved is None else Saved(Version(*saved[0]), saved[1])
+
+    def pull(self, shard: str) -> ShardWeights:
+        """A shard of the trunk, such as `"trunk.7"`, as its owner has it now."""
+        values, version = self._connection.pull(_shard(shard))
+        return ShardWeights(values, Version(*version))
+
+    def shard_weights(self, shard: str) -> ShardWeights:
+        """Downloads a shard of the trunk as it was last saved."""
+        values, version = self._connection.weights(_shard(shard))
+        return ShardWeights(values, version and Version(*version))
 
     def expert_weights(self, expert: str) -> ExpertWeights:
         """Downloads an expert as it was last saved."""

@@ -16,6 +16,15 @@ impl Client {
         self.backward_many(&[(ticket, gradient)]).await?.pop().unwrap_or(Err(CallError::Timeout))
     }
 
+    /// A shard's weights, checked against the hash that their version names.
+    pub async fn pull_whole(&self, shard: PartId) -> Result<Answer, CallError> {
+        let pulled = self.pull(vec![(shard, None)]).all().await.pop().unwrap_or(Err(CallError::Timeout))?;
+        let Answer { output, version, weights, ticket } = pulled;
+        let values = output.unpack_row(ticket.len).ok().filter(|_| output.fingerprint() == weights);
+        let output = values.ok_or_else(|| invalid("the owner sent other weights than it named".into()))?;
+        Ok(Answer { output, version, weights, ticket })
+    }
+
     /// Each call succeeds or fails alone. If any input is bad, nothing is sent.
     ///
     /// Versions rise in the order in which answers arrive. A batch is held for its slowest call, so

@@ -113,6 +113,13 @@ impl Connection {
         Ok((answer.output.into_pyarray(py), triple(answer.version), Ticket(answer.ticket)))
     }
 
+    /// A shard's whole weights, as its owner has them now.
+    fn pull<'py>(&self, py: Python<'py>, shard: &str) -> PyResult<(Numbers<'py>, Triple)> {
+        let (client, part) = (self.client.clone(), self.part(shard)?);
+        let answer = self.worker.run(py, async move { client.pull_whole(part).await })?.map_err(raise)?;
+        Ok((answer.output.into_pyarray(py), triple(answer.version)))
+    }
+
     fn backward<'py>(
         &self,
         py: Python<'py>,
