@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hivemesh_format::Format;
 use hivemesh_run::Invite;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(90);
 pub struct Control {
     pub port: u16,
     pub token: String,
+}
+
+impl files::Json for Control {
+    const FORMAT: Format<Self> = Format::new("control", 1);
 }
 
 impl Control {

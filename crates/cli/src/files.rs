@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Result, anyhow, bail};
+use hivemesh_format::{Format, Unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -46,16 +47,46 @@ fn sync_name(path: &Path) -> io::Result<()> {
     path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |folder| File::open(folder)?.sync_all())
 }
 
-pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    replace(path, &serde_json::to_vec_pretty(value)?)
+/// A JSON file, whose `format` field says its kind and version.
+pub trait Json: Serialize + DeserializeOwned {
+    const FORMAT: Format<Self>;
+}
+
+#[derive(Serialize, serde::Deserialize)]
+struct Tagged<T> {
+    format: Option<String>,
+    #[serde(flatten)]
+    fields: T,
+}
+
+pub fn encode_json<T: Json>(value: &T) -> serde_json::Result<Vec<u8>> {
+    serde_json::to_vec_pretty(&Tagged { format: Some(T::FORMAT.tag()), fields: value })
+}
+
+pub fn decode_json<T: Json>(file: &[u8]) -> Result<T, Unreadable> {
+    let Tagged::<serde_json::Map<_, _>> { format, .. } =
+        serde_json::from_slice(file).map_err(|_| Unreadable::Damaged)?;
+    let version = T::FORMAT.version_of(&format.ok_or(Unreadable::Older)?)?;
+    T::FORMAT.read_body(version, file, |file| Some(serde_json::from_slice::<Tagged<T>>(file).ok()?.fields))
+}
+
+pub fn unreadable(path: &Path, why: Unreadable) -> anyhow::Error {
+    let advice = match why {
+        Unreadable::Damaged => "restore it from a backup, or move it away",
+        Unreadable::Older => "use the version that wrote it, or start in a new folder",
+        Unreadable::Newer => "install that version again",
+    };
+    anyhow!("{} is left untouched, because {why}; {advice}", path.display())
+}
+
+pub fn write_json(path: &Path, value: &impl Json) -> Result<()> {
+    replace(path, &encode_json(value)?)
 }
 
 /// `None` if there is no such file.
-pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+pub fn read_json<T: Json>(path: &Path) -> Result<Option<T>> {
     match fs::read(path) {
-        Ok(bytes) => serde_json::from_slice(&bytes).map(Some).map_err(|error| {
-            anyhow!("{} is damaged ({error}); restore it from a backup, or delete it", path.display())
-        }),
+        Ok(bytes) => decode_json(&bytes).map(Some).map_err(|why| unreadable(path, why)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => bail!("can't read {}: {error}", path.display()),
     }

@@ -2,6 +2,7 @@
 //!
 //! | file | holds |
 //! | --- | --- |
+//! | `folder.json` | the newest format that any file here may have |
 //! | `node.key` | the node's identity |
 //! | `settings.json` | the run, and the volunteer's choices |
 //! | `ledger.json` | what the node has contributed and used |
@@ -12,12 +13,15 @@ use std::fs::File;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use hivemesh_format::{DISK_VERSION, Format, Unreadable};
 use hivemesh_net::Identity;
 use hivemesh_run::Invite;
 use serde::{Deserialize, Serialize};
 
 use crate::files;
 use crate::volunteer::Limits;
+
+const MARK: &str = "folder.json";
 
 #[derive(Clone, clap::Args)]
 pub struct Home {
@@ -52,16 +56,46 @@ struct KeyFile {
     seed: [u8; 32],
 }
 
+impl files::Json for KeyFile {
+    const FORMAT: Format<Self> = Format::new("node key", 1);
+}
+
+impl files::Json for Settings {
+    const FORMAT: Format<Self> = Format::new("settings", 1);
+}
+
+/// All of `folder.json` is its `format` field. Each file in the folder sees to its own upgrade.
+#[derive(Serialize, Deserialize)]
+struct Mark {}
+
+impl files::Json for Mark {
+    const FORMAT: Format<Self> = Format::new("folder", DISK_VERSION).reading_older(|_, _| Some(Self {}));
+}
+
 impl Home {
+    /// Refuses, without a change to it, a folder that this build can't use.
+    fn check_format(&self) -> Result<()> {
+        // Every node keeps a `store`, and has marked its folder before it makes one.
+        let verdict = match std::fs::read(self.dir.join(MARK)) {
+            Ok(mark) => files::decode_json::<Mark>(&mark).map(drop),
+            Err(_) if self.store().exists() => Err(Unreadable::Older),
+            Err(_) => Ok(()),
+        };
+        verdict.map_err(|why| files::unreadable(&self.dir, why))
+    }
+
     /// Makes the folder if need be, and keeps every other node out of it until the lock is dropped.
     pub fn lock(&self) -> Result<File> {
-        std::fs::create_dir_all(self.store()).map_err(|error| files::unwritable(&self.dir, error))?;
-        files::try_lock(&self.dir.join("lock"))?.with_context(|| {
+        self.check_format()?;
+        std::fs::create_dir_all(&self.dir).map_err(|error| files::unwritable(&self.dir, error))?;
+        let lock = files::try_lock(&self.dir.join("lock"))?.with_context(|| {
             format!(
                 "another node is running in {}; stop it with `hivemesh leave`, or give this one its own --dir",
                 self.dir.display()
             )
-        })
+        })?;
+        files::write_json(&self.dir.join(MARK), &Mark {})?;
+        Ok(lock)
     }
 
     /// Whether a node runs here.
@@ -81,6 +115,7 @@ impl Home {
     }
 
     pub fn settings(&self) -> Result<Settings> {
+        self.check_format()?;
         Ok(files::read_json(&self.dir.join("settings.json"))?.unwrap_or_default())
     }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use hivemesh_format::Format;
 use hivemesh_ids::PeerId;
 use hivemesh_node::Founding;
 use hivemesh_run::{Invite, Organiser, RunFile};
@@ -34,6 +35,10 @@ enum Progress {
     /// Only this node may go on with it, should it be interrupted.
     BegunBy(String),
     Done,
+}
+
+impl files::Json for KeyFile {
+    const FORMAT: Format<Self> = Format::new("organiser key", 1);
 }
 
 impl KeyFile {

@@ -61,6 +61,7 @@ impl Custody {
         let directory = Directory::new(net, dht, config.organiser);
         let member = Member::new(config, directory, vault, tenant);
         let has_history = member.resume_seats().await? || member.vault.usage().0 > 0;
+        member.vault.count_unreadable().await;
         if let Some(warrant) = member.config.found.as_ref().filter(|_| !has_history) {
             for post in &member.posts {
                 member.found(post, warrant).await;
@@ -131,6 +132,7 @@ impl Custody {
             owned: posts.iter().flat_map(Post::running).collect(),
             copies_held,
             disk_bytes,
+            unreadable: vault.unreadable(),
             unsaved_age_s: unsaved_since.map_or(0.0, |since| world.since(since).as_secs_f64()),
             ..CustodyStatus::default()
         };
@@ -159,6 +161,13 @@ impl Custody {
                     "{waiting} parts of council {council} wait for a peer with their saved copies to return"
                 ));
             }
+        }
+        if let Some((example, _)) = status.unreadable.first() {
+            troubles.push(format!(
+                "{} files in this node's store can't be read, such as {example}; they count against its \
+                 disk limit until you delete them (`status --json` lists them)",
+                status.unreadable.len()
+            ));
         }
         let lost = world.meter().readings().total("parts_lost");
         if lost > 0 {

@@ -11,6 +11,8 @@ pub struct CustodyStatus {
     /// Checkpoints on this node's disk, and their size.
     pub copies_held: usize,
     pub disk_bytes: u64,
+    /// The files that this node keeps but can't read, with their sizes, which `disk_bytes` includes.
+    pub unreadable: Vec<(String, u64)>,
     /// The councils on which this node sits.
     pub seats: Vec<SeatStatus>,
     /// The age of the oldest update on this node that is not yet saved.

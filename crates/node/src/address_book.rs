@@ -10,9 +10,9 @@ use rand::seq::SliceRandom;
 
 use crate::entry::AskWelcome;
 use crate::limits::{ASK_TIMEOUT, REMEMBER_EVERY, REMEMBER_FIRST_GAP, REMEMBERED_PEERS_MAX};
-use crate::notes;
+use crate::notes::Note;
 
-const FILE: &str = "peers";
+const FILE: Note<(Vec<SocketAddr>, [u8; 32])> = Note::new("peers", 1);
 
 /// Where strangers can reach the other members that this node believes alive, in a random order.
 pub(crate) fn open_addresses(net: &Net, dht: &Dht) -> Vec<SocketAddr> {
@@ -30,12 +30,12 @@ fn checksum(book: &[SocketAddr]) -> [u8; 32] {
 }
 
 async fn write(world: &World, book: &[SocketAddr]) {
-    notes::write_or_warn(world, FILE, &(book, checksum(book))).await;
+    FILE.write_or_warn(world, &(book.to_vec(), checksum(book))).await;
 }
 
 /// The members that the node on this disk last knew to be reachable, the likeliest first.
 pub async fn recall(world: &World) -> Vec<SocketAddr> {
-    let note: Option<(Vec<SocketAddr>, [u8; 32])> = notes::read(world, FILE).await;
+    let note = FILE.read(world).await;
     let (mut remembered, _) = note.filter(|(book, sum)| checksum(book) == *sum).unwrap_or_default();
     remembered.truncate(REMEMBERED_PEERS_MAX);
     remembered

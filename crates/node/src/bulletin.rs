@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::limits::{ASK_TIMEOUT, BOOK_BYTES_MAX, ORDER_FANOUT, ORDERS_COMPARE_EVERY};
-use crate::notes;
+use crate::notes::Note;
 
-const FILE: &str = "orders";
+const FILE: Note<Vec<SignedOrder>> = Note::new("orders", 1);
 
 /// The caller's digest. The reply is the peer's whole book, if it differs.
 #[derive(Serialize, Deserialize)]
@@ -73,7 +73,7 @@ impl Bulletin {
 
     /// Takes up the orders of the node's last life, and answers peers from now on.
     pub async fn open(self: &Arc<Self>) {
-        self.post(notes::read(self.net.world(), FILE).await.unwrap_or_default());
+        self.post(FILE.read(self.net.world()).await.unwrap_or_default());
         let bulletin = self.clone();
         self.net.serve::<Compare, _, _>(move |_, Compare(theirs)| {
             std::future::ready(bulletin.read(|book| (book.digest() != theirs).then(|| book.signed())))
@@ -101,7 +101,7 @@ impl Bulletin {
             };
             if fanout == ORDER_FANOUT {
                 obey();
-                notes::write_or_warn(world, FILE, &self.read(OrderBook::signed)).await;
+                FILE.write_or_warn(world, &self.read(OrderBook::signed)).await;
             }
         }
     }

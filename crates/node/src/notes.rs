@@ -2,22 +2,35 @@
 
 use std::io;
 
+use hivemesh_format::Format;
 use hivemesh_world::World;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// `None` if the file is missing or unreadable.
-pub(crate) async fn read<T: DeserializeOwned>(world: &World, name: &str) -> Option<T> {
-    postcard::from_bytes(&world.disk().read(name).await.ok()??).ok()
+pub(crate) struct Note<T> {
+    pub name: &'static str,
+    pub format: Format<T>,
 }
 
-pub(crate) async fn write<T: Serialize + Sync>(world: &World, name: &str, note: &T) -> io::Result<()> {
-    world.disk().replace(name, postcard::to_stdvec(note).map_err(io::Error::other)?.into()).await
-}
+impl<T: Serialize + DeserializeOwned> Note<T> {
+    /// The file's name is also its kind.
+    pub const fn new(name: &'static str, version: u16) -> Self {
+        Self { name, format: Format::new(name, version) }
+    }
 
-/// For notes whose loss costs only time.
-pub(crate) async fn write_or_warn<T: Serialize + Sync>(world: &World, name: &str, note: &T) {
-    if let Err(error) = write(world, name, note).await {
-        tracing::info!("could not write the {name} file: {error}");
+    /// `None` if the file is missing or unreadable.
+    pub async fn read(&self, world: &World) -> Option<T> {
+        world.disk().load(self.name, &self.format).await.ok()?
+    }
+
+    pub async fn write(&self, world: &World, note: &T) -> io::Result<()> {
+        world.disk().replace(self.name, self.format.encode(note).into()).await
+    }
+
+    /// For notes whose loss costs only time.
+    pub async fn write_or_warn(&self, world: &World, note: &T) {
+        if let Err(error) = self.write(world, note).await {
+            tracing::info!("could not write the {} file: {error}", self.name);
+        }
     }
 }

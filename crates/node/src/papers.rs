@@ -11,9 +11,10 @@ use hivemesh_run::{Charter, OrderBook, RunFile};
 use crate::bulletin::Bulletin;
 use crate::entry::{self, AskWelcome, Welcome};
 use crate::limits::KNOCK_TIMEOUT;
-use crate::{JoinError, NodeConfig, notes};
+use crate::notes::Note;
+use crate::{JoinError, NodeConfig};
 
-const FILE: &str = "charter";
+const FILE: Note<Charter> = Note::new("charter", 1);
 
 pub(crate) struct Papers {
     pub run: RunFile,
@@ -35,7 +36,7 @@ impl Papers {
         let mut doors = config.invite.addresses().to_vec();
         doors.extend(remembered.iter().filter(|known| !config.invite.addresses().contains(known)));
 
-        if let Some(charter) = notes::read::<Charter>(world, FILE).await
+        if let Some(charter) = FILE.read(world).await
             && let Ok(run) = charter.open(organiser)
         {
             let (dht, deadline) = (dht.clone(), world.now() + KNOCK_TIMEOUT);
@@ -61,9 +62,9 @@ impl Papers {
     /// again; one that dies later finds the charter on its disk and doesn't.
     pub async fn file_and_show(self, net: &Net, bulletin: Arc<Bulletin>) -> Result<(), JoinError> {
         if self.warrant.is_some() {
-            notes::write(net.world(), FILE, &self.charter).await?;
+            FILE.write(net.world(), &self.charter).await?;
         } else if !self.on_disk {
-            notes::write_or_warn(net.world(), FILE, &self.charter).await;
+            FILE.write_or_warn(net.world(), &self.charter).await;
         }
         net.serve::<AskWelcome, _, _>(move |_, _| {
             std::future::ready(Welcome {

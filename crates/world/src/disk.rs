@@ -2,6 +2,12 @@ use std::io;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hivemesh_format::Format;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// Begins the name of a file that could not be read. Only a person deletes such a file.
+pub const SET_ASIDE_PREFIX: &str = "unreadable-";
 
 /// A node's folder: a flat set of named files.
 ///
@@ -31,5 +37,34 @@ pub trait Disk: Send + Sync + 'static {
         self.write(&draft, bytes).await?;
         self.sync(&draft).await?;
         self.rename(&draft, name).await
+    }
+
+    /// Moves a file that can't be read out of the way of its successor. `contents` make its new name unique.
+    async fn set_aside(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        let hash = blake3::hash(contents).to_hex();
+        self.rename(name, &format!("{SET_ASIDE_PREFIX}{name}-{}", &hash[..8])).await
+    }
+}
+
+impl dyn Disk {
+    /// `None` if there is no such file, or if it could not be understood and has been set aside.
+    pub async fn load<T>(&self, name: &str, format: &Format<T>) -> io::Result<Option<T>>
+    where
+        T: Serialize + DeserializeOwned,
+    {
+        self.load_with(name, |file| format.decode(file).ok()).await
+    }
+
+    /// Like `load`, for a file that takes more than decoding to understand.
+    pub async fn load_with<T>(
+        &self,
+        name: &str,
+        understand: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> io::Result<Option<T>> {
+        let Some(file) = self.read(name).await? else { return Ok(None) };
+        if let Some(value) = understand(&file) {
+            return Ok(Some(value));
+        }
+        self.set_aside(name, &file).await.map(|()| None)
     }
 }

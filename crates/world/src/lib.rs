@@ -18,7 +18,7 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 
-pub use disk::Disk;
+pub use disk::{Disk, SET_ASIDE_PREFIX};
 pub use meter::{Histogram, Meter, Readings};
 pub use runtime::{Runtime, Timer};
 pub use socket::{PACKET_BYTES_MAX, Socket};

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use hivemesh_format::Format;
 use hivemesh_node::limits::CURVE_POINTS_MAX;
 use hivemesh_node::{Card, LossPoint};
 use hivemesh_world::Readings;
@@ -34,6 +35,10 @@ struct Ledger {
     month: (i32, u8),
     /// Unix time, and bits per token.
     curve: Vec<(f64, f32)>,
+}
+
+impl files::Json for Ledger {
+    const FORMAT: Format<Self> = Format::new("ledger", 1);
 }
 
 pub struct Books {

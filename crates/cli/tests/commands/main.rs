@@ -5,6 +5,7 @@
 
 mod browser;
 mod corpus;
+mod formats;
 mod mistakes;
 mod organiser;
 mod page;

@@ -82,7 +82,7 @@ impl<M: Machine> Log<M> {
         let Self { generation, seat, applied, .. } = *self;
         let unapplied = self.entries.iter().filter(|entry| entry.index > applied.index);
         let tail = self.tail(applied.index + 1, unapplied);
-        let image = frame(&Image { generation, seat, applied, state: self.state.clone(), tail });
+        let image = Image { generation, seat, applied, state: self.state.clone(), tail }.to_file();
         self.file_room_bytes = image.len() + LOG_GROWTH_BYTES;
         Write::Replace(image)
     }

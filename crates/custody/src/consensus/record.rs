@@ -4,6 +4,7 @@
 //! file a stale one, which the protocol must bear anyway.
 
 use bytes::Bytes;
+use hivemesh_format::Format;
 use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,9 @@ pub struct Tail {
 }
 
 impl<M: Machine> Image<M> {
+    /// The version covers every frame, since a seat writes its file afresh before it adds to it.
+    const FORMAT: Format<Self> = Format::new("council log", 1);
+
     /// The only seat of a new council.
     pub fn founding(generation: u32, founder: PeerId, machine: M) -> Self {
         let state = Some(State { roster: Roster::of_founder(founder), machine });
@@ -59,8 +63,17 @@ impl<M: Machine> Image<M> {
         Self { generation, seat, applied: Position::default(), state: None, tail }
     }
 
+    pub fn to_file(&self) -> Bytes {
+        [&Self::FORMAT.header()[..], &frame(self)].concat().into()
+    }
+
     /// As much of the file as is whole, or `None` if not even its first frame is.
-    pub fn read(mut file: &[u8]) -> Option<Self> {
+    pub fn read(file: &[u8]) -> Option<Self> {
+        let (version, frames) = Self::FORMAT.split(file).ok()?;
+        Self::FORMAT.read_body(version, frames, Self::read_frames).ok()
+    }
+
+    fn read_frames(mut file: &[u8]) -> Option<Self> {
         let mut image: Self = decode(take_frame(&mut file)?).filter(Self::is_sound)?;
         while let Some(tail) = take_frame(&mut file).and_then(decode::<Tail>) {
             if !image.extend(tail) {

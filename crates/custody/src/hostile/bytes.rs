@@ -1,5 +1,6 @@
 //! Every decoder of network and disk bytes, on noise and on damaged real values.
 
+use bytes::Bytes;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Rpc};
 use proptest::prelude::*;
@@ -39,6 +40,15 @@ fn checkpoint(part: u32) -> Checkpoint {
     )
 }
 
+fn bundle_file() -> Bytes {
+    Bundle { sender: PeerId([1; 32]), deposits: Vec::new() }.to_file()
+}
+
+/// Noise must get past a file's first line to reach its decoder.
+fn behind_header(file: Bytes, noise: &[u8]) -> Vec<u8> {
+    [file.split_inclusive(|&byte| byte == b'\n').next().unwrap(), noise].concat()
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 2000, failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -53,16 +63,16 @@ proptest! {
         let organiser = PeerId([1; 32]);
         prop_assert!(!decode::<Mandate>(&bytes).is_some_and(|mandate| mandate.is_from(organiser)));
         prop_assert!(!decode::<Deed>(&bytes).is_some_and(|deed| deed.grants(organiser, PartId(0), organiser, Version::default())));
-        prop_assert!(Image::<Ledger>::read(&bytes).map(|image| Replica::new(image, 0)).is_none());
-        prop_assert!(Bundle::read(&bytes.into()).is_none_or(|bundle| bundle.deposits.is_empty()));
+        prop_assert!(Image::<Ledger>::read(&behind_header(Image::<Ledger>::blank(0, 1).to_file(), &bytes)).map(|image| Replica::new(image, 0)).is_none());
+        prop_assert!(Bundle::read(&behind_header(bundle_file(), &bytes)).0.is_none_or(|bundle| bundle.deposits.is_empty()));
     }
 
     #[test]
     fn a_damaged_bundle_yields_only_checkpoints_that_were_in_it(damage in damage()) {
         let originals = [checkpoint(1), checkpoint(2)];
         let deposits = originals.iter().map(|checkpoint| Deposit { checkpoint: checkpoint.clone(), serial: 1, keep: None });
-        let file = damaged(encode(&Bundle { sender: PeerId([1; 32]), deposits: deposits.collect() }), &damage);
-        for deposit in Bundle::read(&file.into()).into_iter().flat_map(|bundle| bundle.deposits) {
+        let file = damaged(Bundle { sender: PeerId([1; 32]), deposits: deposits.collect() }.to_file().into(), &damage);
+        for deposit in Bundle::read(&file).0.into_iter().flat_map(|bundle| bundle.deposits) {
             prop_assert!(originals.contains(&deposit.checkpoint));
         }
     }

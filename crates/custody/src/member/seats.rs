@@ -4,16 +4,17 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
+use hivemesh_format::Format;
 use hivemesh_ids::{PartId, PeerId};
 
 use super::{Member, Post};
 use crate::Warrant;
 use crate::chair::Brief;
-use crate::codec::{decode, encode};
 use crate::consensus::{Image, SeatId};
 use crate::ledger::{Copies, Ledger};
 use crate::limits::{SEAT_LINGER, SEAT_RETRY};
 use crate::seat::{self, Occupied, Seat};
+use crate::warrant::Mandate;
 use crate::wire::Consent;
 
 /// A generation and a seat in it. A node's seats on a council come in this order.
@@ -95,6 +96,8 @@ impl Sitting {
     }
 }
 
+const FENCE: Format<Mandate> = Format::new("mandate", 1);
+
 fn fence_name(council: u16) -> String {
     format!("mandate-{council}")
 }
@@ -104,8 +107,7 @@ impl Member {
     pub async fn resume_seats(self: &Arc<Self>) -> io::Result<bool> {
         let disk = self.world().disk();
         for post in &self.posts {
-            if let Some(mandate) = disk.read(&fence_name(post.council)).await?.and_then(|file| decode(&file))
-            {
+            if let Some(mandate) = disk.load(&fence_name(post.council), &FENCE).await? {
                 self.directory.learn(mandate);
                 post.sitting.lock().fence = self.directory.generation(post.council);
             }
@@ -177,7 +179,9 @@ impl Member {
         let Some(mandate) = self.directory.mandate(council) else { return };
         let world = self.world().clone();
         self.world().spawn(async move {
-            if let Err(error) = world.disk().replace(&fence_name(council), encode(&mandate).into()).await {
+            if let Err(error) =
+                world.disk().replace(&fence_name(council), FENCE.encode(&mandate).into()).await
+            {
                 tracing::info!(council, %error, "can't write down a council's new generation");
             }
         });

@@ -63,7 +63,7 @@ fn file_name(council: u16) -> String {
 
 /// What the disk has of this node's last seat on `council`.
 pub async fn read(disk: &dyn Disk, council: u16) -> io::Result<Option<Image<Ledger>>> {
-    Ok(disk.read(&file_name(council)).await?.and_then(|file| Image::read(&file)))
+    disk.load_with(&file_name(council), Image::read).await
 }
 
 impl Seat {

@@ -3,15 +3,16 @@
 //! Its name lists its parts, so that one can be found without reading the others' files.
 
 use bytes::Bytes;
+use hivemesh_format::Format;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_world::Disk;
 use serde::{Deserialize, Serialize};
 
 use crate::PartState;
-use crate::codec::decode;
 use crate::wire::Deposit;
 
 pub const PREFIX: &str = "copies-";
+const FORMAT: Format<Bundle> = Format::new("bundle", 1);
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
@@ -25,11 +26,18 @@ impl Bundle {
         format!("{PREFIX}{unique:016x}{}", parts.collect::<String>())
     }
 
-    /// Whatever in the file is intact.
-    pub fn read(file: &Bytes) -> Option<Self> {
-        let mut bundle: Self = decode(file)?;
+    pub fn to_file(&self) -> Bytes {
+        FORMAT.encode(self).into()
+    }
+
+    /// Whatever in the file is intact, and whether that is all of it.
+    pub fn read(file: &[u8]) -> (Option<Self>, bool) {
+        let Ok(mut bundle) = FORMAT.decode(file) else { return (None, false) };
+        let listed = bundle.deposits.len();
         bundle.deposits.retain(|deposit| deposit.checkpoint.is_intact());
-        Some(bundle)
+        // No bundle is written empty, so an empty one has had its count damaged.
+        let is_whole = listed > 0 && bundle.deposits.len() == listed;
+        (Some(bundle), is_whole)
     }
 }
 
@@ -48,7 +56,7 @@ pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) ->
         .iter()
         .filter(|name| name.split('-').skip(2).any(|listed| listed == number))
     {
-        let Some(bundle) = disk.read(name).await.ok().flatten().and_then(|file| decode::<Bundle>(&file))
+        let Some(bundle) = disk.read(name).await.ok().flatten().and_then(|file| FORMAT.decode(&file).ok())
         else {
             continue;
         };

@@ -14,6 +14,8 @@ use crate::wire::{Deposit, Verdict};
 pub struct Index {
     copies: BTreeMap<PartId, Vec<Held>>,
     files: BTreeMap<Arc<str>, File>,
+    /// The files that could not be read in full, with their sizes. None of them is ever removed.
+    unreadable: BTreeMap<Arc<str>, u64>,
     /// How many bundles have been added.
     added: u64,
 }
@@ -92,12 +94,26 @@ impl Index {
         self.len() < before
     }
 
+    pub fn note_unreadable(&mut self, name: &str, bytes: u64) {
+        self.unreadable.insert(name.into(), bytes);
+    }
+
+    /// Forgets the unreadable files that a person has deleted.
+    pub fn retain_unreadable(&mut self, on_disk: &[String]) {
+        self.unreadable.retain(|name, _| on_disk.iter().any(|present| **present == **name));
+    }
+
+    pub fn unreadable(&self) -> &BTreeMap<Arc<str>, u64> {
+        &self.unreadable
+    }
+
     /// The files that hold nothing any more, which are then forgotten.
     pub fn take_empty_files(&mut self) -> Vec<Arc<str>> {
         self.copies.retain(|_, copies| !copies.is_empty());
         let used: std::collections::BTreeSet<&str> =
             self.copies.values().flatten().map(|held| &*held.file).collect();
-        self.files.extract_if(.., |name, _| !used.contains(&**name)).map(|(name, _)| name).collect()
+        let empty = self.files.extract_if(.., |name, _| !used.contains(&**name)).map(|(name, _)| name);
+        empty.filter(|name| !self.unreadable.contains_key(name)).collect()
     }
 
     pub fn file_of(&self, part: PartId, digest: Digest) -> Option<Arc<str>> {
@@ -124,10 +140,9 @@ impl Index {
 
     /// On the disk: from one sender, or from all.
     pub fn bytes(&self, sender: Option<PeerId>) -> u64 {
-        self.files
-            .values()
-            .filter(|file| sender.is_none_or(|sender| sender == file.sender))
-            .map(|file| file.bytes)
-            .sum()
+        let readable = self.files.iter().filter(|(name, _)| !self.unreadable.contains_key(*name));
+        let sent = readable.filter(|(_, file)| sender.is_none_or(|sender| sender == file.sender));
+        let unreadable = self.unreadable.values().filter(|_| sender.is_none());
+        sent.map(|(_, file)| &file.bytes).chain(unreadable).sum()
     }
 }

@@ -2,6 +2,7 @@
 
 mod bundle;
 mod index;
+mod unreadable;
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +19,6 @@ pub use bundle::Bundle;
 pub use bundle::{is_checkpoint_file, read_checkpoint};
 
 use crate::checkpoint::{Digest, Label, hashing};
-use crate::codec::encode;
 use crate::limits::*;
 use crate::wire::{Deposit, Verdict};
 use index::Index;
@@ -53,11 +53,10 @@ impl Vault {
             Mutex::new(State { index, limit_bytes, promised_bytes: 0, failed: None, spoilings: 0, rng });
         let vault = Self { world, checkpoint_bytes_max: checkpoint_bytes_max as u64, state };
         for name in vault.world.disk().list(bundle::PREFIX).await? {
-            let (bundle, bytes) = vault.read(&name).await?;
-            let bundle = bundle.unwrap_or(Bundle { sender: PeerId([0; 32]), deposits: Vec::new() });
-            vault.state.lock().index.add(&name, &bundle, bytes, vault.world.now());
+            if let (Some(bundle), bytes) = vault.read(&name).await {
+                vault.state.lock().index.add(&name, &bundle, bytes, vault.world.now());
+            }
         }
-        vault.remove_empty_files().await;
         Ok(vault)
     }
 
@@ -97,7 +96,7 @@ impl Vault {
     /// Returns true once all the deposits, which must be intact, are synced.
     pub async fn store(&self, sender: PeerId, deposits: Vec<Deposit>) -> bool {
         let bundle = Bundle { sender, deposits };
-        let file = Bytes::from(encode(&bundle));
+        let file = bundle.to_file();
         let bytes = file.len() as u64;
         let name = self.admit(&bundle, bytes);
         self.remove_empty_files().await;
@@ -174,12 +173,15 @@ impl Vault {
                 _ => SCRUB_AFTER / 6,
             };
             self.world.sleep(pause).await;
+            if !self.state.lock().index.unreadable().is_empty() {
+                self.count_unreadable().await;
+            }
         }
     }
 
-    /// A file that can't be read is as good as lost.
+    /// What can't be read is no longer offered, and will be replaced.
     async fn verify(&self, name: &str) -> Option<Bundle> {
-        let bundle = self.read(name).await.ok().and_then(|(bundle, _)| bundle);
+        let bundle = self.read(name).await.0;
         let state = &mut *self.state.lock();
         if state.index.verify(name, bundle.as_ref(), self.world.now()) {
             tracing::warn!(name, "a checkpoint on this disk is corrupt, and will be replaced");
@@ -188,9 +190,16 @@ impl Vault {
         bundle
     }
 
-    async fn read(&self, name: &str) -> io::Result<(Option<Bundle>, u64)> {
-        let file = self.world.disk().read(name).await?.unwrap_or_default();
-        Ok(hashing(&self.world, file.len(), move || (Bundle::read(&file), file.len() as u64)).await)
+    /// What is intact in a file, and the file's size. A file with anything else in it is kept for good.
+    async fn read(&self, name: &str) -> (Option<Bundle>, u64) {
+        let Some(file) = self.world.disk().read(name).await.transpose() else { return (None, 0) };
+        let file = file.unwrap_or_default();
+        let bytes = file.len() as u64;
+        let (bundle, is_whole) = hashing(&self.world, file.len(), move || Bundle::read(&file)).await;
+        if !is_whole {
+            self.state.lock().index.note_unreadable(name, bytes);
+        }
+        (bundle, bytes)
     }
 
     /// A file that outlives this is found again at the next start.

@@ -12,4 +12,5 @@ mod recovery;
 mod referee;
 mod swarm;
 mod tenant;
+mod unreadable;
 mod waking;
