@@ -36,7 +36,7 @@ def exported_experts(folder):
 def export(record, options):
     folder, t0 = Path(options.out, options.folder), time.time()
     try:
-        command = [options.hivemesh, "export", folder, "--invite", options.invite]
+        command = [options.hivemesh, "export", folder, "--invite", options.invite, "--dtype", "f32"]
         code = subprocess.run(command, timeout=PATIENCE_S).returncode
     except subprocess.TimeoutExpired:
         code = "hung"

@@ -51,7 +51,7 @@ def exported(binary, tmp_path_factory):
             running.enter_context(node(invite, "--dir", name, "--port", "0", "--host-only"))
         with hivemesh.connect(invite) as swarm:
             eventually(lambda: (saved := swarm.saved("trunk.0")) and saved.version.step >= 40, timeout_s=300)
-        run("export", "model", "--invite", invite)
+        run("export", "model", "--invite", invite, "--dtype", "f32")
     return folder / "model", run("eval", "model", "--held-out", HELD_OUT)["bits_per_token"]
 
 

@@ -1,4 +1,4 @@
-//! The folder that `init` makes: `run.toml`, `organiser.key`, `invite.txt` and `corpus/`.
+//! The folder that `init` makes: `run.toml`, `organiser.key`, `invite.txt`, `corpus/` and, with `--from`, `weights/`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -17,6 +17,7 @@ pub const KEY: &str = "organiser.key";
 pub const RUN_FILE: &str = "run.toml";
 pub const INVITE: &str = "invite.txt";
 pub const CORPUS: &str = "corpus";
+pub const WEIGHTS: &str = "weights";
 
 /// What the key has been used for is kept in the key's own file, so that copies of it know too.
 #[derive(Serialize, Deserialize)]

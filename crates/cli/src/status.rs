@@ -103,6 +103,7 @@ impl Status {
         };
         self.troubles.extend(self.node.iter().flat_map(|node| node.custody.troubles.clone()));
         self.troubles.extend(self.node.as_ref().and_then(lost_text));
+        self.troubles.extend(self.node.as_ref().and_then(imports_text));
     }
 
     fn at_work(&self, node: &NodeStatus, short_of_memory: bool) -> (State, String) {
@@ -146,6 +147,11 @@ fn lost_text(node: &NodeStatus) -> Option<String> {
         }
     };
     Some(format!("no member in touch has {loss}; the organiser's `hivemesh join --key` brings it back"))
+}
+
+fn imports_text(node: &NodeStatus) -> Option<String> {
+    let parts = some(Some(node.custody.imports_held).filter(|&parts| parts > 0)?, "imported part");
+    Some(format!("{parts} may be on this machine alone; keep it running until this warning has gone"))
 }
 
 pub fn reach_in_words(reachability: Reachability) -> String {

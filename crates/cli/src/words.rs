@@ -25,3 +25,12 @@ pub fn mbps(bytes_per_s: u64) -> f64 {
 pub fn some(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
+
+/// `a, b, c`, cut short if there are more than a line can take.
+pub fn list(names: &[String]) -> String {
+    const SHOWN_MAX: usize = 12;
+    match names.split_at_checked(SHOWN_MAX).filter(|(_, rest)| !rest.is_empty()) {
+        Some((shown, rest)) => format!("{} and {} more", shown.join(", "), rest.len()),
+        None => names.join(", "),
+    }
+}

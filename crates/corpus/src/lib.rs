@@ -17,4 +17,4 @@ pub use library::{Library, LibraryConfig, LibraryStatus};
 pub use manifest::{Cut, Digest, Manifest, TooLarge};
 pub use text::{Text, TextError, read_text};
 pub use tokens::{Token, Tokens};
-pub use transfer::{Mirror, fetch_tokenizer};
+pub use transfer::{Mirror, fetch_tokenizer, read_tokenizer};

@@ -79,6 +79,16 @@ pub(crate) async fn from_anyone(net: &Net, dht: &Dht, mirror: Option<&dyn Mirror
     }
 }
 
+/// The run's `tokenizer.json` from a mirror alone: empty if it has none, and `None` if the mirror lacks it.
+pub async fn read_tokenizer(mirror: &dyn Mirror, manifest: Digest) -> Option<Vec<u8>> {
+    let manifest = Manifest::decode(&from_mirror(Some(mirror), manifest).await?)?;
+    let mut tokenizer = Vec::new();
+    for &digest in manifest.tokenizer() {
+        tokenizer.extend(from_mirror(Some(mirror), digest).await?);
+    }
+    Some(tokenizer)
+}
+
 /// The run's `tokenizer.json`, or `None` if it has none. It never gives up, so give it a deadline.
 pub async fn fetch_tokenizer(
     net: &Net,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId};
 
-use crate::Warrant;
 use crate::limits::{COPIES, COPIES_VITAL, COUNCILS_MAX, PARTS_PER_COUNCIL, VOTERS, VOTERS_OF_SEVERAL};
+use crate::{Import, Warrant};
 
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {
@@ -21,6 +21,8 @@ pub struct CustodyConfig {
     pub organiser: PeerId,
     /// Given only in the founder's first life. It does nothing on a disk that has known a council.
     pub found: Option<Warrant>,
+    /// What the founder starts the parts from, in place of their initial weights.
+    pub import: Option<Arc<dyn Import>>,
     pub disk_bytes_max: Option<u64>,
     /// The most parts that this node will run.
     pub parts_max: Option<u32>,
@@ -28,7 +30,7 @@ pub struct CustodyConfig {
 
 impl CustodyConfig {
     pub(crate) fn layout(&self) -> Layout {
-        Layout { parts: self.parts, vital_from: self.vital_from }
+        Layout { parts: self.parts, vital_from: self.vital_from, expert_bytes: self.checkpoint_bytes.0 }
     }
 
     pub(crate) fn checkpoint_bytes_of(&self, part: PartId) -> usize {
@@ -53,6 +55,8 @@ pub fn council_of(part: PartId, parts: u32) -> u16 {
 pub(crate) struct Layout {
     pub parts: u32,
     pub vital_from: u32,
+    /// Of a checkpoint.
+    pub expert_bytes: usize,
 }
 
 impl Layout {

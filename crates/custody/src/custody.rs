@@ -20,6 +20,15 @@ pub enum StartError {
     TooLarge(usize),
     #[error("that key is not this run's; only its organiser can found it")]
     NotOrganiser,
+    #[error("can't read the weights that this run starts from: {0}")]
+    Import(io::Error),
+    #[error("this node's folder holds the weights of another run; give this one a folder of its own")]
+    OtherImport,
+    #[error(
+        "the founder must keep the {megabytes} MB of weights that this run starts from until others have them; \
+         raise its disk limit, or free some space"
+    )]
+    NoRoomForImport { megabytes: u64 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,9 +69,14 @@ impl Custody {
         let vault = Vault::open(net.world().clone(), checkpoint_bytes, config.disk_bytes_max).await?;
         let directory = Directory::new(net, dht, config.organiser);
         let member = Member::new(config, directory, vault, tenant);
-        let has_history = member.resume_seats().await? || member.vault.usage().0 > 0;
+        let has_history = member.resume_seats().await? || member.vault.usage().0 > member.imports().len();
         member.vault.count_unreadable().await;
         if let Some(warrant) = member.config.found.as_ref().filter(|_| !has_history) {
+            match &member.config.import {
+                Some(import) => member.import(&**import).await?,
+                None if member.imports().is_empty() => {}
+                None => return Err(StartError::OtherImport),
+            }
             for post in &member.posts {
                 member.found(post, warrant).await;
             }
@@ -133,6 +147,7 @@ impl Custody {
             copies_held,
             disk_bytes,
             unreadable: vault.unreadable(),
+            imports_held: self.0.imports().len(),
             unsaved_age_s: unsaved_since.map_or(0.0, |since| world.since(since).as_secs_f64()),
             ..CustodyStatus::default()
         };

@@ -16,9 +16,11 @@ mod directory;
 #[cfg(test)]
 #[allow(dead_code, reason = "it borrows the stories' swarm")]
 mod hostile;
+mod import;
 mod ledger;
 mod limits;
 mod member;
+mod offline;
 mod retrieve;
 mod seat;
 mod status;
@@ -34,6 +36,8 @@ extern crate self as hivemesh_custody;
 pub use archive::{Archive, ArchiveError};
 pub use config::{CustodyConfig, council_of, councils};
 pub use custody::{Custody, RecoverError, StartError};
+pub use import::{IMPORTED, Import};
+pub use offline::{Found, OfflineArchive};
 pub use status::{CustodyStatus, PartSurvey, Saved, SeatStatus};
 pub use tenant::{InstallError, PartState, Tenant};
 pub use vault::{is_checkpoint_file, read_checkpoint};

@@ -13,6 +13,8 @@ pub struct CustodyStatus {
     pub disk_bytes: u64,
     /// The files that this node keeps but can't read, with their sizes, which `disk_bytes` includes.
     pub unreadable: Vec<(String, u64)>,
+    /// The imported parts that may be on no other disk yet. Only a founder has any.
+    pub imports_held: usize,
     /// The councils on which this node sits.
     pub seats: Vec<SeatStatus>,
     /// The age of the oldest update on this node that is not yet saved.

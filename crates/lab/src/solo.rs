@@ -12,7 +12,7 @@ use hivemesh_weather::Scenario;
 use hivemesh_witness::Witness;
 
 use crate::clock::LabClock;
-use crate::conductor::scorer;
+use crate::conductor::{scorer, storage};
 use crate::error::LabError;
 use crate::folder::RunFolder;
 use crate::limits::{SCORE_EVERY_S, SCORES_WAITING_MAX};
@@ -79,5 +79,5 @@ pub fn train(scenario: &Scenario, text: &Tokenized, out: &Path, step_tokens: usi
     log.end();
     let Some((_, model)) = last else { return Ok(()) };
     log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
-    Ok(files::save(&folder.model(), &model, &files::Versions::new())?)
+    Ok(files::save(&folder.model(), &model, &files::Versions::new(), storage(model.spec()))?)
 }

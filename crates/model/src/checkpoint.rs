@@ -42,6 +42,12 @@ impl Checkpoint {
         Self { format: FORMAT, part, age: Age::default(), bias: 0.0, weights: spec.initial_weights(part) }
     }
 
+    /// Of weights that come from another run, and have had no training in this one.
+    pub fn of(part: PartId, weights: &[f32], bias: f32) -> Self {
+        let weights = Packed::pack(weights, weights.len(), Bits::Eight);
+        Self { format: FORMAT, part, age: Age::default(), bias, weights }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("plain data always serializes")
     }

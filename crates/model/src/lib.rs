@@ -17,6 +17,7 @@ mod expert;
 mod feedback;
 pub mod files;
 mod grid;
+mod inference;
 mod layout;
 mod learner;
 pub mod limits;

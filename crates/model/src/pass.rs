@@ -90,6 +90,9 @@ impl Pass {
         let mut outputs = outputs.into_iter();
         let round = self.rounds.last_mut().expect("combine follows dispatch");
         self.mixed = round.layers.iter_mut().map(|layer| layer.mixture.mix(&mut outputs)).collect();
+        if !self.learning {
+            round.layers.clear();
+        }
     }
 
     /// The mean loss, in nats a token.

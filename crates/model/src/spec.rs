@@ -104,6 +104,11 @@ impl ModelSpec {
         Self { expert_hidden: (params / (2 * self.expert_width.max(1))).max(1), ..self }
     }
 
+    /// Of the trunk and all the experts.
+    pub fn params(&self) -> usize {
+        self.trunk_params() + self.experts() as usize * self.expert_params()
+    }
+
     pub fn expert_params(&self) -> usize {
         2 * self.expert_width * self.expert_hidden
     }

@@ -1,43 +1,34 @@
 //! All the parts in one process, for scoring, sampling and export.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use hivemesh_ids::PartId;
 use rand::Rng;
-use rand::distr::weighted::WeightedIndex;
 
 use crate::checkpoint::Checkpoint;
-use crate::expert::Expert;
-use crate::{Batch, CheckpointError, ModelSpec, Packed, Pass, Processor, Routes, Trunk, UnpackError, Visit};
+use crate::inference::Inference;
+use crate::processor::download;
+use crate::{CheckpointError, ModelSpec, Packed, UnpackError};
 
-/// Tokens scored in one pass: enough to give each expert several rows, and few enough to stay in cache.
-const SCORING_TOKENS: usize = 1024;
-
-/// A whole model. It routes as trainers do, with the skew and each expert's saved bias. It runs
-/// on the CPU, so that a score doesn't depend on the machine's card. A clone shares its weights.
+/// A whole model. Its experts stay packed as they were saved, so it takes about a byte a weight.
+/// A clone shares its weights.
 #[derive(Clone)]
 pub struct Model {
-    pub(crate) trunk: Trunk,
-    pub(crate) experts: Vec<Arc<Packed>>,
-    pub(crate) biases: Vec<f32>,
-    routes: Routes,
+    inference: Inference,
+    /// `None` for initial weights, which are made from the seed when they are needed.
+    experts: Vec<Option<Arc<Packed>>>,
+    biases: Vec<f32>,
 }
 
 impl Model {
     pub fn initial(spec: &ModelSpec) -> Self {
-        let biases = vec![0.0; spec.experts() as usize];
-        let mut model = Self {
-            trunk: Trunk::initial_on(Processor::cpu(), spec),
-            experts: Vec::new(),
-            biases,
-            routes: Routes::full(spec),
-        };
-        model.reset_experts();
-        model
+        let experts = spec.experts() as usize;
+        Self { inference: Inference::initial(spec), experts: vec![None; experts], biases: vec![0.0; experts] }
     }
 
     pub fn spec(&self) -> &ModelSpec {
-        &self.trunk.spec
+        &self.inference.trunk.spec
     }
 
     /// Replaces one part with a checkpoint of it. After an error the model is as it was.
@@ -48,19 +39,34 @@ impl Model {
 
     /// Puts every expert back at its initial weights. Routing stays as it is.
     pub fn reset_experts(&mut self) {
-        let spec = self.spec();
-        self.experts =
-            (0..spec.experts()).map(|expert| Arc::new(spec.initial_weights(PartId(expert)))).collect();
+        self.experts.fill(None);
     }
 
     pub(crate) fn set(&mut self, part: PartId, weights: Packed, bias: f32) -> Result<(), UnpackError> {
         if !self.spec().is_expert(part) {
-            return self.trunk.load_shard(part, &weights);
+            return self.inference.trunk.load_shard(part, &weights);
         }
-        self.experts[part.0 as usize] = Arc::new(weights);
+        self.experts[part.0 as usize] = Some(Arc::new(weights));
         self.biases[part.0 as usize] = bias;
-        self.routes.set(part, Some(bias));
+        self.inference.routes.set(part, Some(bias));
         Ok(())
+    }
+
+    pub(crate) fn weights(&self, part: PartId) -> Vec<f32> {
+        match self.experts.get(part.0 as usize) {
+            Some(Some(saved)) => saved.values(),
+            Some(None) => self.spec().initial_weights(part).values(),
+            None => (self.spec().blocks(part).into_iter())
+                .flat_map(|block| {
+                    let matrix = self.inference.trunk.matrices[&block.weight].clone();
+                    download(matrix.slice([block.rows, 0..block.columns]))
+                })
+                .collect(),
+        }
+    }
+
+    pub(crate) fn bias(&self, part: PartId) -> f32 {
+        self.biases.get(part.0 as usize).copied().unwrap_or_default()
     }
 
     /// The mean loss on every token but the first; NaN if there are fewer than two. The text is cut
@@ -71,58 +77,23 @@ impl Model {
 
     /// The same number, computed on several threads.
     pub fn bits_per_token_on(&self, tokens: &[u32], threads: usize) -> f64 {
-        let batches = self.windows(tokens);
-        let score = |batches: &[Batch]| -> Vec<f64> {
-            batches
-                .iter()
-                .map(|batch| f64::from(self.run(batch.clone()).loss()) * batch.tokens() as f64)
-                .collect()
-        };
-        let nats: f64 = std::thread::scope(|scope| {
-            let shares = batches.chunks(batches.len().div_ceil(threads.max(1)).max(1));
-            let workers: Vec<_> = shares.map(|share| scope.spawn(|| score(share))).collect();
-            workers.into_iter().flat_map(|worker| worker.join().expect("scoring doesn't panic")).sum()
-        });
-        nats / tokens.len().saturating_sub(1) as f64 / std::f64::consts::LN_2
+        self.bits_per_token_over(&[tokens], threads)
+    }
+
+    /// The same, over all the tokens of several texts.
+    pub fn bits_per_token_over(&self, texts: &[&[u32]], threads: usize) -> f64 {
+        let Ok(bits) = self.inference.bits_per_token(texts, threads, |expert| self.expert(expert));
+        bits
     }
 
     /// Samples `count` tokens to follow `prompt`. A temperature of 0 always takes the likeliest.
     pub fn generate(&self, prompt: &[u32], count: usize, temperature: f32, rng: &mut impl Rng) -> Vec<u32> {
-        let mut text = if prompt.is_empty() { vec![u32::from(b'\n')] } else { prompt.to_vec() };
-        for _ in 0..count {
-            let seen = &text[text.len().saturating_sub(self.spec().context)..];
-            let logits = self.run(Batch::new([seen, &[0]].concat(), seen.len())).next_logits();
-            let top = logits.iter().copied().fold(f32::MIN, f32::max);
-            let odds = logits.iter().map(|logit| ((logit - top) / temperature.max(1e-6)).exp());
-            text.push(WeightedIndex::new(odds).map_or(0, |odds| rng.sample(odds) as u32));
-        }
-        text.split_off(text.len() - count)
+        let Ok(text) =
+            self.inference.generate(prompt, count, temperature, rng, 1, |expert| self.expert(expert));
+        text
     }
 
-    /// Takes a batch through every round.
-    fn run(&self, batch: Batch) -> Pass {
-        let answer = |visit: &Visit| {
-            Some(Expert::new(self.spec(), &self.experts[visit.part.0 as usize].values()).forward(&visit.rows))
-        };
-        let mut pass = Pass::forward_only(&self.trunk, batch);
-        for _ in 0..self.spec().rounds {
-            let visits = pass.dispatch(&self.routes);
-            pass.combine(visits.iter().map(answer).collect());
-        }
-        pass
-    }
-
-    fn windows(&self, tokens: &[u32]) -> Vec<Batch> {
-        let context = self.spec().context;
-        let whole: Vec<&[u32]> = tokens.windows(context + 1).step_by(context).collect();
-        let mut batches: Vec<Batch> = whole
-            .chunks(SCORING_TOKENS.div_ceil(context))
-            .map(|windows| Batch::new(windows.concat(), context))
-            .collect();
-        let rest = &tokens[whole.len() * context..];
-        if rest.len() > 1 {
-            batches.push(Batch::new(rest.to_vec(), rest.len() - 1));
-        }
-        batches
+    fn expert(&self, expert: PartId) -> Result<Vec<f32>, Infallible> {
+        Ok(self.weights(expert))
     }
 }

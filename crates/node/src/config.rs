@@ -27,6 +27,8 @@ pub struct NodeConfig {
     pub batches: Option<Arc<dyn Batches>>,
     /// The organiser's folder of corpus files, on the machine that has it.
     pub corpus_originals: Option<Arc<dyn Disk>>,
+    /// The organiser's folder of the weights that the run starts from. Only founding reads it.
+    pub import: Option<Arc<dyn Disk>>,
     /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
     pub mirror: Option<MirrorMaker>,
     pub allowance: Allowance,
@@ -44,6 +46,7 @@ impl NodeConfig {
             steps: TrainConfig::default(),
             batches: None,
             corpus_originals: None,
+            import: None,
             mirror: None,
             allowance: Allowance::default(),
         }

@@ -29,6 +29,11 @@ pub enum JoinError {
     Charter(#[from] CharterError),
     #[error(transparent)]
     Custody(#[from] hivemesh_custody::StartError),
+    #[error(
+        "the run file and the weights that it starts from don't match; put back `import`, [model] and weights/ \
+         as `init --from` wrote them, or run it again"
+    )]
+    Import,
     #[error("can't use the node's folder: {0}; check that the disk has room and may be written to")]
     Disk(#[from] io::Error),
 }

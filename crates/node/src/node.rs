@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::bulletin::Bulletin;
 use crate::card::AskCard;
 use crate::papers::Papers;
-use crate::{Allowance, Card, JoinError, NodeConfig, address_book};
+use crate::{Allowance, Card, JoinError, NodeConfig, address_book, import};
 
 /// Cheap to clone. It runs until its world ends.
 #[derive(Clone)]
@@ -80,7 +80,10 @@ impl Node {
         let spec = Arc::new(run.model.clone());
         let host = Host::start(net.clone(), dht.clone(), spec.clone(), HostConfig { planned: run.planned() });
         let library = start_library(&net, &dht, &run, &config);
-        let custody = custody_config(&run, &config, papers.warrant.clone(), library.is_some());
+        let mut custody = custody_config(&run, &config, papers.warrant.clone(), library.is_some());
+        if custody.found.is_some() {
+            custody.import = import::open(&run, config.import.as_ref()).await?;
+        }
         let custody = Custody::start(net.clone(), dht.clone(), custody, host.clone()).await?;
         papers.file_and_show(&net, bulletin.clone()).await?;
 
@@ -274,6 +277,7 @@ fn custody_config(
         smaller_shards: Arc::new(shards.into_iter().filter(|&(_, bytes)| bytes < largest_shard).collect()),
         organiser: config.invite.organiser(),
         found,
+        import: None,
         disk_bytes_max: config.allowance.saves_disk_bytes(caches_corpus),
         parts_max: config.allowance.parts,
     }

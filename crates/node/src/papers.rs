@@ -7,6 +7,7 @@ use hivemesh_custody::Warrant;
 use hivemesh_dht::Dht;
 use hivemesh_net::Net;
 use hivemesh_run::{Charter, OrderBook, RunFile};
+use hivemesh_world::Disk;
 
 use crate::bulletin::Bulletin;
 use crate::entry::{self, AskWelcome, Welcome};
@@ -15,6 +16,11 @@ use crate::notes::Note;
 use crate::{JoinError, NodeConfig};
 
 const FILE: Note<Charter> = Note::new("charter", 1);
+
+/// The signed run file in a node's folder, if it has one that this release reads. The folder is left as it is.
+pub async fn stored_charter(disk: &dyn Disk) -> Option<Charter> {
+    FILE.format.decode(&disk.read(FILE.name).await.ok()??).ok()
+}
 
 pub(crate) struct Papers {
     pub run: RunFile,

@@ -8,7 +8,7 @@ use crate::RunFile;
 
 const DOMAIN: &str = "hivemesh charter";
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
     /// JSON, which names its fields: a build that doesn't know one says so, and doesn't misread the rest.
     run: String,
@@ -33,6 +33,11 @@ impl Charter {
         if !verify(organiser, DOMAIN, self.run.as_bytes(), &self.signature) {
             return Err(CharterError::Forged);
         }
+        self.open_unverified()
+    }
+
+    /// For a charter that has been on a member's own disk since that member verified it.
+    pub fn open_unverified(&self) -> Result<RunFile, CharterError> {
         let run: RunFile =
             serde_json::from_str(&self.run).map_err(|error| CharterError::Unusable(error.to_string()))?;
         run.validate().map_err(|error| CharterError::Unusable(error.to_string()))?;

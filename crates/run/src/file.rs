@@ -14,6 +14,9 @@ pub struct RunFile {
     pub name: String,
     /// The planned length, over which learning rates decay. Without one they stay level.
     pub train_s: Option<f64>,
+    /// Names the weights that the run starts from, if they are not its seed's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub import: Option<Digest>,
     pub model: ModelSpec,
     /// Without a corpus, nodes only host, for trainers that bring their own data.
     pub data: Option<Data>,
@@ -41,7 +44,7 @@ fn mistake(words: impl ToString) -> RunFileError {
 
 impl RunFile {
     pub fn new(name: impl Into<String>, model: ModelSpec) -> Self {
-        Self { name: name.into(), train_s: None, model, data: None }
+        Self { name: name.into(), train_s: None, import: None, model, data: None }
     }
 
     /// Reads the form that organisers edit, in which `[model]` is a preset and what differs from it.

@@ -83,7 +83,7 @@ async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> R
     let read = |holder, part, version| swarm.read(holder, part, version);
     let gathered =
         Gathered::from_holders(swarm.witness(), view, read).await.map_err(|error| error.to_string())?;
-    let model = scorer.assemble(&gathered);
+    let model = scorer.assemble(gathered.checkpoints);
     let bits_per_byte = scorer.bits_per_byte(&model);
     swarm.log().score(gathered.t, bits_per_byte);
     if last {

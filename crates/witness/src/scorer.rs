@@ -1,7 +1,5 @@
 //! The held-out loss of the model that is really on running nodes' disks.
 
-use std::thread;
-
 use bytes::Bytes;
 use hivemesh_corpus::Token;
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -73,11 +71,12 @@ impl Scorer {
     }
 
     /// A part with no checkpoint, or with one that can't be read, counts at its initial weights.
-    pub fn assemble(&self, gathered: &Gathered) -> Model {
+    /// Each checkpoint is dropped as it is loaded, so that the model is never in memory twice.
+    pub fn assemble(&self, checkpoints: Vec<Option<Bytes>>) -> Model {
         let mut model = self.initial.clone();
-        for (part, checkpoint) in (0..).map(PartId).zip(&gathered.checkpoints) {
+        for (part, checkpoint) in (0..).map(PartId).zip(checkpoints) {
             if let Some(checkpoint) = checkpoint {
-                let _left_as_it_was = model.load(part, checkpoint);
+                let _left_as_it_was = model.load(part, &checkpoint);
             }
         }
         model
@@ -85,14 +84,8 @@ impl Scorer {
 
     /// Heavy: seconds of processor time.
     pub fn bits_per_byte(&self, model: &Model) -> f64 {
-        let score =
-            |share: &[Vec<u32>]| share.iter().map(|stretch| model.bits_per_token(stretch)).sum::<f64>();
-        let total: f64 = thread::scope(|scope| {
-            let shares = self.stretches.chunks(self.stretches.len().div_ceil(self.threads.max(1)).max(1));
-            let workers: Vec<_> = shares.map(|share| scope.spawn(move || score(share))).collect();
-            workers.into_iter().map(|worker| worker.join().unwrap_or(f64::NAN)).sum()
-        });
-        total / self.stretches.len() as f64 / self.bytes_per_token
+        let stretches: Vec<&[u32]> = self.stretches.iter().map(Vec::as_slice).collect();
+        model.bits_per_token_over(&stretches, self.threads) / self.bytes_per_token
     }
 
     /// The same, with every expert back at its initial weights.

@@ -6,12 +6,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hivemesh_corpus::{Cut, Text, Tokens};
-use hivemesh_dataset::Tokenizer;
+use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
+use hivemesh_model::files::Export;
 use hivemesh_run::{Data, Invite, Organiser, RunFile};
 
-use super::run_template;
+use super::{import, run_template};
 use crate::limits::DEFAULT_PORT;
-use crate::organiser_folder::{CORPUS, INVITE, KEY, KeyFile, RUN_FILE};
+use crate::organiser_folder::{CORPUS, INVITE, KEY, KeyFile, RUN_FILE, WEIGHTS};
 use crate::{files, words};
 
 #[derive(clap::Args)]
@@ -41,6 +42,9 @@ pub struct Args {
     /// Changes one of the model's sizes, such as grid=[4,4,4] or dense_params=100000
     #[arg(long, value_name = "KEY=VALUE")]
     set: Vec<String>,
+    /// Start from the model in a folder that `export` wrote, with its sizes and its tokenizer
+    #[arg(long, value_name = "EXPORT", conflicts_with_all = ["preset", "set", "tokenizer"])]
+    from: Option<PathBuf>,
     /// The planned seconds of training, over which learning rates decay
     #[arg(long)]
     train_s: Option<f64>,
@@ -49,7 +53,7 @@ pub struct Args {
     json: bool,
 }
 
-pub fn main(args: Args) -> Result<()> {
+pub fn main(mut args: Args) -> Result<()> {
     let dir = std::path::absolute(&args.dir)?;
     ensure!(
         !dir.exists() || fs::read_dir(&dir).is_ok_and(|mut entries| entries.next().is_none()),
@@ -60,9 +64,18 @@ pub fn main(args: Args) -> Result<()> {
     if addresses.is_empty() {
         addresses.push(SocketAddr::new(own_address(), DEFAULT_PORT));
     }
+    let export = args.from.as_deref().map(Export::open).transpose()?;
+    if let Some(from) = &args.from {
+        args.tokenizer = Some(from.join(TOKENIZER_FILE)).filter(|path| path.exists());
+    }
     let mut run = draft(&args, &dir)?;
+    if let Some(export) = &export {
+        run.model = export.spec().clone();
+    }
     let corpus = args.data.as_deref().map(|data| cut(data, &args, &mut run)).transpose()?;
     run.validate()?;
+    let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
+    run.import = import.transpose().inspect_err(|_| undo(&dir))?;
 
     let organiser = Organiser::from_seed(rand::random());
     let invite = organiser.invite(addresses);
@@ -124,7 +137,9 @@ fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Cut> {
     );
 
     let cut = Cut::new(tokens.bytes(), Tokens::width_for(vocab) as u8, json)?;
-    if !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab")) {
+    if args.from.is_none()
+        && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab"))
+    {
         run.model.vocab = vocab;
     }
     run.data = Some(Data { manifest: cut.manifest, vocab, urls: args.url.clone() });
@@ -154,6 +169,7 @@ fn write(
 /// The folder was empty, so these are ours.
 fn undo(dir: &Path) {
     let _ = fs::remove_dir_all(dir.join(CORPUS));
+    let _ = fs::remove_dir_all(dir.join(WEIGHTS));
     for name in [RUN_FILE, INVITE, KEY] {
         let _ = fs::remove_file(dir.join(name));
     }
@@ -169,6 +185,9 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
         model.experts(),
         words::count(parameters as f64)
     );
+    if run.import.is_some() {
+        println!("It starts from that model, which its founder hands out: `status` says when that is done.");
+    }
     if run.data.is_none() {
         println!(
             "It has no corpus (--data), so its nodes will only host, for trainers that bring their own."

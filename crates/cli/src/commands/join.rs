@@ -11,7 +11,7 @@ use hivemesh_world::real::Folder;
 
 use crate::home::{Home, Settings};
 use crate::limits::DEFAULT_PORT;
-use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder};
+use crate::organiser_folder::{CORPUS, KEY, OrganiserFolder, WEIGHTS};
 use crate::volunteer::{self, LimitFlags, Plan, Volunteer};
 use crate::{files, guest, mirror, page};
 
@@ -71,7 +71,8 @@ pub fn main(args: Args) -> Result<()> {
         let mut config = NodeConfig::new(identity.clone(), invite.clone());
         config.train = !settings.host_only;
         config.mirror = Some(mirror::on_the_web);
-        config.corpus_originals = folder.as_ref().map_or(Ok(None), originals)?;
+        config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
+        config.import = subfolder(folder.as_ref(), WEIGHTS)?;
         let plan = Plan {
             config,
             address: SocketAddr::new(args.bind, wished),
@@ -117,9 +118,9 @@ fn choose_invite(
     Ok(invite)
 }
 
-fn originals(folder: &OrganiserFolder) -> Result<Option<Arc<dyn hivemesh_world::Disk>>> {
-    let corpus = folder.dir.join(CORPUS);
-    Ok(if corpus.is_dir() { Some(Arc::new(Folder::open(corpus)?)) } else { None })
+fn subfolder(folder: Option<&OrganiserFolder>, name: &str) -> Result<Option<Arc<dyn hivemesh_world::Disk>>> {
+    let path = folder.map(|folder| folder.dir.join(name)).filter(|path| path.is_dir());
+    Ok(path.map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as _))
 }
 
 /// Returns only if the volunteer insists.

@@ -1,6 +1,7 @@
 //! What each command reads, does and prints.
 
 pub mod export;
+mod import;
 pub mod init;
 pub mod join;
 pub mod local;

@@ -35,6 +35,10 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         Some(seconds) => writeln!(text, "train_s = {seconds:?}")?,
         None => writeln!(text, "# train_s = 86400")?,
     }
+    if let Some(import) = run.import {
+        writeln!(text, "\n# The run starts from the model in weights/. Leave this and [model] as they are.")?;
+        writeln!(text, "import = \"{import}\"")?;
+    }
 
     writeln!(
         text,

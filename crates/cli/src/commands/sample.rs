@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use hivemesh_corpus::{Text, read_text};
 use hivemesh_dataset::Tokenizer;
-use hivemesh_model::{Model, files};
+use hivemesh_model::files::Export;
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 
@@ -46,8 +46,8 @@ pub struct GenerateArgs {
     seed: Option<u64>,
 }
 
-fn load(dir: &Path) -> Result<(Model, Tokenizer)> {
-    let (model, tokenizer) = (files::load(dir)?.0, Tokenizer::beside(dir)?);
+fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
+    let (model, tokenizer) = (Export::open(dir)?, Tokenizer::beside(dir)?);
     ensure!(
         tokenizer.vocab() <= model.spec().vocab,
         "{} has the wrong tokenizer; export it again",
@@ -66,7 +66,7 @@ pub fn eval(args: EvalArgs) -> Result<()> {
     let tokens = tokenizer.encode(&text)?;
     ensure!(tokens.len() > 1, "there is too little text to score; give at least two tokens");
 
-    let bits_per_token = model.bits_per_token_on(&tokens, std::thread::available_parallelism()?.get());
+    let bits_per_token = model.bits_per_token_on(&tokens, std::thread::available_parallelism()?.get())?;
     let bits_per_byte = bits_per_token * tokens.len() as f64 / text.len() as f64;
     if args.json {
         let (tokens, bytes) = (tokens.len(), text.len());
@@ -85,7 +85,8 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
     let (model, tokenizer) = load(&args.model)?;
     let mut rng = args.seed.map_or_else(Rng::from_os_rng, Rng::seed_from_u64);
     let mut tokens = tokenizer.encode(args.prompt.as_bytes())?;
-    tokens.extend(model.generate(&tokens, args.tokens, args.temperature, &mut rng));
+    let threads = std::thread::available_parallelism()?.get();
+    tokens.extend(model.generate_on(&tokens, args.tokens, args.temperature, &mut rng, threads)?);
     // An untrained model says anything, including what steers a terminal.
     let printable = |&c: &char| !c.is_control() || c == '\n' || c == '\t';
     println!(

@@ -77,7 +77,11 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     };
     if founds {
         plan.folder.iter().try_for_each(OrganiserFolder::note_founded)?;
-        println!("Founded the run. It no longer needs this machine once a few volunteers have joined.");
+        let until = match node.run().import {
+            Some(_) => "`hivemesh status` has stopped warning of imported parts",
+            None => "a few volunteers have joined",
+        };
+        println!("Founded the run. It no longer needs this machine once {until}.");
     }
     // Only now, so that an invite that leads nowhere doesn't tie the folder to its run.
     volunteer.change_settings(|settings| {

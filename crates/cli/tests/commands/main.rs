@@ -9,6 +9,7 @@ mod formats;
 mod mistakes;
 mod organiser;
 mod page;
+mod restore;
 mod volunteer;
 
 use std::fs::{self, File};

@@ -145,6 +145,8 @@ impl Chair {
             saved.holders.iter().all(|&holder| self.members.silence(holder) >= HOLDER_GIVEN_UP)
         };
         let is_stray = |part, line: &Line| match &line.saved {
+            // Nothing came before an import but random weights.
+            Some(_) if line.is_imported() => false,
             // A new leader first gives a running owner, and members with older copies, time to find it.
             Some(saved) => self.in_office() >= CENSUS_WAIT && !self.owners.is_running(part) && gone(saved),
             None => self.in_office() >= CENSUS_WAIT && line.in_census,

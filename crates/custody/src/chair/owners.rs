@@ -81,14 +81,17 @@ impl Owners {
         let calm = members.now - members.last_arrival >= ARRIVALS_QUIET;
         let spreading = calm || members.now - self.last_spread >= SPREAD_EVERY;
         let mut intake = INTAKE_MAX.div_ceil(self.layout.councils().into()) * hosts.0.len();
+        let mut imports = self.room_for_imports(ledger, members);
 
         // Shards first, so that they get the pick of the hosts.
         for (&part, line) in ledger.lines.iter().rev().filter(|(_, line)| !line.in_census) {
             let vital = self.layout.is_vital(part);
             let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
             let choice = match line.owner {
+                None if line.is_imported() && imports == 0 => None,
                 None if spreading && intake > 0 => {
                     intake -= 1;
+                    imports -= usize::from(line.is_imported());
                     hosts.choose(part, vital, holders, |_| true)
                 }
                 // A node that has restarted most likely has the copies still.
@@ -141,6 +144,18 @@ impl Owners {
             assignments.add(members, peer, part, line);
         }
         assignments.into_commands()
+    }
+
+    /// How many more owners may be sent to the founder for an imported part. If all went at once, none would
+    /// have its part before the council lost patience with it.
+    fn room_for_imports(&self, ledger: &Ledger, members: &Members) -> usize {
+        let imported = || ledger.lines.iter().filter(|(_, line)| line.is_imported());
+        let mut holders = imported().flat_map(|(_, line)| &line.saved).flat_map(|saved| &saved.holders);
+        let Some(founder) = holders.find_map(|&holder| members.live(holder)) else { return 0 };
+        let bytes = founder.uplink_bytes_per_s.saturating_mul(OWNER_PATIENCE.as_secs() / 4);
+        let at_once = bytes / u64::from(self.layout.councils()) / self.layout.expert_bytes.max(1) as u64;
+        let under_way = imported().filter(|&(&part, line)| line.owner.is_some() && !self.is_running(part));
+        (at_once.max(1) as usize).saturating_sub(under_way.count())
     }
 
     /// An owner that has had time to start the part, and a holder to fetch it from, but has not.

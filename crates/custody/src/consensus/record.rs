@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use hivemesh_format::Format;
 use hivemesh_ids::PeerId;
+use raft::prelude::ConfChangeV2;
 use serde::{Deserialize, Serialize};
 
 use super::message::{Entry, Position};
@@ -47,6 +48,22 @@ pub struct Tail {
     pub entries: Vec<Entry>,
 }
 
+impl<M: Machine> State<M> {
+    /// Returns what to tell Raft, if the entry changed the roster.
+    pub(super) fn apply(&mut self, entry: &Entry, effects: &mut Vec<M::Effect>) -> Option<ConfChangeV2> {
+        if !entry.reseats {
+            for command in decode::<Vec<M::Command>>(&entry.payload).unwrap_or_default() {
+                self.machine.apply(command, effects);
+            }
+            return None;
+        }
+        let change;
+        (self.roster, change) = decode(&entry.payload)
+            .map_or_else(|| self.roster.finish(), |reseat| self.roster.begin(&reseat))?;
+        Some(change)
+    }
+}
+
 impl<M: Machine> Image<M> {
     /// The version covers every frame, since a seat writes its file afresh before it adds to it.
     const FORMAT: Format<Self> = Format::new("council log", 1);
@@ -82,6 +99,15 @@ impl<M: Machine> Image<M> {
         }
         image.tail.commit = image.tail.commit.clamp(image.applied.index, image.last_index());
         Some(image)
+    }
+
+    /// The state once every entry is applied, with the last entry's term and index. `None` for a blank seat.
+    pub fn replay(self) -> Option<((u64, u64), Roster, M)> {
+        let last =
+            (self.tail.entries.last().map_or(self.applied.term, |entry| entry.term), self.last_index());
+        let mut state = self.state?;
+        self.tail.entries.iter().for_each(|entry| _ = state.apply(entry, &mut Vec::new()));
+        Some((last, state.roster, state.machine))
     }
 
     fn last_index(&self) -> u64 {

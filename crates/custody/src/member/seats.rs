@@ -120,7 +120,11 @@ impl Member {
 
     /// Begins a generation of a council, with this node as its only voter.
     pub async fn found(self: &Arc<Self>, post: &Post, warrant: &Warrant) {
-        let ledger = Ledger::new(warrant.clone(), self.layout.parts_of(post.council));
+        let mut ledger = Ledger::new(warrant.clone(), self.layout.parts_of(post.council));
+        // A council that is recovered finds them in its census, unless they have been saved since.
+        if warrant.generation() == 0 {
+            ledger.name_imports(&self.imports(), self.id());
+        }
         self.sit(post, Image::founding(warrant.generation(), self.id(), ledger)).await;
         post.seat().into_iter().for_each(|seat| seat.hear_second_opinion(0));
     }

@@ -6,6 +6,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{Contact, Rpc};
 
 use super::{Member, Post};
+use crate::IMPORTED;
 use crate::checkpoint::hashing;
 use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES};
 use crate::seat::Seat;
@@ -92,6 +93,7 @@ impl Member {
             let (part, version) = (deposit.checkpoint.part, deposit.checkpoint.label.version);
             let bytes_max = 2 * self.config.checkpoint_bytes_of(part) + CHECKPOINT_SLACK_BYTES;
             part.0 < self.layout.parts
+                && version != IMPORTED
                 && deposit.checkpoint.bytes.len() <= bytes_max
                 && version.generation == self.directory.generation(self.layout.council_of(part))
         };

@@ -66,6 +66,11 @@ pub async fn read(disk: &dyn Disk, council: u16) -> io::Result<Option<Image<Ledg
     disk.load_with(&file_name(council), Image::read).await
 }
 
+/// The same, but a file that can't be read is left where it is.
+pub async fn peek(disk: &dyn Disk, council: u16) -> io::Result<Option<Image<Ledger>>> {
+    Ok(disk.read(&file_name(council)).await?.and_then(|file| Image::read(&file)))
+}
+
 impl Seat {
     /// `pen` is held for as long as the seat may write, so that two never share the council's file.
     pub fn take(

@@ -18,6 +18,7 @@ use rand::Rng as _;
 pub use bundle::Bundle;
 pub use bundle::{is_checkpoint_file, read_checkpoint};
 
+use crate::IMPORTED;
 use crate::checkpoint::{Digest, Label, hashing};
 use crate::limits::*;
 use crate::wire::{Deposit, Verdict};
@@ -127,8 +128,9 @@ impl Vault {
             index.copies_from(bundle.sender, deposit.checkpoint.part) < COPIES_PER_SENDER_AND_PART_MAX
         };
         let sender_bytes_max = (self.checkpoint_bytes_max * SENDER_CHECKPOINTS_MAX).max(SENDER_BYTES_MIN);
+        let is_import = bundle.deposits.iter().all(|deposit| deposit.checkpoint.label.version == IMPORTED);
         let fits = bundle.deposits.iter().all(is_modest)
-            && index.bytes(Some(bundle.sender)) + bytes <= sender_bytes_max
+            && (is_import || index.bytes(Some(bundle.sender)) + bytes <= sender_bytes_max)
             && index.bytes(None) + *promised_bytes + bytes <= *limit_bytes;
         fits.then(|| {
             *promised_bytes += bytes;

@@ -8,6 +8,8 @@ mod failover;
 mod fetching;
 mod founding;
 mod handover;
+mod import;
+mod offline;
 mod recovery;
 mod referee;
 mod swarm;

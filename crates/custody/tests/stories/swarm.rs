@@ -52,6 +52,7 @@ impl Swarm {
             smaller_shards: Arc::default(),
             organiser: organiser.id(),
             found: None,
+            import: None,
             disk_bytes_max: None,
             parts_max: None,
         };

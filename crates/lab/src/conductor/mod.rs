@@ -18,7 +18,7 @@ use hivemesh_weather::scenario::Kind;
 use hivemesh_weather::{Plan, Scenario};
 
 pub use scene::{Audience, Scene};
-pub use scoring::scorer;
+pub use scoring::{scorer, storage};
 pub use stage::Stage;
 
 use crate::clock::LabClock;

@@ -10,7 +10,7 @@ use futures::executor::block_on;
 use hivemesh_corpus::Token;
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::files::{self, Versions};
+use hivemesh_model::files::{self, Storage, Versions};
 use hivemesh_witness::{Gathered, Scorer, View};
 use parking_lot::Mutex;
 
@@ -27,16 +27,29 @@ pub struct Scoring {
 /// The record is read this long before each sample, so that little is left to read when it is due.
 const CATCH_UP_LEADS_S: [f64; 2] = [4.0, 1.0];
 
-type Sample = (Gathered, Versions);
+/// The checkpoints that have been gathered and not yet scored may take this much, or one model if that is more.
+const UNSCORED_BYTES_MAX: usize = 4 << 30;
+
+/// A model of more weights takes minutes of processor time to score, and is given half of the cores.
+const SMALL_MODEL_PARAMS_MAX: usize = 1 << 30;
+
+struct Sample {
+    gathered: Gathered,
+    versions: Versions,
+    is_last: bool,
+}
 
 impl Scoring {
     pub fn start(stage: Arc<Stage>, held_out: Vec<Token>, zero_s: f64, every_s: f64) -> Self {
-        let (samples, receiver) = mpsc::sync_channel(SCORES_WAITING_MAX);
+        // A sample takes a place before it is gathered, and gives it back once it has been scored and dropped.
+        let places = (UNSCORED_BYTES_MAX / stage.witness.setup().spec.params()).clamp(1, SCORES_WAITING_MAX);
+        let ((take_place, places), (samples, receiver)) =
+            (mpsc::sync_channel(places), mpsc::sync_channel(places));
         let gatherer = thread::spawn({
             let stage = stage.clone();
-            move || gather(&stage, zero_s, every_s, samples)
+            move || gather(&stage, zero_s, every_s, take_place, samples)
         });
-        Self { gatherer, scorer: thread::spawn(move || score(&stage, &held_out, receiver)) }
+        Self { gatherer, scorer: thread::spawn(move || score(&stage, &held_out, places, receiver)) }
     }
 
     /// Whether the nodes' disks are no longer needed.
@@ -52,11 +65,25 @@ impl Scoring {
     }
 }
 
-fn gather(stage: &Stage, zero_s: f64, every_s: f64, samples: SyncSender<Sample>) -> Result<(), LabError> {
+fn gather(
+    stage: &Stage,
+    zero_s: f64,
+    every_s: f64,
+    places: SyncSender<()>,
+    samples: SyncSender<Sample>,
+) -> Result<(), LabError> {
     let mut view = View::new(stage.witness.setup());
     let end_s = stage.plan.scenario.train_s;
-    let mut takes_s = 0.0;
+    let (mut takes_s, mut last_s) = (0.0, f64::MIN);
     for due_s in (0..=(end_s / every_s).ceil() as u32).map(|turn| (f64::from(turn) * every_s).min(end_s)) {
+        // If scoring takes longer than the time between samples, a late sample stands for those that it overtook.
+        let is_last = due_s == end_s;
+        if due_s < last_s && !is_last {
+            continue;
+        }
+        if places.send(()).is_err() {
+            break;
+        }
         // A sample is dated when its last file was read, so start early enough to be done on time.
         let begin_s = zero_s + due_s - 1.5 * takes_s - 0.1;
         for lead_s in CATCH_UP_LEADS_S {
@@ -71,7 +98,8 @@ fn gather(stage: &Stage, zero_s: f64, every_s: f64, samples: SyncSender<Sample>)
         let mut gathered = block_on(Gathered::from_holders(&stage.witness, &mut view, read))?;
         takes_s = (stage.clock.now_s() - began_s).max(takes_s / 2.0).min(every_s / 4.0);
         gathered.t = gathered.t.max(due_s);
-        if samples.send((gathered, versions.into_inner())).is_err() {
+        last_s = gathered.t;
+        if samples.send(Sample { gathered, versions: versions.into_inner(), is_last }).is_err() {
             break;
         }
     }
@@ -91,21 +119,34 @@ async fn read(stage: &Stage, holder: PeerId, part: PartId, version: Version) -> 
     Some(read_checkpoint(&disk, part, version).await?.bytes)
 }
 
-fn score(stage: &Stage, held_out: &[Token], samples: Receiver<Sample>) -> Result<(), LabError> {
+fn score(
+    stage: &Stage,
+    held_out: &[Token],
+    places: Receiver<()>,
+    samples: Receiver<Sample>,
+) -> Result<(), LabError> {
     let scorer = scorer(&stage.witness.setup().spec, held_out);
-    let mut last = None;
-    for (gathered, versions) in samples {
-        let model = scorer.assemble(&gathered);
+    for Sample { gathered: Gathered { t, checkpoints }, versions, is_last } in samples {
+        let model = scorer.assemble(checkpoints);
         let bits_per_byte = scorer.bits_per_byte(&model);
-        stage.log.score(gathered.t, bits_per_byte);
-        stage.census.lock().scores.push((gathered.t, bits_per_byte));
-        last = Some((model, versions));
+        stage.log.score(t, bits_per_byte);
+        stage.census.lock().scores.push((t, bits_per_byte));
+        if is_last {
+            stage.log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
+            files::save(&stage.folder.model(), &model, &versions, storage(model.spec()))?;
+        }
+        drop(model);
+        let _given_back = places.recv();
     }
-    let Some((model, versions)) = last else { return Ok(()) };
-    stage.log.experts_reset(scorer.experts_reset_bits_per_byte(&model));
-    Ok(files::save(&stage.folder.model(), &model, &versions)?)
+    Ok(())
 }
 
 pub fn scorer(spec: &hivemesh_model::ModelSpec, held_out: &[Token]) -> Scorer {
-    Scorer::new(spec, held_out, crate::os::cores().div_ceil(CORES_PER_SCORING_THREAD))
+    let cores_per_thread = if spec.params() <= SMALL_MODEL_PARAMS_MAX { CORES_PER_SCORING_THREAD } else { 2 };
+    Scorer::new(spec, held_out, crate::os::cores().div_ceil(cores_per_thread))
+}
+
+/// The lab's export is exact, so that its score can be checked, unless that would take more than one file.
+pub fn storage(spec: &hivemesh_model::ModelSpec) -> Storage {
+    if 4 * spec.params() as u64 <= Storage::EXACT.file_bytes_max { Storage::EXACT } else { Storage::COMPACT }
 }

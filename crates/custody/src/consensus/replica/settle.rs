@@ -83,17 +83,7 @@ impl<M: Machine> Replica<M> {
         let log = self.node.mut_store();
         log.applied = Position { index: entry.index, term: entry.term };
         let Some(state) = &mut log.state else { return };
-        let Entry { reseats, payload, .. } = Entry::from_raft(entry);
-        if !reseats {
-            for command in decode::<Vec<M::Command>>(&payload).unwrap_or_default() {
-                state.machine.apply(command, &mut self.output.effects);
-            }
-            return;
-        }
-        let step =
-            decode(&payload).map_or_else(|| state.roster.finish(), |reseat| state.roster.begin(&reseat));
-        if let Some((roster, change)) = step {
-            state.roster = roster;
+        if let Some(change) = state.apply(&Entry::from_raft(entry), &mut self.output.effects) {
             // So that a file that is cut short can't go back to a roster of long ago.
             log.write_afresh_next();
             self.node.apply_conf_change(&change).expect("the roster allows only what Raft does");

@@ -1,0 +1,127 @@
+//! The last saves in stopped nodes' folders. Nothing here writes to them, not even a lock.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_corpus::{Mirror, read_tokenizer};
+use hivemesh_custody::{Found, OfflineArchive};
+use hivemesh_ids::PartId;
+use hivemesh_node::stored_charter;
+use hivemesh_run::{Charter, RunFile};
+use hivemesh_world::Disk;
+use hivemesh_world::real::Folder;
+use tokio::sync::Mutex;
+
+use super::source::{Fetched, Source, tokenized};
+use crate::home::Home;
+use crate::words;
+
+pub struct Folders {
+    run: RunFile,
+    disks: Vec<Arc<dyn Disk>>,
+    archive: OfflineArchive,
+    /// A disk gains nothing from many reads at once, and each holds a checkpoint in memory.
+    reading: Mutex<()>,
+}
+
+impl Folders {
+    /// Fails if any part is missing, unless the export may be `partial`.
+    pub async fn open(dirs: &[PathBuf], partial: bool) -> Result<Self> {
+        let (mut disks, mut first) = (Vec::new(), None);
+        for dir in dirs {
+            let (disk, charter) = open_one(dir).await?;
+            let (first_dir, first_charter) = first.get_or_insert_with(|| (dir, charter.clone()));
+            ensure!(
+                charter == *first_charter,
+                "{} and {} are of different runs, or of two foundings of one; give the folders of one alone",
+                first_dir.display(),
+                dir.display()
+            );
+            disks.push(disk);
+        }
+        let run = first.context("give at least one folder")?.1.open_unverified()?;
+        let archive = OfflineArchive::open(disks.clone(), run.model.parts()).await;
+        let folders =
+            Self { run, disks, archive: archive.context("can't read the folders")?, reading: Mutex::new(()) };
+
+        let missing =
+            folders.parts().filter(|&part| matches!(folders.archive.find(part), Found::Missing { .. }));
+        let missing: Vec<_> = missing.map(|part| folders.run.model.part_name(part)).collect();
+        ensure!(
+            partial || missing.is_empty(),
+            "these folders lack the last saves of {}: {}; give more nodes' folders, or add --partial",
+            words::some(missing.len(), "part"),
+            words::list(&missing)
+        );
+        let unconfirmed: Vec<_> = folders.archive.unconfirmed_councils().iter().map(u16::to_string).collect();
+        if !unconfirmed.is_empty() {
+            eprintln!(
+                "Warning: most voters of council {} are not among these folders, so the newest copies are taken. \
+                 A later save or a rollback may be unknown here.",
+                words::list(&unconfirmed)
+            );
+        }
+        Ok(folders)
+    }
+
+    fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
+        (0..self.run.model.parts()).map(PartId)
+    }
+}
+
+/// `dir` is a node's folder, or the store in it, which is all that the lab's nodes have.
+async fn open_one(dir: &Path) -> Result<(Arc<dyn Disk>, Charter)> {
+    let home = Home { dir: dir.into() };
+    ensure!(!home.is_locked(), "a node is running in {}; stop it, or export from its swarm", dir.display());
+    let not_a_node =
+        || format!("{} is not the folder of a node in a run that this release can read", dir.display());
+    let store = [home.store(), home.dir].into_iter().find(|path| path.is_dir()).with_context(not_a_node)?;
+    let disk: Arc<dyn Disk> = Arc::new(Folder::open(store)?);
+    let charter = stored_charter(&*disk).await.with_context(not_a_node)?;
+    Ok((disk, charter))
+}
+
+impl Source for Folders {
+    fn run(&self) -> &RunFile {
+        &self.run
+    }
+
+    /// None if a part is missing, since a resumed export would count its older save as the last.
+    fn identity(&self) -> Option<String> {
+        let found: Vec<_> = self.parts().map(|part| self.archive.find(part)).collect();
+        let is_whole = !found.iter().any(|found| matches!(found, Found::Missing { .. }));
+        is_whole.then(|| format!("the folders of {:?} with {found:?}", self.run))
+    }
+
+    async fn fetch(&self, part: PartId) -> Result<Fetched> {
+        let kind = match self.archive.find(part) {
+            Found::NeverSaved => return Ok(Fetched::NeverSaved),
+            Found::Saved(_) => Fetched::Saved,
+            Found::Missing { .. } => Fetched::Older,
+        };
+        let _turn = self.reading.lock().await;
+        self.archive.fetch(part).await.map(kind).context("it is in none of the folders")
+    }
+
+    async fn tokenizer(&self) -> Result<Option<Vec<u8>>> {
+        let Some(data) = tokenized(&self.run) else { return Ok(None) };
+        let lacking =
+            "these folders lack the run's tokenizer; give more, or add --partial and copy it in yourself";
+        Ok(Some(read_tokenizer(self, data.manifest).await.context(lacking)?))
+    }
+}
+
+#[async_trait]
+impl Mirror for Folders {
+    async fn fetch(&self, file_name: &str) -> Option<Bytes> {
+        for disk in &self.disks {
+            if let Ok(Some(piece)) = disk.read(file_name).await {
+                return Some(piece);
+            }
+        }
+        None
+    }
+}

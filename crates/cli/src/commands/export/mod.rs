@@ -1,0 +1,182 @@
+//! `hivemesh export`: gathers each part's last save into one folder.
+
+mod folders;
+mod source;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use futures::StreamExt;
+use hivemesh_dataset::TOKENIZER_FILE;
+use hivemesh_ids::PartId;
+use hivemesh_model::files::{FileError, Precision, Storage, Writer, is_free_for_export};
+use indicatif::ProgressBar;
+use serde::Serialize;
+
+use crate::guest::{self, Target};
+use crate::limits::EXPORT_PARTS_AT_ONCE;
+use crate::{files, words};
+use folders::Folders;
+use source::{Fetched, Source};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder to write: a new or empty one, or an earlier export. One that was cut off is resumed
+    #[arg(default_value = "model")]
+    out: PathBuf,
+    #[command(flatten)]
+    target: Target,
+    /// Read the folders of stopped nodes, and ask no swarm. They are left as they are
+    #[arg(long, value_name = "DIR", num_args = 1..)]
+    from_folders: Vec<PathBuf>,
+    /// Put older saves or initial weights in place of parts that can't be had, instead of failing
+    #[arg(long)]
+    partial: bool,
+    /// f32 holds the saved weights exactly, in twice the room
+    #[arg(long, default_value = "bf16", value_parser = ["bf16", "f32"])]
+    dtype: String,
+    /// The most in one file of weights
+    #[arg(long, default_value_t = Storage::COMPACT.file_bytes_max as f64 / 1e6)]
+    file_mb: f64,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Default, Serialize)]
+struct Outcome {
+    out: PathBuf,
+    parts: usize,
+    /// How many are last saves, and how many of those were there from an attempt that was cut off.
+    saved: usize,
+    resumed: usize,
+    /// Parts for which an older save stands in, and those for which initial weights do.
+    older: Vec<String>,
+    missed: Vec<String>,
+}
+
+pub fn main(args: Args) -> Result<()> {
+    ensure!(
+        is_free_for_export(&args.out),
+        "{} holds something other than an export; name a new or empty folder",
+        args.out.display()
+    );
+    let outcome = if args.from_folders.is_empty() {
+        let invite =
+            args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
+        guest::block_on(async {
+            let guest = guest::connect(&invite).await?;
+            let outcome = export(&source::Swarm { guest: &guest, invite: &invite }, &args).await;
+            guest.net.close();
+            outcome
+        })
+    } else {
+        guest::block_on(async {
+            export(&Folders::open(&args.from_folders, args.partial).await?, &args).await
+        })
+    }?;
+    match args.json {
+        true => println!("{}", serde_json::to_string(&outcome)?),
+        false => outcome.explain(),
+    }
+    Ok(())
+}
+
+async fn export(source: &impl Source, args: &Args) -> Result<Outcome> {
+    let spec = &source.run().model;
+    ensure!(
+        spec.dense_params.is_none(),
+        "this run's trunk is its trainers' own, so save the model from PyTorch"
+    );
+    let precision = if args.dtype == "f32" { Precision::F32 } else { Precision::Bf16 };
+    let storage = Storage { precision, file_bytes_max: (args.file_mb * 1e6) as u64 };
+    let mut writer = Writer::open(&args.out, spec, storage, source.identity().as_deref())?;
+    let (parts, resumed) = (spec.parts() as usize, writer.versions().len());
+    let mut outcome = Outcome { out: args.out.clone(), parts, resumed, ..Outcome::default() };
+    let fetched = fetch_into(&mut writer, source, args.partial, &mut outcome).await;
+    // Even after a failure, so that the next attempt needn't fetch these parts again.
+    writer.sync()?;
+    fetched?;
+    // Before the weights are in place, since without it they would be taken for a model of bytes.
+    let tokenizer = source.tokenizer().await;
+    let tokenizer = tokenizer.or_else(|error| match args.partial {
+        true => {
+            eprintln!("Warning: {error}");
+            Ok(None)
+        }
+        false => Err(error),
+    })?;
+    outcome.saved = writer.finish()?.len() - outcome.older.len();
+    save_tokenizer(tokenizer, &args.out)?;
+    Ok(outcome)
+}
+
+async fn fetch_into(
+    writer: &mut Writer,
+    source: &impl Source,
+    partial: bool,
+    outcome: &mut Outcome,
+) -> Result<()> {
+    let spec = &source.run().model;
+    let wanted: Vec<_> =
+        (0..spec.parts()).map(PartId).filter(|part| !writer.versions().contains_key(part)).collect();
+    let progress = ProgressBar::new(spec.parts().into()).with_position(outcome.resumed as u64);
+    let mut parts = futures::stream::iter(wanted)
+        .map(|part| async move { (part, source.fetch(part).await) })
+        .buffer_unordered(EXPORT_PARTS_AT_ONCE);
+    while let Some((part, fetched)) = parts.next().await {
+        let name = spec.part_name(part);
+        let failure = match fetched {
+            Ok(Fetched::NeverSaved) => None,
+            Ok(Fetched::Saved(ref state) | Fetched::Older(ref state)) => {
+                match writer.put(part, state.version, &state.bytes) {
+                    Err(error @ FileError::Checkpoint { .. }) => Some(error.to_string()),
+                    written => {
+                        written?;
+                        outcome.older.extend(matches!(fetched, Ok(Fetched::Older(_))).then(|| name.clone()));
+                        None
+                    }
+                }
+            }
+            Err(error) => Some(format!("can't fetch {name}: {error}")),
+        };
+        if let Some(failure) = failure {
+            ensure!(partial, "{failure}; run this again later to go on from here, or add --partial");
+            outcome.missed.push(name);
+        }
+        progress.inc(1);
+    }
+    progress.finish_and_clear();
+    Ok(())
+}
+
+fn save_tokenizer(tokenizer: Option<Vec<u8>>, out: &Path) -> Result<()> {
+    let path = out.join(TOKENIZER_FILE);
+    match tokenizer {
+        Some(json) => std::fs::write(&path, json),
+        // One from an earlier export would be taken for this model's.
+        None if path.exists() => std::fs::remove_file(&path),
+        None => Ok(()),
+    }
+    .map_err(|error| files::unwritable(&path, error))
+}
+
+impl Outcome {
+    fn explain(&self) {
+        let Self { out, parts, saved, resumed, older, missed } = self;
+        println!("Wrote {}: {saved} of {parts} parts from their last saves.", out.display());
+        if *resumed > 0 {
+            println!("An earlier attempt had fetched {resumed} of them, which are as old as it is.");
+        }
+        let unsaved = parts - saved - older.len() - missed.len();
+        if unsaved > 0 {
+            println!("Initial weights stand in for {} not yet saved.", words::some(unsaved, "part"));
+        }
+        for (names, stand_in) in [(older, "Older saves"), (missed, "Initial weights")] {
+            if !names.is_empty() {
+                let count = words::some(names.len(), "part");
+                println!("{stand_in} stand in for {count} that can't be had: {}.", words::list(names));
+            }
+        }
+    }
+}

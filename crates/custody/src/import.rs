@@ -1,0 +1,83 @@
+//! Founding a run on weights that come from elsewhere.
+//!
+//! They are the parts' first saves. The founder puts them in its vault, and the councils' first ledgers name
+//! them, with the founder as their only holder. From there on nothing is special: an owner starts from the
+//! save or waits for it, and repairs it because it is short of copies.
+
+use std::collections::BTreeMap;
+use std::{fmt, io};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+
+use crate::checkpoint::{Checkpoint, Label, hashing};
+use crate::ledger::{Copies, Ledger, Line};
+use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX};
+use crate::member::Member;
+use crate::wire::Deposit;
+use crate::{PartState, StartError};
+
+/// The version of every imported part. No owner has epoch 0, and step 0 would mean the seed's weights.
+pub const IMPORTED: Version = Version { generation: 0, epoch: 0, step: 1 };
+
+#[async_trait]
+pub trait Import: fmt::Debug + Send + Sync + 'static {
+    /// A checkpoint that the tenant can install, and the hash of its weights.
+    async fn read(&self, part: PartId) -> io::Result<(Fingerprint, Bytes)>;
+}
+
+impl Member {
+    /// Copies the import into the vault, a bundle at a time. After a crash it goes on with what is not there.
+    pub async fn import(&self, import: &dyn Import) -> Result<(), StartError> {
+        let (held, mut deposits, mut bytes) = (self.imports(), Vec::new(), 0);
+        for part in (0..self.layout.parts).map(PartId) {
+            let (weights, read) = import.read(part).await.map_err(StartError::Import)?;
+            let (length, state) = (read.len(), PartState { version: IMPORTED, weights, bytes: read });
+            let checkpoint = hashing(self.world(), length, move || Checkpoint::new(part, state)).await;
+            match held.get(&part) {
+                Some(&label) if label == checkpoint.label => continue,
+                Some(_) => return Err(StartError::OtherImport),
+                None => deposits.push(Deposit { checkpoint, serial: 0, keep: None }),
+            }
+            bytes += length;
+            if deposits.len() == BUNDLE_PARTS_MAX || bytes >= BUNDLE_BYTES_MAX {
+                self.store_imports(std::mem::take(&mut deposits)).await?;
+                bytes = 0;
+            }
+        }
+        self.store_imports(deposits).await
+    }
+
+    /// The organiser counts as their sender, so they take nothing from the quota of this node's own saves.
+    async fn store_imports(&self, deposits: Vec<Deposit>) -> Result<(), StartError> {
+        if deposits.is_empty() || self.vault.store(self.config.organiser, deposits).await {
+            return Ok(());
+        }
+        let bytes = (0..self.layout.parts).map(|part| self.config.checkpoint_bytes_of(PartId(part)) as u64);
+        Err(StartError::NoRoomForImport { megabytes: bytes.sum::<u64>().div_ceil(1_000_000) })
+    }
+
+    /// Those that this node still keeps. It drops each once its council has a later save on three live peers.
+    pub fn imports(&self) -> BTreeMap<PartId, Label> {
+        self.vault.labels().0.into_iter().filter(|(_, label)| label.version == IMPORTED).collect()
+    }
+}
+
+impl Ledger {
+    /// For a council that has yet to be founded.
+    pub fn name_imports(&mut self, imports: &BTreeMap<PartId, Label>, founder: PeerId) {
+        for (part, line) in &mut self.lines {
+            if let Some(&label) = imports.get(part) {
+                (line.saved, line.salvaged) = (Some(Copies { label, holders: vec![founder] }), true);
+            }
+        }
+    }
+}
+
+impl Line {
+    /// Whether its next owner must fetch it from the founder.
+    pub fn is_imported(&self) -> bool {
+        self.saved.as_ref().is_some_and(|saved| saved.label.version == IMPORTED)
+    }
+}

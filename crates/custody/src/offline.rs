@@ -1,0 +1,184 @@
+//! Reading what a swarm had saved from its stopped nodes' disks. Nothing here writes.
+//!
+//! The copy with the highest version is not always the last save. It may be one that a rollback has just
+//! undone, or that a deposed council made, or that no council accepted. So the voters' logs decide.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use hivemesh_ids::{PartId, Version};
+use hivemesh_world::Disk;
+
+use crate::PartState;
+use crate::checkpoint::Label;
+use crate::config::{council_of, councils};
+use crate::consensus::Image;
+use crate::ledger::{Ledger, Line};
+use crate::seat;
+use crate::vault::{Bundle, is_checkpoint_file};
+
+/// What the disks have of one part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Saved(Version),
+    /// It is still at its initial weights.
+    NeverSaved,
+    /// The last save is on none of these disks, though an older one may be.
+    Missing {
+        older: Option<Version>,
+    },
+}
+
+pub struct OfflineArchive {
+    disks: Vec<Arc<dyn Disk>>,
+    parts: u32,
+    /// For each intact copy, a disk and the file on it.
+    copies: BTreeMap<PartId, BTreeMap<Label, (usize, Arc<str>)>>,
+    logs: BTreeMap<u16, Log>,
+}
+
+/// The most advanced of a council's logs, replayed.
+struct Log {
+    ledger: Ledger,
+    /// Whether a majority of its voters' logs were read, so that it has every entry that was committed.
+    is_complete: bool,
+}
+
+impl OfflineArchive {
+    /// Reads every file once, and keeps only where each copy is.
+    pub async fn open(disks: Vec<Arc<dyn Disk>>, parts: u32) -> io::Result<Self> {
+        let mut archive = Self { disks, parts, copies: BTreeMap::new(), logs: BTreeMap::new() };
+        for (number, disk) in archive.disks.iter().enumerate() {
+            for name in disk.list("").await?.into_iter().filter(|name| is_checkpoint_file(name)) {
+                let name = Arc::<str>::from(name);
+                for deposit in
+                    read_bundle(&**disk, &name).await.into_iter().flat_map(|bundle| bundle.deposits)
+                {
+                    let copies = archive.copies.entry(deposit.checkpoint.part).or_default();
+                    copies.insert(deposit.checkpoint.label, (number, name.clone()));
+                }
+            }
+        }
+        for council in 0..councils(parts) {
+            let mut images = Vec::new();
+            for disk in &archive.disks {
+                images.extend(seat::peek(&**disk, council).await?);
+            }
+            archive.logs.extend(Log::best_of(images).map(|log| (council, log)));
+        }
+        Ok(archive)
+    }
+
+    /// The councils of which too few voters' disks were given to be sure which saves were the last.
+    pub fn unconfirmed_councils(&self) -> Vec<u16> {
+        let is_confirmed = |council: &u16| self.logs.get(council).is_some_and(|log| log.is_complete);
+        (0..councils(self.parts)).filter(|council| !is_confirmed(council)).collect()
+    }
+
+    pub fn find(&self, part: PartId) -> Found {
+        self.choose(part).0
+    }
+
+    /// The copy that [`Self::find`] names, checked again.
+    pub async fn fetch(&self, part: PartId) -> Option<PartState> {
+        let label = self.choose(part).1?;
+        let (disk, name) = self.copies.get(&part)?.get(&label)?;
+        let deposits = read_bundle(&*self.disks[*disk], name).await?.deposits.into_iter();
+        let mut checkpoints = deposits.map(|deposit| deposit.checkpoint);
+        Some(checkpoints.find(|found| (found.part, found.label) == (part, label))?.into_state())
+    }
+
+    fn choose(&self, part: PartId) -> (Found, Option<Label>) {
+        let held: Vec<Label> = self.copies.get(&part).into_iter().flat_map(BTreeMap::keys).copied().collect();
+        let known = self.logs.get(&council_of(part, self.parts)).and_then(|log| {
+            let line = log.ledger.lines.get(&part).filter(|line| !line.in_census)?;
+            Some((line, log.ledger.generation(), log.is_complete))
+        });
+        match known {
+            Some((line, generation, is_complete)) => choose(&held, line, generation, is_complete),
+            None => choose(&held, &Line::default(), 0, false),
+        }
+    }
+}
+
+/// `held` is in order of version.
+fn choose(held: &[Label], line: &Line, generation: u32, is_complete: bool) -> (Found, Option<Label>) {
+    let saved = line.saved.as_ref().map(|copies| copies.label);
+    let exact = saved.filter(|saved| held.contains(saved));
+    // The line's own epoch began from its save or made it, and later epochs began from a later decision.
+    let is_later = |label: &&Label| {
+        (label.version.generation, label.version.epoch) >= (generation, line.epoch)
+            && saved.is_none_or(|saved| label.version >= saved.version)
+    };
+    let later = held.last().filter(is_later).copied();
+    match if is_complete { exact.or(later.filter(|_| saved.is_some())) } else { later.or(exact) } {
+        Some(label) => (Found::Saved(label.version), Some(label)),
+        None if is_complete && saved.is_none() => (Found::NeverSaved, None),
+        None => {
+            let older = held.iter().rfind(|label| saved.is_none_or(|saved| label.version <= saved.version));
+            (Found::Missing { older: older.map(|label| label.version) }, older.copied())
+        }
+    }
+}
+
+/// A file that can't be read hides nothing: what it held is found elsewhere, or is reported as missing.
+async fn read_bundle(disk: &dyn Disk, name: &str) -> Option<Bundle> {
+    Bundle::read(&disk.read(name).await.ok()??).0
+}
+
+impl Log {
+    /// The log that would win an election among these, as it would be once its leader had committed it.
+    fn best_of(images: Vec<Image<Ledger>>) -> Option<Self> {
+        let generation = images.iter().map(|image| image.generation).max()?;
+        let peers = images.into_iter().filter(|image| image.generation == generation);
+        let replayed: Vec<_> = peers.filter_map(|image| Some((image.seat, image.replay()?))).collect();
+        let seats: BTreeSet<_> = replayed.iter().map(|&(seat, _)| seat).collect();
+        let (_, (_, roster, ledger)) = replayed.into_iter().max_by_key(|(_, (last, ..))| *last)?;
+        let read = roster.voters().filter(|(seat, _)| seats.contains(seat)).count();
+        Some(Self { ledger, is_complete: 2 * read > roster.voters().count() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::checkpoint::Checkpoint;
+    use crate::ledger::Copies;
+
+    fn label(generation: u32, epoch: u32, step: u64) -> Label {
+        let version = Version { generation, epoch, step };
+        Checkpoint::new(PartId(0), PartState { version, weights: Default::default(), bytes: "".into() }).label
+    }
+
+    fn line(epoch: u32, saved: Label) -> Line {
+        Line { epoch, saved: Some(Copies { label: saved, holders: Vec::new() }), ..Line::default() }
+    }
+
+    #[test]
+    fn a_copy_that_was_never_accepted_counts_only_if_the_log_may_be_behind() {
+        let held = [label(0, 2, 10), label(0, 2, 20)];
+        assert_eq!(choose(&held, &line(2, held[0]), 0, true).1, Some(held[0]));
+        assert_eq!(choose(&held, &line(2, held[0]), 0, false).1, Some(held[1]));
+    }
+
+    #[test]
+    fn what_a_rollback_or_a_recovery_left_behind_is_never_taken() {
+        let (kept, undone) = (label(0, 2, 10), label(0, 3, 90));
+        for (line, generation) in [(line(4, kept), 0), (line(1, kept), 1)] {
+            for is_complete in [true, false] {
+                assert_eq!(choose(&[kept, undone], &line, generation, is_complete).1, Some(kept));
+                assert_eq!(
+                    choose(&[undone], &line, generation, is_complete).0,
+                    Found::Missing { older: None }
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_complete_log_can_say_that_a_part_was_never_saved() {
+        assert_eq!(choose(&[], &Line::default(), 0, true).0, Found::NeverSaved);
+        assert_eq!(choose(&[], &Line::default(), 0, false).0, Found::Missing { older: None });
+    }
+}

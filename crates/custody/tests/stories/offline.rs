@@ -1,0 +1,63 @@
+//! Reading the last saves from the disks of a swarm that has stopped.
+
+use std::sync::Arc;
+
+use hivemesh_custody::{Found, OfflineArchive, Warrant};
+use hivemesh_ids::Version;
+use hivemesh_testbed::run;
+use hivemesh_world::Disk;
+
+use crate::swarm::Swarm;
+
+async fn open(swarm: &Swarm, nodes: impl IntoIterator<Item = usize>) -> OfflineArchive {
+    let disk = |node| Arc::new(swarm.machine(node).disk().clone()) as Arc<dyn Disk>;
+    OfflineArchive::open(nodes.into_iter().map(disk).collect(), swarm.config.parts).await.unwrap()
+}
+
+#[test]
+fn a_blackout_in_the_middle_of_training_leaves_every_confirmed_save() {
+    run(72, async |bed| {
+        let swarm = Swarm::training(bed, 12, 18).await;
+        swarm.wait(17).await;
+        swarm.kill(&swarm.up());
+        let archive = open(&swarm, 0..12).await;
+        assert!(archive.unconfirmed_councils().is_empty());
+        for part in swarm.parts() {
+            let state = archive.fetch(part).await.unwrap();
+            assert!(
+                archive.find(part) == Found::Saved(state.version) && Some(state.version) >= swarm.saved(part)
+            );
+        }
+
+        let part = swarm.parts().next().unwrap();
+        let others = (0..12).filter(|node| !swarm.holders(part).contains(node));
+        assert!(matches!(open(&swarm, others).await.find(part), Found::Missing { .. }));
+    });
+}
+
+#[test]
+fn after_a_recovery_the_saves_of_the_council_that_was_cut_off_are_passed_over() {
+    run(73, async |bed| {
+        let swarm = Swarm::training(bed, 16, 18).await;
+        let old = swarm.voters();
+        let new: Vec<_> = (0..16).filter(|node| !old.contains(node)).collect();
+        swarm.isolate(&old);
+        // With nobody to run a part, the new generation saves nothing of its own.
+        new.iter().for_each(|&node| swarm.life(node).custody.set_parts_max(Some(0)));
+        let (custody, warrant) =
+            (swarm.life(new[0]).custody.clone(), Warrant::recovery(&swarm.organiser, 0, 1));
+        swarm.machine(new[0]).run(async move { custody.recover(warrant).await }).await.unwrap().unwrap();
+        swarm.wait(90).await;
+        swarm.kill(&swarm.up());
+
+        let (all, theirs, ours) =
+            (open(&swarm, 0..16).await, open(&swarm, old).await, open(&swarm, new).await);
+        let version = |archive: &OfflineArchive, part| match archive.find(part) {
+            Found::Saved(version) => Some(version),
+            _ => None::<Version>,
+        };
+        let recovered: Vec<_> = swarm.parts().filter(|&part| version(&ours, part).is_some()).collect();
+        assert!(recovered.iter().any(|&part| version(&theirs, part) > version(&ours, part)));
+        assert!(recovered.iter().all(|&part| all.find(part) == ours.find(part)));
+    });
+}

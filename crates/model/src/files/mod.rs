@@ -1,0 +1,73 @@
+//! An exported model: a folder that other tools can read. `docs/model.md` lists its files and tensors.
+//!
+//! A [`Writer`] makes one and an [`Export`] reads one, each a part at a time, so that neither needs the
+//! memory for the whole model.
+
+mod config;
+mod reader;
+mod tensors;
+mod writer;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use hivemesh_ids::{PartId, Version};
+
+pub use reader::Export;
+pub use tensors::{Precision, Storage};
+pub use writer::{Writer, is_free_for_export};
+
+use crate::{Bits, CheckpointError, Model, Packed};
+
+/// The version at which each part was exported.
+pub type Versions = BTreeMap<PartId, Version>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum FileError {
+    #[error("can't write {}: {source}; choose a folder with room that you may write to", path.display())]
+    Write { path: PathBuf, source: io::Error },
+    #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]
+    Read { path: PathBuf, source: io::Error },
+    #[error("{} can't be used ({why}); export the model again", path.display())]
+    Damaged { path: PathBuf, why: String },
+    #[error("the save of {part} is unusable: {why}")]
+    Checkpoint { part: String, why: CheckpointError },
+}
+
+/// Writes a model that is in memory, creating the folder if need be.
+pub fn save(dir: &Path, model: &Model, versions: &Versions, storage: Storage) -> Result<(), FileError> {
+    let mut writer = Writer::open(dir, model.spec(), storage, None)?;
+    for part in (0..model.spec().parts()).map(PartId) {
+        writer.put_weights(part, &model.weights(part), model.bias(part), versions.get(&part).copied())?;
+    }
+    writer.finish().map(drop)
+}
+
+/// Reads a whole model into memory, at four bytes a weight.
+pub fn load(dir: &Path) -> Result<(Model, Versions), FileError> {
+    let export = Export::open(dir)?;
+    let mut model = Model::initial(export.spec());
+    for part in (0..export.spec().parts()).map(PartId) {
+        let weights = export.weights(part)?;
+        let packed = Packed::pack(&weights, weights.len(), Bits::Full);
+        model.set(part, packed, export.bias(part)).map_err(|why| damaged(dir, why))?;
+    }
+    Ok((model, export.versions().clone()))
+}
+
+/// A failure whose only use is to be shown, inside a [`FileError`].
+type Why = Box<dyn std::error::Error>;
+
+fn damaged(path: &Path, why: impl ToString) -> FileError {
+    FileError::Damaged { path: path.into(), why: why.to_string() }
+}
+
+fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> FileError {
+    move |source| FileError::Read { path: path.into(), source }
+}
+
+fn read<T>(dir: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Result<T, Why>) -> Result<T, FileError> {
+    let path = dir.join(name);
+    parse(&fs::read(&path).map_err(unreadable(&path))?).map_err(|why| damaged(&path, why))
+}

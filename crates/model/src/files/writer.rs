@@ -1,0 +1,207 @@
+//! Writing an export, one part at a time and in any order.
+//!
+//! The files grow in a folder of drafts, so an earlier export stays whole until this one is. A journal there
+//! lists the parts that are synced, and a writer that was cut off goes on from it.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use hivemesh_ids::{PartId, Version};
+use serde_json::json;
+
+use super::config::{self, CONFIG, VERSIONS};
+use super::tensors::{self, BIAS, INDEX, Place, Plan, SKEW, Storage};
+use super::{FileError, Versions};
+use crate::ModelSpec;
+use crate::checkpoint::Checkpoint;
+
+const DRAFTS: &str = "unfinished-export";
+const JOURNAL: &str = "journal";
+
+/// The most that being cut off loses: a few seconds of a home link's downloads.
+const UNSYNCED_BYTES_MAX: usize = 32 << 20;
+
+pub struct Writer {
+    dir: PathBuf,
+    spec: ModelSpec,
+    plan: Plan,
+    files: Vec<File>,
+    journal: File,
+    written: BTreeSet<PartId>,
+    versions: Versions,
+    /// The journal's lines for what has been written since the last sync, and the size of that.
+    unsynced: (String, usize),
+}
+
+/// Whether a [`Writer`] would replace nothing but its own work: the folder is new or empty, or holds an export.
+pub fn is_free_for_export(dir: &Path) -> bool {
+    config::has_versions(dir) || dir.join(DRAFTS).is_dir() || names(dir).is_empty()
+}
+
+fn names(dir: &Path) -> Vec<String> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into()).collect()
+}
+
+impl Writer {
+    /// Goes on with an unfinished export if that had the same `source`, spec and storage, and else begins anew.
+    /// The `source` must change whenever parts from before and after don't belong together.
+    pub fn open(
+        dir: &Path,
+        spec: &ModelSpec,
+        storage: Storage,
+        source: Option<&str>,
+    ) -> Result<Self, FileError> {
+        let (drafts, plan) = (dir.join(DRAFTS), Plan::new(spec, storage));
+        let mut identity = blake3::Hasher::new();
+        identity.update(json!([source, config::config_json(spec)]).to_string().as_bytes());
+        plan.files.iter().for_each(|file| _ = identity.update(&file.header));
+        let identity = identity.finalize().to_string();
+
+        let resumed = source.and_then(|_| read_journal(&drafts, &identity, &plan));
+        let open = || {
+            if resumed.is_none() {
+                create_drafts(&drafts, &identity, &plan)?;
+            }
+            let draft = |name| File::options().write(true).open(drafts.join(name));
+            let files = plan.files.iter().map(|file| draft(&file.name)).collect::<io::Result<_>>()?;
+            Ok((files, File::options().append(true).open(drafts.join(JOURNAL))?))
+        };
+        let (files, journal) = open().map_err(|source| FileError::Write { path: dir.into(), source })?;
+        let versions = resumed.unwrap_or_default();
+        Ok(Self {
+            dir: dir.into(),
+            spec: spec.clone(),
+            plan,
+            files,
+            journal,
+            written: versions.keys().copied().collect(),
+            versions,
+            unsynced: Default::default(),
+        })
+    }
+
+    /// The saves that it has so far, including those from before it was cut off.
+    pub fn versions(&self) -> &Versions {
+        &self.versions
+    }
+
+    pub fn put(&mut self, part: PartId, version: Version, checkpoint: &[u8]) -> Result<(), FileError> {
+        let saved = Checkpoint::decode(&self.spec, part, checkpoint)
+            .map_err(|why| FileError::Checkpoint { part: self.spec.part_name(part), why })?;
+        self.put_weights(part, &saved.weights.values(), saved.bias, Some(version))
+    }
+
+    pub(super) fn put_weights(
+        &mut self,
+        part: PartId,
+        mut weights: &[f32],
+        bias: f32,
+        version: Option<Version>,
+    ) -> Result<(), FileError> {
+        for (place, numbers) in tensors::runs(&self.spec, &self.plan.places, part) {
+            let run;
+            (run, weights) = weights.split_at(numbers);
+            self.write(place, run)?;
+        }
+        if self.spec.is_expert(part) {
+            self.write(self.plan.places[BIAS].after(part.0 as usize), &[bias])?;
+        }
+        self.written.insert(part);
+        if let Some(version) = version {
+            self.versions.insert(part, version);
+            // Each line begins with its break, so that one which was torn can't spoil the next.
+            self.unsynced.0 += &format!("\n{}", json!((part, version)));
+        }
+        if self.unsynced.1 >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
+    }
+
+    fn write(&mut self, place: Place, values: &[f32]) -> Result<(), FileError> {
+        let (mut file, bytes) = (&self.files[place.file], place.precision.encode(values));
+        self.unsynced.1 += bytes.len();
+        let written = file.seek(SeekFrom::Start(place.offset)).and_then(|_| file.write_all(&bytes));
+        written.map_err(|source| self.unwritable(source))
+    }
+
+    /// Makes all that has been put safe from a crash.
+    pub fn sync(&mut self) -> Result<(), FileError> {
+        let (lines, _) = std::mem::take(&mut self.unsynced);
+        let synced = self.files.iter().try_for_each(File::sync_data);
+        synced
+            .and_then(|()| self.journal.write_all(lines.as_bytes()))
+            .map_err(|source| self.unwritable(source))
+    }
+
+    /// Gives initial weights to every part that was not put, and replaces the folder's earlier export.
+    pub fn finish(mut self) -> Result<Versions, FileError> {
+        for part in (0..self.spec.parts()).map(PartId) {
+            if !self.written.contains(&part) {
+                self.put_weights(part, &self.spec.initial_weights(part).values(), 0.0, None)?;
+            }
+        }
+        self.write(self.plan.places[SKEW], &self.spec.skew_biases())?;
+        self.sync()?;
+        let small_files = [
+            (INDEX, self.plan.index_json().to_string()),
+            (VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()),
+            (CONFIG, format!("{:#}", config::config_json(&self.spec))),
+        ];
+        // Windows moves no file that is open.
+        drop((self.files, self.journal));
+        publish(&self.dir, &self.plan, &small_files)
+            .map_err(|source| FileError::Write { path: self.dir, source })?;
+        Ok(self.versions)
+    }
+
+    fn unwritable(&self, source: io::Error) -> FileError {
+        FileError::Write { path: self.dir.clone(), source }
+    }
+}
+
+/// The parts that an earlier writer of the same export has synced.
+fn read_journal(drafts: &Path, identity: &str, plan: &Plan) -> Option<Versions> {
+    let is_whole = |file: &tensors::PlannedFile| {
+        let length = file.header.len() as u64 + file.data_bytes;
+        fs::metadata(drafts.join(&file.name)).is_ok_and(|found| found.len() == length)
+    };
+    let journal = fs::read_to_string(drafts.join(JOURNAL)).ok()?;
+    let mut lines = journal.lines();
+    (lines.next() == Some(identity) && plan.files.iter().all(is_whole))
+        .then(|| lines.filter_map(|line| serde_json::from_str(line).ok()).collect())
+}
+
+fn create_drafts(drafts: &Path, identity: &str, plan: &Plan) -> io::Result<()> {
+    if drafts.exists() {
+        fs::remove_dir_all(drafts)?;
+    }
+    fs::create_dir_all(drafts)?;
+    for planned in &plan.files {
+        let mut file = File::create(drafts.join(&planned.name))?;
+        file.write_all(&planned.header)?;
+        file.set_len(planned.header.len() as u64 + planned.data_bytes)?;
+    }
+    write_synced(&drafts.join(JOURNAL), identity)
+}
+
+/// The config goes first and comes last, so that a crash in between leaves nothing that passes for a model.
+fn publish(dir: &Path, plan: &Plan, small_files: &[(&str, String)]) -> io::Result<()> {
+    let drafts = dir.join(DRAFTS);
+    small_files.iter().try_for_each(|(name, text)| write_synced(&drafts.join(name), text))?;
+    let old = names(dir);
+    let old_config = old.iter().filter(|name| *name == CONFIG);
+    for name in old_config.chain(old.iter().filter(|name| tensors::is_weights_file(name))) {
+        fs::remove_file(dir.join(name))?;
+    }
+    for name in plan.files.iter().map(|file| &*file.name).chain(small_files.iter().map(|&(name, _)| name)) {
+        fs::rename(drafts.join(name), dir.join(name))?;
+    }
+    fs::remove_dir_all(drafts)
+}
+
+fn write_synced(path: &Path, text: &str) -> io::Result<()> {
+    let mut file = File::create(path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}

@@ -1,0 +1,145 @@
+//! Scoring and sampling in one process, with experts that needn't all be in memory.
+//!
+//! Many batches go through each round together. Each expert is then fetched once for all of them, computes
+//! its rows in one product, and is dropped. The result doesn't depend on the number of threads.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PartId;
+use rand::Rng;
+use rand::distr::weighted::WeightedIndex;
+
+use crate::expert::Expert;
+use crate::{Batch, ModelSpec, Pass, Processor, Routes, Trunk, Visit};
+
+/// Tokens in one batch: few enough to stay in cache.
+const BATCH_TOKENS: usize = 1024;
+
+/// Tokens that go through together. `loom`'s experts then get 128 rows each, which take longer than reading them.
+const WAVE_TOKENS: usize = 16 * BATCH_TOKENS;
+
+/// Logits that are worked on at once, over all threads. Each takes about 12 bytes.
+const LOGITS_AT_ONCE: usize = 1 << 27;
+
+/// All of a model but its experts' weights, which each method is told how to get. It routes as trainers do,
+/// and runs on the CPU, so that a score doesn't depend on the machine's card.
+#[derive(Clone)]
+pub(crate) struct Inference {
+    pub trunk: Trunk,
+    pub routes: Routes,
+}
+
+impl Inference {
+    pub fn initial(spec: &ModelSpec) -> Self {
+        Self { trunk: Trunk::initial_on(Processor::cpu(), spec), routes: Routes::full(spec) }
+    }
+
+    /// The mean loss on every token but each text's first.
+    pub fn bits_per_token<E: Send>(
+        &self,
+        texts: &[&[u32]],
+        threads: usize,
+        weights: impl Fn(PartId) -> Result<Vec<f32>, E> + Sync,
+    ) -> Result<f64, E> {
+        let spec = &self.trunk.spec;
+        let batch_tokens = BATCH_TOKENS.next_multiple_of(spec.context);
+        let predicting = threads.min(LOGITS_AT_ONCE / (batch_tokens * spec.vocab));
+        let (mut nats, mut tokens) = (0.0, 0);
+        for wave in batches(texts, spec.context).chunks(WAVE_TOKENS.div_ceil(batch_tokens)) {
+            let losses = in_parallel(self.run(wave, threads, &weights)?, predicting, |mut pass| pass.loss());
+            for (batch, loss) in wave.iter().zip(losses) {
+                nats += f64::from(loss) * batch.tokens() as f64;
+                tokens += batch.tokens();
+            }
+        }
+        Ok(nats / tokens as f64 / std::f64::consts::LN_2)
+    }
+
+    pub fn generate<E: Send>(
+        &self,
+        prompt: &[u32],
+        count: usize,
+        temperature: f32,
+        rng: &mut impl Rng,
+        threads: usize,
+        weights: impl Fn(PartId) -> Result<Vec<f32>, E> + Sync,
+    ) -> Result<Vec<u32>, E> {
+        let mut text = if prompt.is_empty() { vec![u32::from(b'\n')] } else { prompt.to_vec() };
+        for _ in 0..count {
+            let logits = self.next_logits(&text, threads, &weights)?;
+            let top = logits.iter().copied().fold(f32::MIN, f32::max);
+            let odds = logits.iter().map(|logit| ((logit - top) / temperature.max(1e-6)).exp());
+            text.push(WeightedIndex::new(odds).map_or(0, |odds| rng.sample(odds) as u32));
+        }
+        Ok(text.split_off(text.len() - count))
+    }
+
+    pub fn next_logits<E: Send>(
+        &self,
+        text: &[u32],
+        threads: usize,
+        weights: impl Fn(PartId) -> Result<Vec<f32>, E> + Sync,
+    ) -> Result<Vec<f32>, E> {
+        let seen = &text[text.len().saturating_sub(self.trunk.spec.context)..];
+        let batch = Batch::new([seen, &[0]].concat(), seen.len());
+        Ok(self.run(&[batch], threads, &weights)?[0].next_logits())
+    }
+
+    /// Takes the batches through every round.
+    fn run<E: Send>(
+        &self,
+        batches: &[Batch],
+        threads: usize,
+        weights: &(impl Fn(PartId) -> Result<Vec<f32>, E> + Sync),
+    ) -> Result<Vec<Pass>, E> {
+        let spec = &self.trunk.spec;
+        let mut passes: Vec<Pass> =
+            batches.iter().map(|batch| Pass::forward_only(&self.trunk, batch.clone())).collect();
+        for _ in 0..spec.rounds {
+            let mut visits =
+                in_parallel(passes.iter_mut().collect(), threads, |pass| pass.dispatch(&self.routes));
+            let mut by_expert = BTreeMap::<PartId, Vec<&mut Vec<f32>>>::new();
+            for Visit { part, rows } in visits.iter_mut().flatten() {
+                by_expert.entry(*part).or_default().push(rows);
+            }
+            // An expert's output has the shape of its input, and takes its place.
+            let answered = in_parallel(by_expert.into_iter().collect(), threads, |(part, visits)| {
+                let input: Vec<f32> = visits.iter().flat_map(|rows| rows.iter().copied()).collect();
+                let output = Expert::new(spec, &weights(part)?).forward(&input);
+                visits.into_iter().flatten().zip(output).for_each(|(place, value)| *place = value);
+                Ok(())
+            });
+            answered.into_iter().collect::<Result<(), E>>()?;
+            in_parallel(passes.iter_mut().zip(visits).collect(), threads, |(pass, visits)| {
+                pass.combine(visits.into_iter().map(|visit| Some(visit.rows)).collect());
+            });
+        }
+        Ok(passes)
+    }
+}
+
+/// Cuts each text into windows of `context` inputs, each beginning where the last ended.
+fn batches(texts: &[&[u32]], context: usize) -> Vec<Batch> {
+    let whole: Vec<&[u32]> =
+        texts.iter().flat_map(|text| text.windows(context + 1).step_by(context)).collect();
+    let rests = texts.iter().map(|text| &text[text.len().saturating_sub(1) / context * context..]);
+    (whole.chunks(BATCH_TOKENS.div_ceil(context)))
+        .map(|windows| Batch::new(windows.concat(), context))
+        .chain(rests.filter(|rest| rest.len() > 1).map(|rest| Batch::new(rest.to_vec(), rest.len() - 1)))
+        .collect()
+}
+
+/// Keeps the items' order.
+fn in_parallel<T: Send, U: Send>(mut items: Vec<T>, threads: usize, work: impl Fn(T) -> U + Sync) -> Vec<U> {
+    let (share, work) = (items.len().div_ceil(threads.max(1)), &work);
+    std::thread::scope(|scope| {
+        let mut workers = Vec::new();
+        while items.len() > share {
+            let items = items.split_off(items.len() - share);
+            workers.push(scope.spawn(move || items.into_iter().map(work).collect::<Vec<_>>()));
+        }
+        let mut results: Vec<U> = items.into_iter().map(work).collect();
+        results.extend(workers.into_iter().rev().flat_map(|worker| worker.join().expect("it doesn't panic")));
+        results
+    })
+}
