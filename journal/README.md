@@ -8,6 +8,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Optimizer](optimizer.md): how much an asynchronous swarm can learn from one turnaround of a gradient.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against the top 3% and against local steps.
 - [Pulling the trunk](pulling-the-trunk.md): when a trainer pulls and pushes small shards, and large ones.
+- [Exact deltas](exact-deltas.md): one set of weights for each version of a shard, and a trunk that goes round at every step.
 - [Slow links](slow-links.md): a full downlink that nobody could see, and a trunk that goes round twice as fast.
 - [Full links](full-links.md): which of the trunk's bytes teach anything, two bits a weight, and saves that come sooner.
 - [Rounds](rounds.md): what it costs for several layers to call their experts together.

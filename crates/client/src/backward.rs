@@ -24,7 +24,7 @@ impl Client {
     ) -> Replies<Receipt<Option<Packed>>> {
         let count = calls.len();
         let address = |call: Gradient| {
-            (self.destination(call.ticket.part, call.ticket.host), call.rows.wire_bytes(), call)
+            (self.destination(call.ticket.part, call.ticket.host), call.payload.wire_bytes(), call)
         };
         self.send_all(valve, count, self.messages(calls.into_iter().map(address)), Self::ask_backward)
     }
@@ -46,13 +46,9 @@ impl Client {
         asked: Instant,
     ) -> Arrival<Receipt<Option<Packed>>> {
         let (host, deadline) = (calls[0].1.ticket.host, asked + GIVE_UP_AFTER);
-        let describe = |(position, Gradient { ticket, rows, tokens })| {
-            let Ticket { part, id, version, number, unused, .. } = ticket;
-            let unused_ms = unused.as_millis().try_into().unwrap_or(u32::MAX);
-            (
-                (position, part, id),
-                BackwardItem { part, version, ticket: number, gradient: rows, tokens, unused_ms },
-            )
+        let describe = |(position, Gradient { ticket, payload })| {
+            let Ticket { part, id, version, number, .. } = ticket;
+            ((position, part, id), BackwardItem { part, version, ticket: number, gradient: payload })
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let reply = match to {

@@ -21,6 +21,10 @@ pub enum CallError {
     Timeout,
     #[error("no running node is known to serve the part; try again in a few seconds")]
     Unavailable,
+    #[error(
+        "the owner is sending the whole shard to too many; borrow it from another trainer, or try again shortly"
+    )]
+    Rationed,
     #[error("{0}")]
     Invalid(String),
 }
@@ -38,13 +42,14 @@ impl CallError {
             Self::Outdated => "outdated",
             Self::Timeout => "timeout",
             Self::Unavailable => "unavailable",
+            Self::Rationed => "rationed",
             Self::Invalid(_) => "invalid",
         }
     }
 
     /// Whether a host that took itself for the part's owner said this.
     pub fn came_from_owner(&self) -> bool {
-        matches!(self, Self::Busy | Self::Stale | Self::Duplicate | Self::Expired)
+        matches!(self, Self::Busy | Self::Stale | Self::Duplicate | Self::Expired | Self::Rationed)
     }
 }
 
@@ -56,6 +61,7 @@ impl From<Refusal> for CallError {
             Refusal::Stale => Self::Stale,
             Refusal::Duplicate => Self::Duplicate,
             Refusal::Expired => Self::Expired,
+            Refusal::Rationed => Self::Rationed,
             Refusal::Invalid => Self::Invalid(
                 "the owner refused the call: check that the rows have the right shape and are finite".into(),
             ),

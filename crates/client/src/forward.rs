@@ -1,19 +1,29 @@
 //! Forward calls: rows to experts, and pulls of shards.
 
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Instant;
 
-use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Packed;
 use hivemesh_protocol::calls::*;
 use hivemesh_world::history::{Event, Op};
 
 use crate::limits::*;
 use crate::message::{Destination, Message};
+use crate::pull::weights_of;
 use crate::{Answer, Arrival, CallError, Client, Replies, Ticket, Valve};
 
+/// One forward call, with what stays at the caller.
+pub(crate) struct Call {
+    pub item: ForwardItem,
+    /// The weights that a pull's deltas would apply to.
+    pub base: Option<Arc<Packed>>,
+    pub reply_bytes: usize,
+}
+
 impl Client {
-    /// Calls experts with their input rows, and shards with `None`.
-    pub fn forward_packed(&self, calls: Vec<(PartId, Option<Packed>)>) -> Replies<Answer<Packed>> {
+    /// Calls experts with their input rows.
+    pub fn forward_packed(&self, calls: Vec<(PartId, Packed)>) -> Replies<Answer<Packed>> {
         self.forward_through(None, calls)
     }
 
@@ -21,42 +31,34 @@ impl Client {
     pub fn forward_through(
         &self,
         valve: Option<&Valve>,
-        calls: Vec<(PartId, Option<Packed>)>,
+        calls: Vec<(PartId, Packed)>,
     ) -> Replies<Answer<Packed>> {
-        self.forward_items(
-            valve,
-            calls.into_iter().map(|(part, input)| ForwardItem { part, input, held: None }),
-        )
+        let call = |(part, rows): (PartId, Packed)| Call {
+            reply_bytes: rows.wire_bytes(),
+            item: ForwardItem { part, input: Input::Rows(rows) },
+            base: None,
+        };
+        self.forward_calls(valve, calls.into_iter().map(call))
     }
 
-    /// Pulls shards, naming the version that the caller has of each. An answer at 2 bits is the change
-    /// since then; any other is the whole weights.
-    pub fn pull(&self, shards: Vec<(PartId, Option<Version>)>) -> Replies<Answer<Packed>> {
-        self.forward_items(
-            None,
-            shards.into_iter().map(|(part, held)| ForwardItem { part, input: None, held }),
-        )
-    }
-
-    fn forward_items(
+    pub(crate) fn forward_calls(
         &self,
         valve: Option<&Valve>,
-        items: impl ExactSizeIterator<Item = ForwardItem>,
+        calls: impl ExactSizeIterator<Item = Call>,
     ) -> Replies<Answer<Packed>> {
-        let (count, now) = (items.len(), self.world().now());
-        let addressed = items.map(|item| {
-            let part = item.part;
+        let (count, now) = (calls.len(), self.world().now());
+        let addressed = calls.map(|call| {
+            let part = call.item.part;
             let owner = self.0.knowledge.lock().owner(part, now);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
-            let pulled_bytes = || pulled_bytes(self.spec().shard_len(part), item.held);
-            (to, item.input.as_ref().map_or_else(pulled_bytes, Packed::wire_bytes), item)
+            (to, call.reply_bytes, call)
         });
         self.send_all(valve, count, self.messages(addressed), Self::ask_forward)
     }
 
-    fn ask_forward(self, message: Message<ForwardItem>) -> impl Future<Output = Arrival<Answer<Packed>>> {
+    fn ask_forward(self, message: Message<Call>) -> impl Future<Output = Arrival<Answer<Packed>>> {
         let (first, asked) = (self.take_numbers(message.calls.len()), self.world().now());
-        for (number, (_, item)) in (first..).zip(&message.calls) {
+        for (number, (_, Call { item, .. })) in (first..).zip(&message.calls) {
             self.world().record(Event::Ask { part: item.part, op: Op::Forward, id: self.call_id(number) });
         }
         async move { self.send_forward(message, first, asked).await }
@@ -64,13 +66,13 @@ impl Client {
 
     async fn send_forward(
         &self,
-        Message { to, calls, bytes }: Message<ForwardItem>,
+        Message { to, calls, bytes }: Message<Call>,
         first_number: u64,
         asked: Instant,
     ) -> Arrival<Answer<Packed>> {
         let deadline = asked + GIVE_UP_AFTER;
         let describe =
-            |(position, item): (usize, ForwardItem)| ((position, item.part, self.output_len(&item)), item);
+            |(position, Call { item, base, .. })| ((position, item.part, self.output_len(&item), base), item);
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Forward { first_number, items, ..self.greeting() };
         let reply = match to {
@@ -84,7 +86,7 @@ impl Client {
         // One lock covers checking and recording, so the history's order is the order of the checks.
         let mut knowledge = self.0.knowledge.lock();
         let now = self.world().now();
-        let finish = |(number, (position, part, len))| {
+        let finish = |(number, (position, part, len, base)): (_, (_, _, _, Option<Arc<Packed>>))| {
             let id = self.call_id(number);
             let result =
                 reply.as_mut().map_err(|error| error.clone()).and_then(|(host, challenged, results)| {
@@ -95,18 +97,14 @@ impl Client {
                         Ok(_) | Err(Refusal::Moved) => knowledge.shun(part, *host, now, SHUN_FOR),
                         Err(_) => {}
                     }
-                    let Output { version, weights, ticket, rows } = result?;
-                    knowledge.show(part, *host, version)?;
-                    let ticket = Ticket {
-                        part,
-                        id,
-                        version,
-                        host: *host,
-                        number: ticket,
-                        len,
-                        unused: Duration::ZERO,
+                    let Output { version, weights, ticket, body } = result?;
+                    let output = match body {
+                        Body::Whole(rows) if self.spec().is_expert(part) => rows,
+                        body => weights_of(body, base.as_deref(), len, weights)?,
                     };
-                    Ok(Answer { output: rows, version, weights, ticket })
+                    knowledge.show(part, *host, version)?;
+                    let ticket = Ticket { part, id, version, host: *host, number: ticket, len };
+                    Ok(Answer { output, version, weights, ticket })
                 });
             let shown = result.as_ref().ok().map(|answer| (answer.version, answer.weights));
             self.returned(part, Op::Forward, id, result.as_ref().err(), shown, asked);
@@ -168,7 +166,7 @@ impl Client {
         deadline: Instant,
     ) -> Result<Vec<Result<Output, Refusal>>, CallError> {
         let deeds_wanted = request.deeds_wanted.len();
-        let reply = if request.items.first().is_some_and(|item| item.input.is_none()) {
+        let reply = if request.items.first().is_some_and(|item| item.input.rows().is_none()) {
             self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
         } else {
             request.fair_rows = self.0.knowledge.lock().calling(host, self.world().now());
@@ -191,6 +189,6 @@ impl Client {
     /// How many numbers the answer to `item` must have.
     fn output_len(&self, item: &ForwardItem) -> usize {
         let width = self.spec().expert_width;
-        item.input.as_ref().map_or_else(|| self.spec().shard_len(item.part), |rows| rows.rows(width) * width)
+        item.input.rows().map_or_else(|| self.spec().shard_len(item.part), |rows| rows.rows(width) * width)
     }
 }

@@ -12,6 +12,7 @@ mod knowledge;
 mod limits;
 mod lookup;
 mod message;
+mod pull;
 mod replies;
 mod rows;
 mod ticket;
@@ -31,6 +32,8 @@ use rand::Rng;
 use tokio::sync::Semaphore;
 
 pub use error::CallError;
+pub use hivemesh_protocol::calls::Payload;
+pub use pull::{Held, ShardPull};
 pub use replies::{Arrival, Replies};
 pub use ticket::{Answer, Gradient, Receipt, Ticket};
 pub use turnstile::Turnstile;

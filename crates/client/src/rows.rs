@@ -3,7 +3,7 @@
 use hivemesh_ids::PartId;
 use hivemesh_model::Packed;
 
-use crate::{Answer, CallError, Client, Gradient, Receipt, Ticket};
+use crate::{Answer, CallError, Client, Gradient, Payload, Receipt, Ticket};
 
 impl Client {
     /// Sends `rows` (each of the experts' width) through one expert.
@@ -18,10 +18,9 @@ impl Client {
 
     /// A shard's weights, checked against the hash that their version names.
     pub async fn pull_whole(&self, shard: PartId) -> Result<Answer, CallError> {
-        let pulled = self.pull(vec![(shard, None)]).all().await.pop().unwrap_or(Err(CallError::Timeout))?;
+        let pulled = self.pull([shard]).all().await.pop().unwrap_or(Err(CallError::Timeout))?;
         let Answer { output, version, weights, ticket } = pulled;
-        let values = output.unpack_row(ticket.len).ok().filter(|_| output.fingerprint() == weights);
-        let output = values.ok_or_else(|| invalid("the owner sent other weights than it named".into()))?;
+        let output = output.unpack_row(ticket.len).map_err(|error| invalid(error.to_string()))?;
         Ok(Answer { output, version, weights, ticket })
     }
 
@@ -33,7 +32,7 @@ impl Client {
         &self,
         calls: &[(PartId, &[f32])],
     ) -> Result<Vec<Result<Answer, CallError>>, CallError> {
-        let pack = |&(part, rows): &(PartId, &[f32])| Ok((part, Some(self.pack(part, rows)?)));
+        let pack = |&(part, rows): &(PartId, &[f32])| Ok((part, self.pack(part, rows)?));
         let calls = calls.iter().map(pack).collect::<Result<_, CallError>>()?;
         let unpack = |Answer { output, version, weights, ticket }| {
             Ok(Answer { output: self.unpack(Some(&output), &ticket)?, version, weights, ticket })
@@ -52,7 +51,7 @@ impl Client {
                     "the gradient needs {wanted} numbers, as the output had, not {given}"
                 )));
             }
-            Ok(Gradient { ticket: ticket.clone(), rows: self.pack(ticket.part, rows)?, tokens: 0 })
+            Ok(Gradient { ticket: ticket.clone(), payload: Payload::Rows(self.pack(ticket.part, rows)?) })
         };
         let gradients = calls.iter().map(pack).collect::<Result<_, CallError>>()?;
         let results = self.backward_packed(gradients).all().await.into_iter();

@@ -1,9 +1,7 @@
 //! What calls take and return.
 
-use std::time::Duration;
-
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
-use hivemesh_model::Packed;
+use hivemesh_protocol::calls::Payload;
 
 /// The right to one backward call. Using a copy of it is a resend, which is never applied twice.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,8 +13,6 @@ pub struct Ticket {
     pub number: u64,
     /// How many numbers the gradient must have.
     pub len: usize,
-    /// How long the answer lay unused, if it was fetched ahead. Zero unless the caller says so.
-    pub unused: Duration,
 }
 
 /// What a forward call returns: an expert's output rows, or a shard's weights.
@@ -40,7 +36,5 @@ pub struct Receipt<Rows = Vec<f32>> {
 #[derive(Clone, Debug)]
 pub struct Gradient {
     pub ticket: Ticket,
-    pub rows: Packed,
-    /// How many tokens a shard's gradient sums over.
-    pub tokens: u32,
+    pub payload: Payload,
 }

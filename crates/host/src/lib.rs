@@ -1,7 +1,7 @@
 //! Serves the parts that custody gives this node: admission, tickets and optimizer steps.
 
 mod admission;
-mod editions;
+mod delta_log;
 mod limits;
 mod part;
 mod parting;
@@ -58,6 +58,8 @@ pub struct Host {
     net: Net,
     dht: Dht,
     spec: Arc<ModelSpec>,
+    /// Each shard's share of the trunk's bytes.
+    shard_shares: Vec<f64>,
     schedule: Mutex<Schedule>,
     parts: Mutex<BTreeMap<PartId, Tenancy>>,
     /// Parts that were handed over, and answer forward calls until callers have found their heirs.
@@ -91,6 +93,7 @@ impl Host {
         };
         let host = Arc::new_cyclic(|this| Self {
             this: this.clone(),
+            shard_shares: spec.shard_shares(),
             schedule: Mutex::new(Schedule { planned: config.planned, rate_scale: 1.0 }),
             parts: Mutex::default(),
             parting: Mutex::default(),

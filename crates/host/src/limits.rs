@@ -32,8 +32,8 @@ pub const INLINE_JOB_MAX: Duration = Duration::from_micros(500);
 
 /// Longer than a step of `loom` with a round for each layer (about 50 s).
 pub const EXPERT_TICKET_LIFE: Duration = Duration::from_secs(90);
-/// Longer than an exchange of `loom`'s whole trunk (about 8 minutes). These tickets keep no input.
-pub const SHARD_TICKET_LIFE: Duration = Duration::from_secs(1800);
+/// Longer, since a ticket that came too late for one step may serve the next. These keep no input.
+pub const SHARD_TICKET_LIFE: Duration = Duration::from_secs(300);
 /// Kept inputs, in rows at one byte a number. A caller's share holds two steps of `tiny`.
 pub const KEPT_ROWS_PER_CALLER: usize = 16 << 10;
 pub const KEPT_ROWS: usize = 256 << 10;
@@ -42,10 +42,6 @@ pub const TICKET_BYTES: usize = 160;
 /// A trainer holds at most a few tickets to each of a host's shards.
 pub const SHARD_TICKETS_PER_CALLER: usize = 4096;
 pub const SHARD_TICKETS: usize = 64 << 10;
-
-/// Versions of a shard from which a change can be served, 2 MB at most. A trainer comes back after
-/// about 4, and after 12 at the 99th percentile of `full-size`.
-pub const EDITIONS_KEPT: usize = 16;
 
 /// Gradients beyond this many in one step are refused: two from each of the callers that we plan for.
 pub const PENDING_GRADIENTS_MAX: usize = 8192;

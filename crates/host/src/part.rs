@@ -5,15 +5,15 @@ use std::time::{Duration, Instant};
 
 use hivemesh_custody::{Deed, PartState};
 use hivemesh_ids::{CallId, Fingerprint, PartId, Version};
-use hivemesh_model::{Learner, Pace, Packed};
+use hivemesh_model::{Delta, Learner, Pace, Packed};
 use hivemesh_protocol::STALENESS_MAX;
-use hivemesh_protocol::calls::Refusal;
+use hivemesh_protocol::calls::{Body, Input, Payload, Refusal};
 use hivemesh_world::World;
 use hivemesh_world::history::Event;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedMutexGuard};
 
-use crate::editions::Editions;
+use crate::delta_log::DeltaLog;
 use crate::limits::*;
 use crate::tickets::Kept;
 
@@ -48,7 +48,8 @@ pub struct State {
     learner: Learner,
     pub version: Version,
     pub weights: Fingerprint,
-    editions: Editions,
+    /// For a shard that is too large to send whole at every pull.
+    log: Option<DeltaLog>,
     pending: Vec<(CallId, Version)>,
     pending_visits: u64,
     /// The mean time from a forward call to its gradient.
@@ -64,7 +65,14 @@ pub struct Schedule {
 }
 
 impl Part {
-    pub fn new(id: PartId, learner: Learner, version: Version, weights: Fingerprint, now: Instant) -> Self {
+    pub fn new(
+        id: PartId,
+        learner: Learner,
+        log: Option<DeltaLog>,
+        version: Version,
+        weights: Fingerprint,
+        now: Instant,
+    ) -> Self {
         let len = learner.weights().len();
         let summary = Summary {
             version,
@@ -81,7 +89,7 @@ impl Part {
             learner,
             version,
             weights,
-            editions: Editions::default(),
+            log,
             pending: Vec::new(),
             pending_visits: 0,
             turnaround: TURNAROUND_GUESS,
@@ -94,9 +102,9 @@ impl Part {
         self.state.clone().lock_owned().await
     }
 
-    /// Whether a caller who has `held` is sure to be sent only the change. It doesn't wait to find out.
-    pub fn remembers(&self, held: Option<Version>) -> bool {
-        self.state.try_lock().is_ok_and(|state| state.editions.find(held).is_some())
+    /// The size of the deltas since `held`, if that is sure to be the answer. It doesn't wait to find out.
+    pub fn delta_bytes(&self, held: Fingerprint) -> Option<usize> {
+        Some(self.state.try_lock().ok()?.log.as_ref()?.since(held)?.map(Delta::wire_bytes).sum())
     }
 
     pub fn is_serving(&self, now: Instant) -> bool {
@@ -128,6 +136,7 @@ impl Part {
         let gradients = std::mem::take(&mut state.pending);
         let behind: u64 = gradients.iter().map(|(_, forward)| parent.step - forward.step).sum();
         let staleness = behind as f32 / gradients.len().max(1) as f32;
+        let before = state.log.is_some().then(|| state.learner.packed().clone());
         state.learner.step(Pace {
             elapsed,
             planned: schedule.planned,
@@ -137,6 +146,10 @@ impl Part {
         state.version = parent.next();
         state.weights = state.learner.fingerprint();
         state.stepped_at = world.now();
+        if let (Some(log), Some(before)) = (&mut state.log, before) {
+            log.push(Delta::between(&before, state.learner.packed()), state.weights);
+            world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.learner.lag()));
+        }
 
         let visits = std::mem::take(&mut state.pending_visits);
         let (part, version, weights) = (self.id, state.version, state.weights);
@@ -150,18 +163,23 @@ impl Part {
 }
 
 impl State {
-    /// An expert's output for `input`, or with none a shard's weights, or their change since `held`.
-    pub fn forward(
-        &mut self,
-        input: Option<&Packed>,
-        held: Option<Version>,
-        width: usize,
-    ) -> Result<Packed, Refusal> {
-        let Some(input) = input else {
-            return Ok(self.editions.serve(self.version, held, || self.learner.served()));
-        };
-        let rows = input.unpack(width).map_err(|_| Refusal::Invalid)?;
-        Ok(Packed::pack(&self.learner.forward(&rows), width, input.bits()))
+    /// An expert's output, or what a caller lacks of a shard's weights.
+    pub fn forward(&mut self, input: &Input, width: usize, now: Instant) -> Result<Body, Refusal> {
+        match (input, &mut self.log) {
+            (Input::Rows(input), _) => {
+                let rows = input.unpack(width).map_err(|_| Refusal::Invalid)?;
+                Ok(Body::Whole(Packed::pack(&self.learner.forward(&rows), width, input.bits())))
+            }
+            (&Input::Pull { held: Some(held) }, Some(log)) => {
+                if let Some(deltas) = log.since(held) {
+                    return Ok(Body::Deltas(deltas.cloned().collect()));
+                }
+                log.take_whole(now)
+                    .then(|| Body::Whole(self.learner.packed().clone()))
+                    .ok_or(Refusal::Rationed)
+            }
+            (Input::Pull { .. }, _) => Ok(Body::Whole(self.learner.packed().clone())),
+        }
     }
 
     /// How far the part has moved since `forward`, if a gradient from there may still be applied.
@@ -180,17 +198,17 @@ impl State {
     pub fn backward(
         &mut self,
         kept: &Kept,
-        gradient: &Packed,
-        tokens: u32,
+        gradient: &Payload,
         width: usize,
         took: Duration,
     ) -> Result<Option<Packed>, Refusal> {
-        let (input_gradient, teaches) = match &kept.input {
-            None => {
-                self.learner.add_gradient(gradient, tokens).map_err(|_| Refusal::Invalid)?;
-                (None, tokens > 0)
+        let (input_gradient, teaches) = match (&kept.input, gradient) {
+            (None, Payload::Rows(_)) | (Some(_), Payload::Shard(_)) => return Err(Refusal::Invalid),
+            (None, Payload::Shard(gradient)) => {
+                self.learner.add_gradient(gradient).map_err(|_| Refusal::Invalid)?;
+                (None, gradient.tokens > 0)
             }
-            Some(input) => {
+            (Some(input), Payload::Rows(gradient)) => {
                 let input = input.unpack(width).map_err(|_| Refusal::Invalid)?;
                 let rows = gradient.unpack(width).ok().filter(|rows| rows.len() == input.len());
                 let rows = rows.ok_or(Refusal::Invalid)?;

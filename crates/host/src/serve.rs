@@ -62,7 +62,7 @@ impl Host {
         let costs: Vec<Cost> = message
             .items
             .iter()
-            .map(|item| self.cost(item.part, Op::Backward, Some(&item.gradient)))
+            .map(|item| self.cost(item.part, Op::Backward, item.gradient.rows()))
             .collect();
         let booking = self.admit(caller, Op::Backward, &costs);
 
@@ -81,11 +81,11 @@ impl Host {
         &self,
         caller: PeerId,
         call: CallId,
-        ForwardItem { part: id, input, held }: ForwardItem,
+        ForwardItem { part: id, input }: ForwardItem,
         cost: Cost,
     ) -> Result<Output, Refusal> {
         let part = self.part(id).ok_or(Refusal::Moved)?;
-        if input.is_some() != self.spec.is_expert(id) {
+        if input.rows().is_some() != self.spec.is_expert(id) {
             return Err(Refusal::Invalid);
         }
         let mut state = part.lock().await;
@@ -94,15 +94,16 @@ impl Host {
         }
 
         let (version, weights, width) = (state.version, state.weights, self.spec.expert_width);
-        let job = move || (state.forward(input.as_ref(), held, width), input);
-        let (rows, input) = self.processor.run(cost.flops, job).await;
-        let rows = rows?;
+        let now = self.world.now();
+        let job = move || (state.forward(&input, width, now), input);
+        let (body, input) = self.processor.run(cost.flops, job).await;
+        let (body, input) = (body?, if let Input::Rows(rows) = input { Some(rows) } else { None });
 
         let kept = Kept { caller, call, part: id, version, input, issued: self.world.now() };
         let crowding = self.admission.lock().is_crowding(caller);
         let ticket = self.tickets_for(id).lock().issue(kept, crowding);
         self.note_answer(&part, cost);
-        Ok(Output { version, weights, ticket, rows })
+        Ok(Output { version, weights, ticket, body })
     }
 
     async fn backward_one(
@@ -125,9 +126,8 @@ impl Host {
         let kept = self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
 
         let width = self.spec.expert_width;
-        let held = now.saturating_duration_since(kept.issued);
-        let took = held.saturating_sub(Duration::from_millis(item.unused_ms.into()));
-        let job = move || state.backward(&kept, &item.gradient, item.tokens, width, took);
+        let took = now.saturating_duration_since(kept.issued);
+        let job = move || state.backward(&kept, &item.gradient, width, took);
         let input_gradient = self.processor.run(cost.flops, job).await?;
 
         part.work.notify_one();
@@ -137,11 +137,10 @@ impl Host {
     }
 
     fn forward_cost(&self, item: &ForwardItem) -> Cost {
-        let cost = self.cost(item.part, Op::Forward, item.input.as_ref());
-        match item.input.is_none() && self.part(item.part).is_some_and(|part| part.remembers(item.held)) {
-            true => Cost { reply_bytes: pulled_bytes(cost.reply_bytes, item.held), ..cost },
-            false => cost,
-        }
+        let whole = self.cost(item.part, Op::Forward, item.input.rows());
+        let Input::Pull { held: Some(held) } = item.input else { return whole };
+        let deltas = self.part(item.part).and_then(|part| part.delta_bytes(held));
+        deltas.map_or(whole, |reply_bytes| Cost { flops: reply_bytes as f64, reply_bytes })
     }
 
     fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>) -> Cost {
@@ -155,8 +154,8 @@ impl Host {
                 Cost { flops: flops_per_weight * (size * row_count) as f64, reply_bytes: rows.wire_bytes() }
             }
             (true, _, None) => Cost::default(),
-            (false, Op::Forward, _) => Cost { flops: 16.0 * size as f64, reply_bytes: size },
-            (false, Op::Backward, _) => Cost { flops: 32.0 * size as f64, reply_bytes: 0 },
+            (false, Op::Forward, _) => Cost { flops: size as f64, reply_bytes: size },
+            (false, Op::Backward, _) => Cost { flops: 16.0 * size as f64, reply_bytes: 0 },
         }
     }
 
@@ -185,7 +184,7 @@ impl Host {
             part.work.notify_one();
         }
         for item in &message.items {
-            if let (Some(part), Some(input)) = (self.part(item.part), &item.input) {
+            if let (Some(part), Some(input)) = (self.part(item.part), item.input.rows()) {
                 part.summary.lock().rows += input.rows(self.spec.expert_width) as f32;
             }
         }

@@ -7,9 +7,11 @@ use async_trait::async_trait;
 use hivemesh_custody::{Deed, InstallError, PartState, Tenant};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::Learner;
+use hivemesh_protocol::trunk::{BYTES_PER_MOVE, DELTA_BYTES_PER_S, is_sent_whole};
 use hivemesh_world::history::Event;
 use tokio::sync::OwnedMutexGuard;
 
+use crate::delta_log::DeltaLog;
 use crate::limits::PARTING;
 use crate::part::{Part, State};
 use crate::{Host, Tenancy};
@@ -43,9 +45,15 @@ impl Tenant for Host {
                 _ => Ok((learner, weights)),
             }
         };
-        let (learner, weights) = self.world.compute(build).await?;
+        let (mut learner, weights) = self.world.compute(build).await?;
+        let share = id.0.checked_sub(self.spec.experts()).map(|shard| self.shard_shares[shard as usize]);
+        let share = share.filter(|_| !is_sent_whole(learner.weights().len()));
+        if let Some(share) = share {
+            learner.limit_moves(share * DELTA_BYTES_PER_S / BYTES_PER_MOVE);
+        }
+        let log = share.map(|_| DeltaLog::new(weights, learner.packed().wire_bytes(), self.world.now()));
 
-        let part = Arc::new(Part::new(id, learner, version, weights, self.world.now()));
+        let part = Arc::new(Part::new(id, learner, log, version, weights, self.world.now()));
         self.evict(id);
         self.parting.lock().remove(&id);
         self.world.record(Event::Own { part: id, parent, version, weights });

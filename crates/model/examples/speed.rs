@@ -72,7 +72,7 @@ fn step(spec: &ModelSpec, trunk: &Trunk, routes: &Routes, batch: &Batch) -> Step
         let sent = parts.into_iter().zip(pass.output_gradients());
         pass.absorb(sent.map(|(part, rows)| Some(scaled(part, rows?))).collect());
     }
-    Step { nats, gradients: pass.finish(), forward_s }
+    Step { nats, gradients: pass.take_gradients().map(|(_, gradient)| gradient).collect(), forward_s }
 }
 
 /// Every weight is noise. Some initial ones are zero, which would hide errors in whatever leads to them.
@@ -81,7 +81,7 @@ fn noisy_trunk(processor: Processor, spec: &ModelSpec) -> Result<Trunk, Box<dyn 
     let size = (spec.width as f32).sqrt().recip();
     for part in spec.shard_parts() {
         let noise: Vec<f32> = (0..spec.shard_len(part)).map(|_| rng.random_range(-size..size)).collect();
-        trunk.load_shard(part, &Packed::pack(&noise, noise.len(), Bits::Eight))?;
+        trunk.load_shard(part, Packed::pack(&noise, noise.len(), Bits::Eight).into())?;
     }
     Ok(trunk)
 }

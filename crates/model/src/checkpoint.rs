@@ -63,7 +63,7 @@ impl Checkpoint {
         if !(saved.age.is_sane() && saved.bias.abs() <= BIAS_MAX) {
             return Err(CheckpointError::Damaged);
         }
-        saved.weights.unpack_row(spec.shard_len(part))?;
+        saved.weights.check_weights(spec.shard_len(part))?;
         Ok(saved)
     }
 }

@@ -66,6 +66,18 @@ impl Weight {
         }
     }
 
+    /// The stage of a pass that uses it: the round whose calls it comes before, or `rounds` after the last.
+    pub fn stage(self, spec: &ModelSpec) -> usize {
+        let round = |layer| (0..spec.rounds).take_while(|&round| spec.layers_in(round).end <= layer).count();
+        match self {
+            Self::Embedding => 0,
+            Self::Query(layer) | Self::Key(layer) | Self::Value(layer) | Self::Output(layer) => round(layer),
+            Self::Gate(layer) | Self::Down(layer) => round(layer),
+            Self::Up(layer) => round(layer) + 1,
+            _ => spec.rounds,
+        }
+    }
+
     /// The standard deviation of its initial entries.
     fn initial_spread(self, spec: &ModelSpec) -> f32 {
         let unit = (self.shape(spec)[1] as f32).sqrt().recip();
@@ -110,6 +122,28 @@ impl ModelSpec {
     /// weights, and a shard's gradient, are packed as one row of this width.
     pub fn shard_len(&self, part: PartId) -> usize {
         self.blocks(part).iter().map(Block::len).sum()
+    }
+
+    /// For each stage of a pass, the shards that it uses.
+    pub fn stages(&self) -> Vec<Vec<PartId>> {
+        let mut stages = vec![Vec::new(); self.rounds + 1];
+        self.shard_parts()
+            .zip(self.shard_blocks())
+            .for_each(|(part, block)| stages[block.weight.stage(self)].push(part));
+        stages
+    }
+
+    /// Each shard's share of the bytes that the trunk may take, in either direction. The embedding and the
+    /// head have half, since they gain most from being fresh (journal/full-links.md).
+    pub fn shard_shares(&self) -> Vec<f64> {
+        let is_vocabulary =
+            |block: Block| matches!(block.weight, Weight::Embedding | Weight::Head | Weight::HeadBias);
+        let kinds: Vec<bool> = self.shard_blocks().map(is_vocabulary).collect();
+        let vocabulary = kinds.iter().filter(|&&kind| kind).count();
+        kinds
+            .iter()
+            .map(|&kind| 0.5 / if kind { vocabulary } else { kinds.len() - vocabulary } as f64)
+            .collect()
     }
 
     pub(crate) fn trunk_weights(&self) -> Vec<Weight> {

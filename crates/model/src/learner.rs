@@ -8,16 +8,16 @@ use hivemesh_ids::{Fingerprint, PartId};
 use crate::checkpoint::{Checkpoint, CheckpointError};
 use crate::expert::Expert;
 use crate::limits::STEP_INTERVAL_PER_WEIGHT;
-use crate::matrix::{add_scaled, root_mean_square, scale};
+use crate::matrix::{root_mean_square, scale};
 use crate::optimizer::{Optimizer, Pace};
 use crate::outliers::Outliers;
 use crate::recipe::{self, Recipe};
-use crate::{Bits, ModelSpec, Packed, UnpackError, balance};
+use crate::{ModelSpec, Packed, SparseGradient, UnpackError, balance, delta};
 
 /// A part's weights and its optimizer.
 ///
 /// The weights that a version names have 8 bits, so a checkpoint is small and yet restores them
-/// exactly. The optimizer's 32-bit copy is private.
+/// exactly. They follow the optimizer's private 32-bit copy, as `delta.rs` describes.
 pub struct Learner {
     spec: Arc<ModelSpec>,
     recipe: Recipe,
@@ -30,6 +30,7 @@ pub struct Learner {
     gradient: Vec<f32>,
     gradient_rows: f32,
     outliers: Outliers,
+    moves_per_s: f64,
 }
 
 impl Learner {
@@ -52,6 +53,7 @@ impl Learner {
             gradient: vec![0.0; weights.len()],
             gradient_rows: 0.0,
             outliers: Outliers::default(),
+            moves_per_s: f64::INFINITY,
             weights,
             named,
         }
@@ -86,19 +88,42 @@ impl Learner {
     }
 
     /// The same weights as they travel.
-    pub fn served(&self) -> Packed {
-        self.named.weights.clone()
+    pub fn packed(&self) -> &Packed {
+        &self.named.weights
     }
 
-    /// Keeps a shard's gradient, a sum over `tokens`, for the next step.
-    pub fn add_gradient(&mut self, gradient: &Packed, tokens: u32) -> Result<(), UnpackError> {
-        let gradient = gradient.unpack_row(self.weights.len())?;
-        let trust = self.outliers.trust(root_mean_square(&gradient) / tokens as f32);
+    /// Keeps a shard's gradient for the next step.
+    pub fn add_gradient(&mut self, gradient: &SparseGradient) -> Result<(), UnpackError> {
+        let entries = gradient.entries(self.weights.len())?;
+        let squares: f32 = entries.iter().map(|(_, value)| value * value).sum();
+        let trust =
+            self.outliers.trust((squares / self.weights.len() as f32).sqrt() / gradient.tokens as f32);
         if trust > 0.0 {
-            add_scaled(&mut self.gradient, trust, &gradient);
-            self.gradient_rows += tokens as f32;
+            entries.into_iter().for_each(|(place, value)| self.gradient[place] += trust * value);
+            self.gradient_rows += gradient.tokens as f32;
         }
         Ok(())
+    }
+
+    /// The same for a whole gradient that this process computed, a sum over `tokens`.
+    pub fn add_own_gradient(&mut self, gradient: &[f32], tokens: u32) {
+        let trust = self.outliers.trust(root_mean_square(gradient) / tokens as f32);
+        if trust > 0.0 {
+            crate::matrix::add_scaled(&mut self.gradient, trust, gradient);
+            self.gradient_rows += tokens as f32;
+        }
+    }
+
+    /// Lets only so many of the weights move each second, so that the changes are small enough to send.
+    pub fn limit_moves(&mut self, per_s: f64) {
+        self.moves_per_s = per_s;
+    }
+
+    /// How far the weights are from the optimizer's, as a share of their size.
+    pub fn lag(&self) -> f32 {
+        let misses: Vec<f32> =
+            self.weights.iter().zip(self.optimizer.master()).map(|(named, own)| named - own).collect();
+        root_mean_square(&misses) / root_mean_square(&self.weights).max(f32::MIN_POSITIVE)
     }
 
     /// Applies the gradients kept since the last step. If all were zero, nothing changes. Nor does it if
@@ -111,7 +136,9 @@ impl Learner {
         scale(&mut self.gradient, rows.recip());
         self.optimizer.step(&self.gradient, rows, pace, &mut self.named.age);
         self.gradient.fill(0.0);
-        let stepped = Packed::pack(self.optimizer.master(), self.weights.len(), Bits::Eight);
+        let moves = (self.moves_per_s * pace.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
+        let mut stepped = self.named.weights.clone();
+        delta::follow(&mut stepped, &self.weights, self.optimizer.master(), moves);
         match stepped.unpack_row(self.weights.len()) {
             Ok(weights) => {
                 (self.fingerprint, self.weights) = (stepped.fingerprint(), weights);

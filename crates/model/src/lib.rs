@@ -5,7 +5,7 @@
 //! - The owner of a part keeps a [`Learner`]: its weights and its optimizer.
 //! - A trainer keeps a [`Trunk`], and takes each [`Batch`] through a [`Pass`], which stops wherever
 //!   it needs experts. [`Routes`] says which of them the gate may choose.
-//! - Numbers travel as [`Packed`].
+//! - Numbers travel as [`Packed`], changes to weights as a [`Delta`], and a shard's gradient as a [`SparseGradient`].
 //! - A [`Model`] is all the parts in one process, for scoring, sampling and export.
 //!
 //! Researchers should start with `transformer.rs`, which is the whole forward computation.
@@ -13,8 +13,8 @@
 mod balance;
 mod batch;
 mod checkpoint;
+mod delta;
 mod expert;
-mod feedback;
 pub mod files;
 mod grid;
 mod inference;
@@ -28,10 +28,12 @@ mod outliers;
 mod packed;
 mod pass;
 mod processor;
+mod push;
 mod recipe;
 mod routes;
 mod skew;
 pub mod solo;
+mod sparse;
 mod spec;
 mod transformer;
 mod trunk;
@@ -40,13 +42,14 @@ mod whole;
 
 pub use batch::Batch;
 pub use checkpoint::CheckpointError;
-pub use feedback::Feedback;
+pub use delta::Delta;
 pub use learner::Learner;
 pub use mixture::Visit;
 pub use optimizer::Pace;
 pub use packed::{Bits, Packed, UnpackError};
 pub use pass::Pass;
 pub use processor::Processor;
+pub use push::{Feedback, SparseGradient};
 pub use routes::Routes;
 pub use skew::{Skew, SkewLayout};
 pub use spec::{ModelSpec, SpecError};

@@ -2,7 +2,6 @@
 //!
 //! At 4 and 8 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step,
 //! then each number as a signed count of steps, so one token's outlier costs no other its precision.
-//! At 2 bits a group has two sizes in place of a step.
 
 use half::bf16;
 use hivemesh_ids::Fingerprint;
@@ -12,7 +11,7 @@ use crate::limits::MAGNITUDE_MAX;
 use crate::matrix::{add_scaled, root_mean_square};
 
 /// Numbers that share a step. Its two bytes add 3% at 8 bits, and 6% at 4.
-const GROUP: usize = 64;
+pub(crate) const GROUP: usize = 64;
 
 /// Precision of each number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,14 +20,11 @@ pub enum Bits {
     Eight,
     /// Exact: 32 bits.
     Full,
-    /// Wrong by a third of the numbers' size, so only for what a later message makes good.
-    Two,
 }
 
 impl Bits {
     fn group_bytes(self, numbers: usize) -> usize {
         match self {
-            Self::Two => 4 + numbers.div_ceil(4),
             Self::Four => 2 + numbers.div_ceil(2),
             Self::Eight => 2 + numbers,
             Self::Full => 4 * numbers,
@@ -73,11 +69,6 @@ impl Packed {
                     let pairs = counts.as_chunks().0.iter().take(group.len().div_ceil(2));
                     bytes.extend(pairs.map(|[low, high]| low & 0xf | high << 4));
                 }
-                Bits::Two => {
-                    let codes = signs_and_classes(group, &mut bytes);
-                    let fours = codes.as_chunks().0.iter().take(group.len().div_ceil(4));
-                    bytes.extend(fours.map(|[a, b, c, d]| a | b << 2 | c << 4 | d << 6));
-                }
             }
         }
         let whole_rows = values.len().is_multiple_of(width);
@@ -108,15 +99,35 @@ impl Packed {
         }
     }
 
-    /// What to add to `earlier` to come close to these numbers, at 2 bits. It is empty if they are the same.
-    /// Both are this process's own.
-    pub fn change_from(&self, earlier: &Self) -> Self {
-        if self == earlier {
-            return Self::pack(&[], 1, Bits::Two);
+    /// Whether `unpack_row` would succeed. At 8 bits it reads only the steps.
+    pub(crate) fn check_row(&self, width: usize) -> Result<(), UnpackError> {
+        let is_small =
+            |group: &[u8]| bf16::from_le_bytes([group[0], group[1]]).to_f32().abs() <= MAGNITUDE_MAX / 128.0;
+        match self.eight_bit_row_len() == Ok(width) && self.bytes.chunks(2 + GROUP).all(is_small) {
+            true => Ok(()),
+            false => self.unpack_row(width).map(drop),
         }
-        let mut change = self.values();
-        add_scaled(&mut change, -1.0, &earlier.values());
-        Self::pack(&change, self.width as usize, Bits::Two)
+    }
+
+    /// Whether it is what a version of a part with `len` weights may name.
+    pub fn check_weights(&self, len: usize) -> Result<(), UnpackError> {
+        self.eight_bit_row_len().and(self.check_row(len))
+    }
+
+    /// How far these numbers are from `other`'s, as a share of their size. Both must have been checked.
+    pub fn distance_from(&self, other: &Self) -> f32 {
+        let mut values = self.values();
+        let size = root_mean_square(&values);
+        add_scaled(&mut values, -1.0, &other.values());
+        root_mean_square(&values) / size.max(f32::MIN_POSITIVE)
+    }
+
+    /// How many numbers it has, if it is one row at 8 bits, as a part's weights are.
+    pub(crate) fn eight_bit_row_len(&self) -> Result<usize, UnpackError> {
+        let width = self.width as usize;
+        let fits =
+            self.bits == Bits::Eight && width > 0 && self.bytes.len() == Self::bytes_for(1, width, self.bits);
+        fits.then_some(width).ok_or(UnpackError::Misshapen { width })
     }
 
     /// How many whole rows of `width` its bytes would hold.
@@ -148,26 +159,44 @@ impl Packed {
         Fingerprint(std::array::from_fn(|byte| hash.as_bytes()[byte]))
     }
 
+    pub(crate) fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    pub(crate) fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
     /// The numbers, unchecked: for what this process packed itself.
     pub(crate) fn values(&self) -> Vec<f32> {
         let width = (self.width as usize).max(1);
         let mut values = vec![0.0; self.rows(width) * width];
+        self.unpack_into(&mut values);
+        values
+    }
+
+    /// The same, into a slice of the right length.
+    pub(crate) fn unpack_into(&self, values: &mut [f32]) {
         let mut rest = self.bytes.as_slice();
-        for group in values.chunks_mut(width).flat_map(|row| row.chunks_mut(GROUP)) {
+        for group in values.chunks_mut((self.width as usize).max(1)).flat_map(|row| row.chunks_mut(GROUP)) {
             let bytes;
             (bytes, rest) = rest.split_at(self.bits.group_bytes(group.len()));
             restore(self.bits, bytes, group);
         }
-        values
     }
 }
 
 /// Writes the group's step, and returns each number as a count of at most `count_max` steps.
 fn quantize(group: &[f32], count_max: f32, bytes: &mut Vec<u8>) -> [u8; GROUP] {
-    // Adding 1.5 * 2^23 leaves the nearest integer in a float's low bits. Unlike `round`, it vectorises.
-    const ROUNDER: f32 = 12_582_912.0;
     let step = bf16::from_f32(largest(group) / count_max);
     bytes.extend(step.to_le_bytes());
+    counts(group, step, count_max)
+}
+
+/// Each number as the nearest count of steps, up to `count_max`. It is the same on every processor.
+pub(crate) fn counts(group: &[f32], step: bf16, count_max: f32) -> [u8; GROUP] {
+    // Adding 1.5 * 2^23 leaves the nearest integer in a float's low bits. Unlike `round`, it vectorises.
+    const ROUNDER: f32 = 12_582_912.0;
     let mut counts = [0; GROUP];
     if step.to_f32().is_normal() {
         let per_step = step.to_f32().recip();
@@ -176,23 +205,6 @@ fn quantize(group: &[f32], count_max: f32, bytes: &mut Vec<u8>) -> [u8; GROUP] {
         }
     }
     counts
-}
-
-/// Writes the mean size of the group's small numbers and of its large ones, and returns each number as
-/// its sign and its class. With a single step, one outlier would be too small and the rest too large.
-fn signs_and_classes(group: &[f32], bytes: &mut Vec<u8>) -> [u8; GROUP] {
-    let large_above = root_mean_square(group);
-    let (mut codes, mut sums, mut counts) = ([0; GROUP], [0.0; 2], [0u8; 2]);
-    for (code, value) in codes.iter_mut().zip(group) {
-        let is_large = value.abs() > large_above;
-        *code = u8::from(*value < 0.0) << 1 | u8::from(is_large);
-        sums[usize::from(is_large)] += value.abs();
-        counts[usize::from(is_large)] += 1;
-    }
-    for (sum, count) in sums.into_iter().zip(counts) {
-        bytes.extend(bf16::from_f32(sum / f32::from(count.max(1))).to_le_bytes());
-    }
-    codes
 }
 
 fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
@@ -213,14 +225,6 @@ fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
                 *pair = [f32::from((byte << 4) as i8 >> 4) * step, f32::from(byte as i8 >> 4) * step];
             }
             group.copy_from_slice(&pairs.as_flattened()[..group.len()]);
-        }
-        Bits::Two => {
-            let large = bf16::from_le_bytes([counts[0], counts[1]]).to_f32();
-            let (levels, mut fours) = ([step, large, -step, -large], [[0.0; 4]; GROUP / 4]);
-            for (four, &byte) in fours.iter_mut().zip(&counts[2..]) {
-                *four = [0, 2, 4, 6].map(|shift| levels[usize::from(byte >> shift & 3)]);
-            }
-            group.copy_from_slice(&fours.as_flattened()[..group.len()]);
         }
     }
 }

@@ -5,24 +5,27 @@
 //! outputs as `sum(output * gradient).backward()`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use burn::tensor::Tensor;
 use burn::tensor::activation::log_softmax;
+use hivemesh_ids::PartId;
 
 use crate::layout::Weight;
 use crate::mixture::Mixture;
 use crate::processor::download;
 use crate::transformer::Transformer;
-use crate::{Batch, Routes, Trunk, Visit};
+use crate::{Batch, Packed, Routes, Trunk, UnpackError, Visit};
 
 /// A training step in progress. Call, in this order:
 ///
 /// 1. `dispatch` and `combine`, once for each round;
 /// 2. `loss`;
-/// 3. `output_gradients` and `absorb`, once for each round, last round first;
-/// 4. `finish`.
+/// 3. `output_gradients` and `absorb`, once for each round, last round first.
 ///
-/// Any other order panics. All gradients are sums over the batch's tokens.
+/// Any other order panics. Each `dispatch`, and `loss`, begins a stage, and only then reads that stage's
+/// shards. `loss`, and each `absorb`, ends one, whose gradients can then be taken. All gradients are sums
+/// over the batch's tokens.
 pub struct Pass {
     trunk: Trunk,
     batch: Batch,
@@ -65,6 +68,11 @@ impl Pass {
     pub(crate) fn forward_only(trunk: &Trunk, batch: Batch) -> Self {
         let (rounds, mixed, gradients) = Default::default();
         Self { trunk: trunk.clone(), batch, learning: false, rounds, mixed, d_residual: None, gradients }
+    }
+
+    /// Takes in newer weights for a stage that has not begun.
+    pub fn load_shard(&mut self, part: PartId, weights: Arc<Packed>) -> Result<(), UnpackError> {
+        self.trunk.load_shard(part, weights)
     }
 
     /// Runs the next round's layers, and returns what to ask of the experts: one visit for each, in order.
@@ -137,15 +145,16 @@ impl Pass {
         self.go_back(round.leaves, objective);
     }
 
-    /// The gradient of each shard, in order.
-    pub fn finish(self) -> Vec<Vec<f32>> {
-        assert!(self.rounds.is_empty(), "finish follows the last absorb");
-        let blocks = self.trunk.spec.shard_blocks();
-        blocks
-            .map(|block| {
-                self.gradients[&block.weight][block.rows.start * block.columns..][..block.len()].to_vec()
-            })
-            .collect()
+    /// The gradients of the shards whose stages have ended since this was last called, in order. Each is
+    /// copied out only when the iterator comes to it.
+    pub fn take_gradients(&mut self) -> impl Iterator<Item = (PartId, Vec<f32>)> + Send + use<> {
+        let (gradients, blocks) = (std::mem::take(&mut self.gradients), self.trunk.blocks.clone());
+        let first = self.trunk.spec.experts();
+        (0..blocks.len()).filter_map(move |shard| {
+            let block = &blocks[shard];
+            let gradient = &gradients.get(&block.weight)?[block.rows.start * block.columns..][..block.len()];
+            Some((PartId(first + shard as u32), gradient.to_vec()))
+        })
     }
 
     /// The logits of the token after the batch's last input.
@@ -170,9 +179,9 @@ impl Pass {
         let leaves = Leaves {
             matrices: self
                 .trunk
-                .matrices
-                .iter()
-                .map(|(&weight, matrix)| (weight, leaf(matrix.clone())))
+                .matrices(self.rounds.len())
+                .into_iter()
+                .map(|(weight, matrix)| (weight, leaf(matrix)))
                 .collect(),
             residual: self.rounds.last().map(|round| leaf(round.residual.clone())),
             mixed: self
@@ -196,7 +205,6 @@ impl Pass {
     fn go_back(&mut self, leaves: Leaves, objective: Tensor<1>) {
         let mut found = objective.backward();
         let mut gradient = |leaf: &Tensor<2>| leaf.grad_remove(&mut found);
-        // Each matrix is used in exactly one stage.
         let used =
             leaves.matrices.iter().filter_map(|(&weight, leaf)| Some((weight, download(gradient(leaf)?))));
         self.gradients.extend(used);

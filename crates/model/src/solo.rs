@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hivemesh_ids::PartId;
 
-use crate::{Batch, Bits, Learner, Model, ModelSpec, Pace, Packed, Pass, Routes, Trunk};
+use crate::{Batch, Learner, Model, ModelSpec, Pace, Pass, Routes, Trunk};
 
 /// A synchronous trainer that owns every part. The caller keeps the clock and draws the batches.
 pub struct Solo {
@@ -52,10 +52,8 @@ impl Solo {
             });
             pass.absorb(returned.collect());
         }
-        for (part, gradient) in self.spec.shard_parts().zip(pass.finish()) {
-            // A gradient that an owner would refuse is left out here too.
-            let _ = self.learners[part.0 as usize]
-                .add_gradient(&Packed::pack(&gradient, gradient.len(), Bits::Full), tokens);
+        for (part, gradient) in pass.take_gradients() {
+            self.learners[part.0 as usize].add_own_gradient(&gradient, tokens);
         }
         nats
     }
@@ -76,8 +74,8 @@ impl Solo {
             learner.step(Pace { elapsed, planned, rate_scale: 1.0, staleness: 0.0 });
         }
         for part in self.spec.shard_parts() {
-            let served = self.learners[part.0 as usize].served();
-            self.trunk.load_shard(part, &served).expect("a learner serves weights that fit");
+            let served = Arc::new(self.learners[part.0 as usize].packed().clone());
+            self.trunk.load_shard(part, served).expect("a learner serves weights that fit");
         }
     }
 

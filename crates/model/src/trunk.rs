@@ -6,16 +6,18 @@ use std::sync::Arc;
 use burn::tensor::Tensor;
 use hivemesh_ids::PartId;
 
-use crate::layout::Weight;
+use crate::layout::{Block, Weight};
 use crate::transformer::distance_penalty;
 use crate::{ModelSpec, Packed, Processor, UnpackError};
 
-/// The trunk's matrices. A clone shares them until either side loads a shard.
+/// The trunk's shards, as their owners serve them. A pass unpacks each matrix when it needs it, so a
+/// clone costs next to nothing, and steps that overlap share all the shards that haven't changed.
 #[derive(Clone)]
 pub struct Trunk {
     pub(crate) spec: Arc<ModelSpec>,
     pub(crate) processor: Processor,
-    pub(crate) matrices: BTreeMap<Weight, Tensor<2>>,
+    pub(crate) blocks: Arc<[Block]>,
+    shards: Vec<Arc<Packed>>,
     pub(crate) distance_penalty: Tensor<4>,
 }
 
@@ -26,15 +28,10 @@ impl Trunk {
     }
 
     pub fn initial_on(processor: Processor, spec: &ModelSpec) -> Self {
-        let mut values = BTreeMap::<Weight, Vec<f32>>::new();
-        for (part, block) in spec.shard_parts().zip(spec.shard_blocks()) {
-            values.entry(block.weight).or_default().extend(spec.initial_weights(part).values());
-        }
-        let upload =
-            |(weight, values): (Weight, _)| (weight, processor.upload(values, weight.shape(spec)[1]));
         Self {
             spec: Arc::new(spec.clone()),
-            matrices: values.into_iter().map(upload).collect(),
+            blocks: spec.shard_blocks().collect(),
+            shards: spec.shard_parts().map(|part| Arc::new(spec.initial_weights(part))).collect(),
             distance_penalty: distance_penalty(spec, &processor),
             processor,
         }
@@ -44,34 +41,37 @@ impl Trunk {
         &self.processor
     }
 
-    /// Takes in what a shard's owner served. After an error the trunk is as it was.
-    pub fn load_shard(&mut self, part: PartId, weights: &Packed) -> Result<(), UnpackError> {
-        self.update_shard(part, weights, |_, new| new)
+    /// Panics unless `part` is a shard.
+    pub fn shard(&self, part: PartId) -> &Arc<Packed> {
+        &self.shards[(part.0 - self.spec.experts()) as usize]
     }
 
-    /// The same, for a change to the weights that it has.
-    pub fn shift_shard(&mut self, part: PartId, change: &Packed) -> Result<(), UnpackError> {
-        if change.wire_bytes() == 0 {
-            return Ok(());
-        }
-        self.update_shard(part, change, |old, change| old + change)
-    }
-
-    fn update_shard(
-        &mut self,
-        part: PartId,
-        served: &Packed,
-        combine: impl FnOnce(Tensor<2>, Tensor<2>) -> Tensor<2>,
-    ) -> Result<(), UnpackError> {
-        let blocks = self.spec.blocks(part);
-        let [block] = blocks.as_slice() else { return Err(UnpackError::Misshapen { width: 0 }) };
-        let rows = self.processor.upload(served.unpack_row(block.len())?, block.columns);
-        // Taken out of the map, so that it is changed in place unless a pass still uses it.
-        if let Some(matrix) = self.matrices.remove(&block.weight) {
-            let place = [block.rows.clone(), 0..block.columns];
-            let rows = combine(matrix.clone().slice(place.clone()), rows);
-            self.matrices.insert(block.weight, matrix.slice_assign(place, rows));
-        }
+    /// Takes in a shard's weights. After an error the trunk is as it was.
+    pub fn load_shard(&mut self, part: PartId, weights: Arc<Packed>) -> Result<(), UnpackError> {
+        let index = part.0.checked_sub(self.spec.experts()).map(|index| index as usize);
+        let index =
+            index.filter(|&index| index < self.shards.len()).ok_or(UnpackError::Misshapen { width: 0 })?;
+        weights.check_row(self.blocks[index].len())?;
+        self.shards[index] = weights;
         Ok(())
+    }
+
+    /// One whole matrix, in row order.
+    pub(crate) fn matrix(&self, weight: Weight) -> Vec<f32> {
+        let mut values = vec![0.0; weight.shape(&self.spec).iter().product()];
+        for (block, shard) in self.blocks.iter().zip(&self.shards).filter(|(block, _)| block.weight == weight)
+        {
+            shard.unpack_into(&mut values[block.rows.start * block.columns..][..block.len()]);
+        }
+        values
+    }
+
+    /// The matrices that one stage of a pass uses.
+    pub(crate) fn matrices(&self, stage: usize) -> BTreeMap<Weight, Tensor<2>> {
+        let weights =
+            self.spec.trunk_weights().into_iter().filter(|weight| weight.stage(&self.spec) == stage);
+        weights
+            .map(|weight| (weight, self.processor.upload(self.matrix(weight), weight.shape(&self.spec)[1])))
+            .collect()
     }
 }

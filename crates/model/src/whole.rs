@@ -8,7 +8,6 @@ use rand::Rng;
 
 use crate::checkpoint::Checkpoint;
 use crate::inference::Inference;
-use crate::processor::download;
 use crate::{CheckpointError, ModelSpec, Packed, UnpackError};
 
 /// A whole model. Its experts stay packed as they were saved, so it takes about a byte a weight.
@@ -44,7 +43,7 @@ impl Model {
 
     pub(crate) fn set(&mut self, part: PartId, weights: Packed, bias: f32) -> Result<(), UnpackError> {
         if !self.spec().is_expert(part) {
-            return self.inference.trunk.load_shard(part, &weights);
+            return self.inference.trunk.load_shard(part, Arc::new(weights));
         }
         self.experts[part.0 as usize] = Some(Arc::new(weights));
         self.biases[part.0 as usize] = bias;
@@ -56,12 +55,7 @@ impl Model {
         match self.experts.get(part.0 as usize) {
             Some(Some(saved)) => saved.values(),
             Some(None) => self.spec().initial_weights(part).values(),
-            None => (self.spec().blocks(part).into_iter())
-                .flat_map(|block| {
-                    let matrix = self.inference.trunk.matrices[&block.weight].clone();
-                    download(matrix.slice([block.rows, 0..block.columns]))
-                })
-                .collect(),
+            None => self.inference.trunk.shard(part).values(),
         }
     }
 

@@ -5,7 +5,7 @@
 
 use hivemesh_custody::Deed;
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
-use hivemesh_model::{Bits, Packed};
+use hivemesh_model::{Delta, Packed, SparseGradient};
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 pub const ITEMS_MAX: usize = 1024;
 /// A host with more experts than this tells of them in turn.
 pub const BIASES_MAX: usize = 128;
+/// Half an hour of a shard's steps in Open Loom's run.
+pub const DELTAS_MAX: usize = 1024;
 /// Checking this many takes a caller about 15 ms.
 pub const DEEDS_MAX: usize = 128;
 
@@ -38,17 +40,24 @@ pub struct Forward {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForwardItem {
     pub part: PartId,
-    /// `None` for a shard.
-    pub input: Option<Packed>,
-    /// The version of a shard that the caller has. If the owner remembers it, the answer is the change
-    /// since then, at 2 bits, and empty if there is none. Whole weights always come at 8. Any version
-    /// of step 0 names the initial weights.
-    pub held: Option<Version>,
+    pub input: Input,
 }
 
-/// The likely size of the answer to a pull of a shard with `len` weights.
-pub fn pulled_bytes(len: usize, held: Option<Version>) -> usize {
-    Packed::bytes_for(1, len, if held.is_some() { Bits::Two } else { Bits::Eight })
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Input {
+    /// For an expert.
+    Rows(Packed),
+    /// For a shard. A caller that names the hash of the weights that it has may be sent only the deltas since.
+    Pull { held: Option<Fingerprint> },
+}
+
+impl Input {
+    pub fn rows(&self) -> Option<&Packed> {
+        match self {
+            Self::Rows(rows) => Some(rows),
+            Self::Pull { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -64,7 +73,15 @@ pub struct Output {
     pub weights: Fingerprint,
     /// Good for one backward call, from this caller, in this epoch.
     pub ticket: u64,
-    pub rows: Packed,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    /// An expert's output, or a shard's weights.
+    Whole(Packed),
+    /// What turns the caller's weights into exactly those of the version, oldest first.
+    Deltas(#[serde(deserialize_with = "at_most::<DELTAS_MAX, _, _>")] Vec<Delta>),
 }
 
 /// What a host says of itself: how it would like to be chosen, and by what right it serves.
@@ -103,11 +120,32 @@ pub struct BackwardItem {
     /// The forward call's, so that a host can say `Stale` of a ticket that it no longer keeps.
     pub version: Version,
     pub ticket: u64,
-    pub gradient: Packed,
-    /// How many tokens a shard's gradient sums over. An expert counts its rows instead.
-    pub tokens: u32,
-    /// How long the answer lay unused. Owners pace their steps by how long the rest took.
-    pub unused_ms: u32,
+    pub gradient: Payload,
+}
+
+/// A gradient, as it travels.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Payload {
+    /// Of an expert's output.
+    Rows(Packed),
+    /// Of a shard's weights.
+    Shard(SparseGradient),
+}
+
+impl Payload {
+    pub fn rows(&self) -> Option<&Packed> {
+        match self {
+            Self::Rows(rows) => Some(rows),
+            Self::Shard(_) => None,
+        }
+    }
+
+    pub fn wire_bytes(&self) -> usize {
+        match self {
+            Self::Rows(rows) => rows.wire_bytes(),
+            Self::Shard(gradient) => gradient.wire_bytes(),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,6 +169,8 @@ pub enum Refusal {
     Expired,
     /// Misshapen, non-finite or enormous numbers.
     Invalid,
+    /// It has no deltas from the caller's weights, and has lately sent the whole shard to others. Borrow it.
+    Rationed,
 }
 
 impl Refusal {
@@ -142,6 +182,7 @@ impl Refusal {
             Self::Duplicate => "duplicate",
             Self::Expired => "expired",
             Self::Invalid => "invalid",
+            Self::Rationed => "rationed",
         }
     }
 }

@@ -3,6 +3,7 @@
 mod bounded;
 pub mod calls;
 pub mod listing;
+pub mod trunk;
 
 use std::time::Duration;
 

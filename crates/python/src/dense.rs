@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use hivemesh_client::{Gradient, Ticket};
+use hivemesh_client::{Gradient, Payload, Ticket};
 use hivemesh_ids::PartId;
-use hivemesh_model::{Bits, Feedback};
+use hivemesh_model::Feedback;
 use numpy::{PyArray1, PyArrayMethods, PyReadonlyArray1};
 use pyo3::prelude::*;
 
@@ -46,8 +46,9 @@ impl Dense {
     /// All the values, or `None` while some shard has never answered. One that fails later keeps its last.
     fn pull<'py>(&mut self, py: Python<'py>) -> PyResult<Option<Numbers<'py>>> {
         let Connection { worker, client, .. } = self.connection.get();
-        let (client, calls) = (client.clone(), self.shards.iter().map(|shard| (shard.part, None)).collect());
-        let answers = worker.run(py, async move { client.forward_packed(calls).all().await })?;
+        let (client, calls) =
+            (client.clone(), self.shards.iter().map(|shard| shard.part).collect::<Vec<_>>());
+        let answers = worker.run(py, async move { client.pull(calls).all().await })?;
         for (shard, answer) in self.shards.iter_mut().zip(unless_all_failed(answers)?) {
             if let Ok(answer) = answer
                 && let Ok(values) = answer.output.unpack_row(shard.range.len())
@@ -68,8 +69,9 @@ impl Dense {
         }
         let call = |shard: &mut Shard| {
             let ticket = shard.ticket.take()?;
-            shard.feedback.add(&gradient[shard.range.clone()], tokens);
-            shard.feedback.take(Bits::Four).map(|(rows, tokens)| Gradient { ticket, rows, tokens })
+            let push =
+                shard.feedback.push(gradient[shard.range.clone()].to_vec(), tokens, shard.range.len())?;
+            Some(Gradient { ticket, payload: Payload::Shard(push) })
         };
         let calls = py.detach(|| self.shards.iter_mut().filter_map(call).collect());
         drop(self.connection.get().client.backward_packed(calls));

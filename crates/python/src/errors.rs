@@ -18,7 +18,7 @@ import_exception!(hivemesh.errors, Unavailable);
 pub fn raise(error: CallError) -> PyErr {
     let words = error.to_string();
     match error {
-        CallError::Busy | CallError::Congested => Busy::new_err(words),
+        CallError::Busy | CallError::Congested | CallError::Rationed => Busy::new_err(words),
         CallError::Stale => Stale::new_err(words),
         CallError::Duplicate => Duplicate::new_err(words),
         CallError::Moved | CallError::Outdated => Moved::new_err(words),

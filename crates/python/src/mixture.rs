@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hivemesh_client::{CallError, Gradient, Ticket};
+use hivemesh_client::{CallError, Gradient, Payload, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::Packed;
 use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
@@ -129,7 +129,7 @@ impl Return {
         }
         let call = |(slots, ticket): &(Arc<[usize]>, Ticket)| {
             let rows = Packed::pack(&gather(&gradients, width, slots.iter().copied()), width, *bits);
-            (Gradient { ticket: ticket.clone(), rows, tokens: 0 }, ticket.clone())
+            (Gradient { ticket: ticket.clone(), payload: Payload::Rows(rows) }, ticket.clone())
         };
         let (calls, spent): (Vec<_>, Vec<_>) = py.detach(|| visits.iter().map(call).unzip());
         let (client, turnstile) = (client.clone(), turnstile.clone());

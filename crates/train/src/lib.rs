@@ -2,13 +2,13 @@
 //!
 //! It steps no weights itself. Every gradient goes to the owner of its part.
 
+mod catch_up;
+mod copies;
 mod exchange;
 mod limits;
-mod outbox;
 mod pace;
 mod round;
 mod sabotage;
-mod shard;
 mod step;
 
 use std::sync::Arc;
@@ -74,7 +74,7 @@ struct Shared {
     batches: Arc<dyn Batches>,
     bits: Bits,
     pace: Mutex<Pace>,
-    valve: Valve,
+    valve: Arc<Valve>,
     cores: Mutex<f32>,
     running: AtomicBool,
     resumed: Notify,
@@ -88,7 +88,7 @@ impl Trainer {
         let bits = if client.spec().expert_width >= FOUR_BIT_WIDTH_MIN { Bits::Four } else { Bits::Eight };
         let shared = Arc::new(Shared {
             pace: Mutex::new(Pace::new(client.spec(), bits, config.step_tokens_max)),
-            valve: Valve::default(),
+            valve: Arc::default(),
             cores: Mutex::new(1.0),
             running: AtomicBool::new(false),
             resumed: Notify::new(),
@@ -129,22 +129,21 @@ impl Shared {
     async fn train(self: Arc<Self>) {
         let world = self.client.world();
         let mut rng = world.rng();
-        let exchange = Arc::new(Exchange::new(self.client.clone(), self.sabotage.clone()).await);
-        let _pulling = world.spawn_owned(exchange.clone().keep_pulling());
+        let exchange =
+            Arc::new(Exchange::new(self.client.clone(), self.valve.clone(), self.sabotage.clone()).await);
+        let _catching_up = world.spawn_owned(catch_up::run(exchange.clone()));
         let _watching = world.spawn_owned(self.clone().keep_watching_link());
 
         let lanes = Arc::new(Semaphore::new(LANES_MAX));
         loop {
-            let plan = self.plan(&exchange);
-            let Ok(lane) = lanes.clone().acquire_many_owned((LANES_MAX / plan.lanes) as u32).await else {
+            let plan = self.plan();
+            let Ok(lane) = lanes.clone().acquire_owned().await else {
                 return;
             };
             self.wait_for_parts(&exchange).await;
             if !self.running.load(Ordering::Relaxed) {
                 self.resumed.notified().await;
-                world
-                    .sleep(self.plan(&exchange).spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random()))
-                    .await;
+                world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random())).await;
                 continue;
             }
 
@@ -160,7 +159,7 @@ impl Shared {
             let next_start = asked + plan.spacing;
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
-                step::run(&trainer, &exchange, Batch::new(tokens, length), plan.lanes, next_start).await;
+                step::run(&trainer, &exchange, Batch::new(tokens, length)).await;
                 drop(lane);
             });
             world.sleep_until(next_start).await;
@@ -175,14 +174,13 @@ impl Shared {
         }
     }
 
-    fn plan(&self, exchange: &Exchange) -> Plan {
+    fn plan(&self) -> Plan {
         let net = self.client.net();
         let link_bytes_per_s = net.uplink_bytes_per_s().min(net.downlink_bytes_per_s()) as f64;
         self.pace.lock().plan(Means {
             link_bytes_per_s,
             cores: *self.cores.lock(),
             hosts: self.client.hosts(),
-            trunk_period: exchange.longest_period(),
         })
     }
 

@@ -32,7 +32,7 @@ pub const FULL_MESSAGES_PER_S: f64 = 400.0;
 /// backs off. At 0.33, with no backing off, `full-size` made up to a tenth less (journal/slow-links.md).
 pub const LINK_SHARE: f64 = 0.4;
 /// Steps in flight, where one alone would leave the link idle while it waits or computes.
-pub const LANES_MAX: usize = 3;
+pub const LANES_MAX: usize = 4;
 /// No step begins while the link is this far behind, for up to that long: others' calls come first.
 pub const BACKLOG_MAX: Duration = Duration::from_millis(200);
 pub const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
@@ -42,37 +42,8 @@ pub const FAILED_SHARE_MAX: f32 = 0.2;
 pub const LINK_USED_MAX: f64 = 0.8;
 /// As often as the reading changes.
 pub const LINK_READ_EVERY: Duration = Duration::from_secs(1);
-/// Backing off never spaces steps further apart than this, or than a third of the time that the trunk takes to go round.
+/// Backing off never spaces steps further apart than this.
 pub const BACKED_OFF_SPACING: Duration = Duration::from_secs(8);
-
-/// What pulling the trunk may take: a sixth of the slowest link, because owners serve as much as
-/// they pull and may have that link.
-pub const TRUNK_BYTES_PER_S: f64 = 208_000.0;
-/// Of a link that is slower still.
-pub const TRUNK_LINK_SHARE_MAX: f64 = 0.3;
-/// Each change's rounding leaves an error of a third of its size. Seven add up to one, which is as far
-/// as a trainer's copy is behind anyway.
-pub const CHANGES_IN_A_ROW: u8 = 7;
-/// The mean of those, at 2.5 bits, and of the whole weights that follow them.
-pub const PULLED_BYTES_PER_WEIGHT: f64 =
-    (0.3125 * CHANGES_IN_A_ROW as f64 + 1.0) / (CHANGES_IN_A_ROW + 1) as f64;
-/// Pulls in flight: 0.4 s of the slowest link.
-pub const PULL_BYTES_MAX: usize = 512 << 10;
-/// A pull is timed to arrive this long before the step that will use it.
-pub const PULL_MARGIN: Duration = Duration::from_millis(120);
-/// No pull that could succeed takes longer.
-pub const PULL_LEAD_MAX: Duration = Duration::from_millis(2500);
-/// A shard that may be pulled this often is pulled for every step: no step is much shorter.
-pub const EVERY_STEP_PERIOD: Duration = Duration::from_secs(2);
-/// A paused trainer keeps its trunk about this fresh, so that it can resume at once.
-pub const UNUSED_MAX: Duration = Duration::from_secs(10);
-pub const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// A large shard's gradient sums many steps' work, so it is worth some 20 s of trying.
-pub const PUSH_ATTEMPTS: u32 = 4;
-pub const PUSH_RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// Large pushes in flight: 0.4 s of the slowest link, and three times the pace at which they are made.
-pub const PUSHES_MAX: usize = 14;
-pub const EXCHANGE_TICK: Duration = Duration::from_millis(50);
 
 /// A trainer waits for this share of the experts, since its gate would learn to shun the rest...
 pub const EXPERTS_WANTED_SHARE: f32 = 0.6;

@@ -20,15 +20,11 @@ pub struct Means {
     /// How much of a processor training may use.
     pub cores: f32,
     pub hosts: usize,
-    /// How long the trunk takes to go round.
-    pub trunk_period: Duration,
 }
 
 #[derive(Debug, PartialEq)]
 pub struct Plan {
     pub sequences: usize,
-    /// Steps that may be in flight together.
-    pub lanes: usize,
     /// The least time from this step's start to the next one's.
     pub spacing: Duration,
 }
@@ -63,7 +59,7 @@ impl Pace {
         }
     }
 
-    pub fn plan(&self, Means { link_bytes_per_s, cores, hosts, trunk_period }: Means) -> Plan {
+    pub fn plan(&self, Means { link_bytes_per_s, cores, hosts }: Means) -> Plan {
         let link = link_bytes_per_s * self.confidence;
         let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
@@ -76,16 +72,20 @@ impl Pace {
         let tokens = sequences * self.context;
         let at_best =
             Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link_bytes_per_s * LINK_SHARE));
-        // However little it can do, a trainer has something to show for each of its pulls.
-        let at_worst = (trunk_period / 3).max(BACKED_OFF_SPACING).max(at_best);
+        let at_worst = BACKED_OFF_SPACING.max(at_best);
         let sending = at_best.div_f64(self.confidence).min(at_worst);
         let computing = (self.token_computing * tokens as u32).div_f32(cores.max(0.01));
         let fullness = tokens as f64 / for_messages.max(1) as f64;
         let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
         let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / messages_per_s);
         // Where a step could be larger, one large step is cheaper than several in flight.
-        let lanes = if sequences == 1 && tokens > wanted { LANES_MAX } else { 1 };
-        Plan { sequences, lanes, spacing: sending.max(computing).max(messaging) }
+        let overlaps = sequences == 1 && tokens > wanted;
+        let waiting = if overlaps {
+            Duration::ZERO
+        } else {
+            self.round.unwrap_or(STAGGER_MIN / 2) * 2 * self.rounds as u32
+        };
+        Plan { sequences, spacing: sending.max(computing).max(messaging).max(waiting) }
     }
 
     pub fn learn(&mut self, lesson: &Lesson) {
@@ -131,7 +131,7 @@ mod tests {
     const MBPS: f64 = 125_000.0;
 
     fn means(mbps: f64, cores: f32) -> Means {
-        Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16, trunk_period: Duration::ZERO }
+        Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16 }
     }
 
     #[test]
@@ -177,7 +177,7 @@ mod tests {
     fn full_size_steps_overlap_within_the_links_share_and_slow_down_when_refused() {
         let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
         let plan = pace.plan(means(20.0, 1.0));
-        assert_eq!((plan.sequences, plan.lanes), (1, LANES_MAX));
+        assert_eq!(plan.sequences, 1);
         let bytes_per_s = (2 * 1024 * 4 * 256) as f64 / plan.spacing.as_secs_f64();
         assert!(bytes_per_s <= LINK_SHARE * 20.0 * MBPS);
 
@@ -186,13 +186,12 @@ mod tests {
     }
 
     #[test]
-    fn a_trainer_that_has_backed_off_still_steps_several_times_in_a_round_of_the_trunk() {
+    fn a_trainer_that_has_backed_off_still_steps_every_few_seconds() {
         let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
         for _ in 0..20 {
             pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 1.0 });
         }
-        let trunk_period = Duration::from_secs(24);
-        assert!(pace.plan(Means { trunk_period, ..means(10.0, 1.0) }).spacing <= trunk_period / 3);
+        assert!(pace.plan(means(10.0, 1.0)).spacing <= Duration::from_secs(8));
     }
 
     #[test]

@@ -1,29 +1,29 @@
 //! How long to wait for a round's replies.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hivemesh_client::Replies;
+use hivemesh_client::{CallError, Replies};
 use hivemesh_world::World;
 
 use crate::limits::*;
 
-/// The replies that came in time, and the share of the rows that were refused or failed by then.
+/// The results that came in time, and the share of the rows that were refused or failed by then.
 pub struct Round<T> {
-    pub replies: Vec<Option<T>>,
+    pub results: Vec<Option<Result<T, CallError>>>,
     pub failed_share: f32,
     pub took: Duration,
 }
 
-/// Waits for most of the calls, whose sizes are `rows`. The rest go on, unheeded.
+/// Waits for most of the calls, whose sizes are `rows` and which were made at `began`. The rest go on, unheeded.
 pub async fn gather<T>(
     world: &World,
-    mut pending: Replies<T>,
+    pending: &mut Replies<T>,
     rows: &[usize],
+    began: Instant,
     usual: Option<Duration>,
 ) -> Round<T> {
-    let began = world.now();
     let total = rows.iter().sum::<usize>().max(1) as f32;
-    let mut replies: Vec<Option<T>> = rows.iter().map(|_| None).collect();
+    let mut results: Vec<_> = rows.iter().map(|_| None).collect();
     let (mut returned, mut answered) = (0, 0);
     let mut limit: Option<Duration> = None;
     loop {
@@ -35,12 +35,12 @@ pub async fn gather<T>(
         for (position, result) in arrival {
             returned += rows[position];
             answered += if result.is_ok() { rows[position] } else { 0 };
-            replies[position] = result.ok();
+            results[position] = Some(result);
         }
         limit =
             [limit, patience(returned as f32 / total, world.since(began), usual)].into_iter().flatten().min();
     }
-    Round { replies, failed_share: 1.0 - answered as f32 / total, took: world.since(began) }
+    Round { results, failed_share: 1.0 - answered as f32 / total, took: world.since(began) }
 }
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
-use hivemesh_model::{Bits, Packed};
+use hivemesh_client::Payload;
+use hivemesh_model::{Bits, Packed, SparseGradient};
 
 const BAD_VALUES: [f32; 5] = [f32::NAN, f32::INFINITY, f32::NEG_INFINITY, 1e30, 9e5];
 
@@ -16,11 +17,16 @@ impl Sabotage {
     }
 
     /// While on, replaces a gradient of `len` numbers with each kind of bad one in turn.
-    pub fn spoil(&self, gradient: &mut Packed, len: usize, width: usize) {
+    pub fn spoil(&self, gradient: &mut Payload, len: usize, width: usize) {
         let (on, turn) = &*self.0;
         if on.load(Ordering::Relaxed) {
             let value = BAD_VALUES[turn.fetch_add(1, Ordering::Relaxed) % BAD_VALUES.len()];
-            *gradient = Packed::pack(&vec![value; len], width, Bits::Eight);
+            *gradient = match gradient {
+                Payload::Rows(_) => Payload::Rows(Packed::pack(&vec![value; len], width, Bits::Eight)),
+                Payload::Shard(sound) => {
+                    Payload::Shard(SparseGradient::of(&vec![value; len], sound.tokens, len))
+                }
+            };
         }
     }
 }

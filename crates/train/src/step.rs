@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Gradient, Replies, Ticket};
+use hivemesh_client::{Answer, Gradient, Payload, Receipt, Replies, Ticket};
 use hivemesh_model::{Batch, Packed, Pass};
 
 use crate::Shared;
@@ -18,70 +18,78 @@ struct Step<'a> {
     failed_share: f32,
 }
 
-/// Trains on `batch`, as one of `lanes` steps in flight. The next may begin no earlier than `next_start`.
-pub async fn run(
-    trainer: &Arc<Shared>,
-    exchange: &Arc<Exchange>,
-    batch: Batch,
-    lanes: usize,
-    next_start: Instant,
-) {
-    let world = trainer.client.world();
-    let (began, tokens, rounds) = (world.now(), batch.tokens(), trainer.client.spec().rounds);
+pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<Exchange>, batch: Batch) {
+    let (world, tokens, rounds) = (trainer.client.world(), batch.tokens(), trainer.client.spec().rounds);
     let mut step = Step { trainer, computing: Duration::ZERO, failed_share: 0.0 };
-    let (mut pass, bases) = exchange.begin(batch).await;
-    let expect_step_after = |rounds_left: usize| {
-        let usual = trainer.pace.lock().round().unwrap_or_default();
-        exchange.expect_step(next_start.max(world.now() + usual * rounds_left as u32 / lanes as u32));
-    };
-    expect_step_after(2 * rounds);
+    let usual_round = || trainer.pace.lock().round();
+    let mut pass = exchange.begin(batch);
+    let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
 
-    let mut tickets = Vec::with_capacity(rounds);
-    for _ in 0..rounds {
-        let round;
-        (pass, round) = step.forward(pass).await;
-        tickets.push(round);
+    let (began, mut expert_tickets, mut shard_tickets) = (world.now(), Vec::new(), Vec::new());
+    for round in 0..rounds {
+        let (calls, tickets);
+        (pass, calls) = step.call_forward(pass).await;
+        let pulling = exchange.pull(round + 1);
+        (pass, tickets) = step.take_outputs(pass, calls).await;
+        expert_tickets.push(tickets);
+        shard_tickets.push(exchange.load(pulling, &mut pass, usual_round()).await);
     }
     let (nats, mut pass) = step.compute(move || (pass.loss(), pass)).await;
     if !nats.is_finite() {
-        tracing::warn!("the loss is not finite, so this step is dropped");
-        return exchange.end(bases, None);
+        return tracing::warn!("the loss is not finite, so this step is dropped");
     }
-    while let Some(round) = tickets.pop() {
-        expect_step_after(tickets.len() + 1);
-        pass = step.backward(pass, round).await;
+    for (tickets, stage_tickets) in expert_tickets.into_iter().zip(shard_tickets).rev() {
+        let calls;
+        (pass, calls) = step.call_backward(pass, tickets).await;
+        exchange.push(pass.take_gradients(), stage_tickets, tokens);
+        pass = step.take_input_gradients(pass, calls).await;
     }
-    let exchange = exchange.clone();
-    step.compute(move || exchange.end(bases, Some((pass.finish(), tokens as u32)))).await;
+    exchange.push(pass.take_gradients(), first_tickets, tokens);
 
     trainer.pace.lock().learn(&Lesson { tokens, computing: step.computing, failed_share: step.failed_share });
     trainer.note_step(tokens, nats, world.since(began));
 }
 
+/// A round's calls, on their way.
+struct Calls<T> {
+    replies: Replies<T>,
+    rows: Vec<usize>,
+    began: Instant,
+}
+
+/// A round's backward calls, and for each of the round's visits the ticket that was spent on it, if any.
+type BackwardCalls = (Calls<Receipt<Option<Packed>>>, Vec<Option<Ticket>>);
+
 impl Step<'_> {
-    /// Returns a ticket for each visit that was answered in time.
-    async fn forward(&mut self, mut pass: Pass) -> (Pass, Vec<Option<Ticket>>) {
-        let (client, bits) = (self.trainer.client.clone(), self.trainer.bits);
-        let width = client.spec().expert_width;
-        let routes = client.routes();
+    async fn call_forward(&mut self, mut pass: Pass) -> (Pass, Calls<Answer<Packed>>) {
+        let (client, bits) = (&self.trainer.client, self.trainer.bits);
+        let (width, routes) = (client.spec().expert_width, client.routes());
         let offered = routes.present();
-        let (mut pass, calls): (_, Vec<_>) = self
+        let (pass, calls): (_, Vec<_>) = self
             .compute(move || {
                 let visits = pass.dispatch(&routes).into_iter();
                 let calls =
-                    visits.map(|visit| (visit.part, Some(Packed::pack(&visit.rows, width, bits)))).collect();
+                    visits.map(|visit| (visit.part, Packed::pack(&visit.rows, width, bits))).collect();
                 (pass, calls)
             })
             .await;
 
-        let rows: Vec<usize> =
-            calls.iter().flat_map(|(_, input)| input).map(|input| input.rows(width)).collect();
+        let rows: Vec<usize> = calls.iter().map(|(_, input)| input.rows(width)).collect();
         client.count_visits(calls.iter().map(|(part, _)| *part).zip(rows.iter().copied()), offered);
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
-        let answers = self.gather(client.forward_through(Some(&self.trainer.valve), calls), &rows).await;
+        let began = client.world().now();
+        (pass, Calls { replies: client.forward_through(Some(&self.trainer.valve), calls), rows, began })
+    }
 
+    /// Returns a ticket for each visit that was answered in time.
+    async fn take_outputs(
+        &mut self,
+        mut pass: Pass,
+        mut calls: Calls<Answer<Packed>>,
+    ) -> (Pass, Vec<Option<Ticket>>) {
+        let (answers, client) = (self.gather(&mut calls).await, self.trainer.client.clone());
         self.compute(move || {
-            let read = |answer: Option<hivemesh_client::Answer<Packed>>| {
+            let read = |answer: Option<Answer<Packed>>| {
                 let answer = answer?;
                 Some((client.unpack(Some(&answer.output), &answer.ticket).ok()?, answer.ticket))
             };
@@ -92,50 +100,57 @@ impl Step<'_> {
         .await
     }
 
-    async fn backward(&mut self, mut pass: Pass, tickets: Vec<Option<Ticket>>) -> Pass {
+    async fn call_backward(&mut self, mut pass: Pass, tickets: Vec<Option<Ticket>>) -> (Pass, BackwardCalls) {
         let (client, bits, sabotage) =
-            (self.trainer.client.clone(), self.trainer.bits, self.trainer.sabotage.clone());
-        let (width, visits) = (client.spec().expert_width, tickets.len());
-        let (mut pass, (positions, calls)): (_, (Vec<usize>, Vec<Gradient>)) = self
+            (&self.trainer.client, self.trainer.bits, self.trainer.sabotage.clone());
+        let width = client.spec().expert_width;
+        let (pass, calls): (_, Vec<Option<Gradient>>) = self
             .compute(move || {
-                let pack = |(position, (gradient, ticket)): (usize, (Option<Vec<f32>>, Option<Ticket>))| {
-                    let (mut rows, ticket) = (Packed::pack(&gradient?, width, bits), ticket?);
-                    sabotage.spoil(&mut rows, ticket.len, width);
-                    Some((position, Gradient { ticket, rows, tokens: 0 }))
+                let pack = |(gradient, ticket): (Option<Vec<f32>>, Option<Ticket>)| {
+                    let (mut payload, ticket) =
+                        (Payload::Rows(Packed::pack(&gradient?, width, bits)), ticket?);
+                    sabotage.spoil(&mut payload, ticket.len, width);
+                    Some(Gradient { ticket, payload })
                 };
-                let calls =
-                    pass.output_gradients().into_iter().zip(tickets).enumerate().filter_map(pack).unzip();
+                let calls = pass.output_gradients().into_iter().zip(tickets).map(pack).collect();
                 (pass, calls)
             })
             .await;
 
-        let tickets: Vec<Ticket> = calls.iter().map(|call| call.ticket.clone()).collect();
-        let rows: Vec<usize> = tickets.iter().map(|ticket| ticket.len / width).collect();
-        let receipts = self.gather(client.backward_through(Some(&self.trainer.valve), calls), &rows).await;
+        let spent: Vec<_> = calls.iter().map(|call| Some(call.as_ref()?.ticket.clone())).collect();
+        let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
+        let began = client.world().now();
+        let replies =
+            client.backward_through(Some(&self.trainer.valve), calls.into_iter().flatten().collect());
+        (pass, (Calls { replies, rows, began }, spent))
+    }
+
+    async fn take_input_gradients(&mut self, mut pass: Pass, (mut calls, spent): BackwardCalls) -> Pass {
+        let (receipts, client) = (self.gather(&mut calls).await, self.trainer.client.clone());
         let applied =
-            rows.iter().zip(&receipts).filter_map(|(rows, receipt)| receipt.as_ref().and(Some(rows)));
+            calls.rows.iter().zip(&receipts).filter_map(|(rows, receipt)| receipt.as_ref().and(Some(rows)));
         client.world().meter().count("visits", "applied", applied.sum::<usize>() as u64);
 
         self.compute(move || {
-            let mut gradients = vec![None; visits];
-            for ((position, ticket), receipt) in positions.into_iter().zip(tickets).zip(receipts) {
-                gradients[position] =
-                    receipt.and_then(|it| client.unpack(it.input_gradient.as_ref(), &ticket).ok());
-            }
-            pass.absorb(gradients);
+            let mut receipts = receipts.into_iter();
+            let read = |ticket: Option<Ticket>| {
+                let ticket = ticket?;
+                client.unpack(receipts.next()??.input_gradient.as_ref(), &ticket).ok()
+            };
+            pass.absorb(spent.into_iter().map(read).collect());
             pass
         })
         .await
     }
 
-    async fn gather<T>(&mut self, replies: Replies<T>, rows: &[usize]) -> Vec<Option<T>> {
-        let usual = self.trainer.pace.lock().round();
-        let round = round::gather(self.trainer.client.world(), replies, rows, usual).await;
+    async fn gather<T>(&mut self, calls: &mut Calls<T>) -> Vec<Option<T>> {
+        let (world, usual) = (self.trainer.client.world(), self.trainer.pace.lock().round());
+        let round = round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual).await;
         self.trainer.pace.lock().note_round(round.took);
-        self.trainer.client.world().meter().observe("round_s", round.took.as_secs_f64());
-        self.trainer.client.world().meter().observe("round_missed_share", round.failed_share.into());
+        world.meter().observe("round_s", round.took.as_secs_f64());
+        world.meter().observe("round_missed_share", round.failed_share.into());
         self.failed_share += round.failed_share / (2 * self.trainer.client.spec().rounds) as f32;
-        round.replies
+        round.results.into_iter().map(|result| result?.ok()).collect()
     }
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {

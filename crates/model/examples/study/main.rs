@@ -72,20 +72,17 @@ struct Timing {
     /// The mean age of a pulled shard when a step starts with it.
     #[arg(long, default_value_t = 0.8)]
     pull_s: f64,
-    /// The time between a trainer's exchanges of the largest shard, and less for smaller ones; 0 for every step.
-    #[arg(long, default_value_t = 0.0)]
-    exchange_s: f64,
-    /// Pulls in a row that bring only a shard's change, if it is not exchanged at every step.
-    #[arg(long, default_value_t = 0)]
-    changes: usize,
+    /// How many of the trunk's weights may move each second; all of them unless given.
+    #[arg(long)]
+    moves_per_s: Option<f64>,
+    /// How many entries of the trunk's gradient a step pushes; all of them unless given.
+    #[arg(long)]
+    entries: Option<f64>,
     /// The share of calls that fail.
     #[arg(long, default_value_t = 0.03)]
     lost: f64,
     #[arg(long, default_value = "8", value_parser = parse_bits)]
     bits: Bits,
-    /// Of the trunk's gradients.
-    #[arg(long, default_value = "4", value_parser = parse_bits)]
-    push_bits: Bits,
     /// The time between a part's saves; 0 scores the live model.
     #[arg(long, default_value_t = 0.0)]
     save_s: f64,
@@ -95,11 +92,10 @@ struct Timing {
 
 fn parse_bits(text: &str) -> Result<Bits, &'static str> {
     match text {
-        "2" => Ok(Bits::Two),
         "4" => Ok(Bits::Four),
         "8" => Ok(Bits::Eight),
         "32" => Ok(Bits::Full),
-        _ => Err("give 2, 4, 8 or 32"),
+        _ => Err("give 4, 8 or 32"),
     }
 }
 

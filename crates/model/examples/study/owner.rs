@@ -1,6 +1,7 @@
 //! One part's owner, paced as a real host paces it.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_model::{Learner, Pace, Packed};
@@ -25,13 +26,14 @@ pub struct Owner {
     pub rows: f32,
     pub fair_rows: f32,
     /// A shard's recent versions as they were served, since a pull arrives old.
-    served: VecDeque<(Ticket, Packed)>,
+    served: VecDeque<(Ticket, Arc<Packed>)>,
     is_shard: bool,
 }
 
 impl Owner {
     pub fn new(learner: Learner, is_shard: bool) -> Self {
-        let served = is_shard.then(|| (Ticket::default(), learner.served())).into_iter().collect();
+        let served =
+            is_shard.then(|| (Ticket::default(), Arc::new(learner.packed().clone()))).into_iter().collect();
         let (rows, fair_rows, pending) = Default::default();
         Self {
             learner,
@@ -51,7 +53,7 @@ impl Owner {
     }
 
     /// The shard as a pull that arrived at `at_s` found it.
-    pub fn pulled(&self, at_s: f64) -> (Ticket, &Packed) {
+    pub fn pulled(&self, at_s: f64) -> (Ticket, &Arc<Packed>) {
         let (made, weights) =
             self.served.iter().rfind(|(made, _)| made.issued_s <= at_s).unwrap_or(&self.served[0]);
         (Ticket { issued_s: at_s, ..*made }, weights)
@@ -85,7 +87,7 @@ impl Owner {
         self.pending.clear();
         (self.version, self.stepped_s) = (self.version + 1, now_s);
         if self.is_shard {
-            self.served.push_back((self.ticket(now_s), self.learner.served()));
+            self.served.push_back((self.ticket(now_s), Arc::new(self.learner.packed().clone())));
             while self.served.get(1).is_some_and(|(made, _)| made.issued_s < now_s - 10.0) {
                 self.served.pop_front();
             }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use hivemesh_corpus::Tokens;
 use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, Trunk, Visit};
+use hivemesh_model::{
+    Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, SparseGradient, Trunk, Visit,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -23,8 +25,8 @@ pub struct Swarm<'a> {
     now_s: f64,
     owners: Vec<Owner>,
     trainers: Vec<Trainer>,
-    /// Pushes on their way: when each arrives, and the shard, ticket, gradient and tokens.
-    pushes: Vec<(f64, PartId, Ticket, Packed, u32)>,
+    /// Pushes on their way: when each arrives, and the shard, ticket and gradient.
+    pushes: Vec<(f64, PartId, Ticket, SparseGradient)>,
     visits: Vec<usize>,
     /// Each part's last checkpoint, if the saved model is the one scored.
     saved: Vec<Option<Vec<u8>>>,
@@ -45,11 +47,6 @@ struct Trainer {
 struct Shard {
     ticket: Option<Ticket>,
     feedback: Feedback,
-    /// The edition last pulled, and how many there have been.
-    held: Option<Packed>,
-    pulls: usize,
-    period_s: f64,
-    exchange_due_s: f64,
 }
 
 enum Stage {
@@ -64,14 +61,16 @@ impl<'a> Swarm<'a> {
         let spec = Arc::new(spec);
         let mut rng = ChaCha8Rng::seed_from_u64(spec.seed);
         let (trunk, routes) = (Trunk::initial(&spec), Routes::full(&spec));
-        let owner = |part| Owner::new(Learner::initial(&spec, part), !spec.is_expert(part));
-        let largest = spec.shard_parts().map(|part| spec.shard_len(part)).max().unwrap_or(1);
+        let shares = spec.shard_shares();
+        let owner = |part: PartId| {
+            let (mut learner, shard) = (Learner::initial(&spec, part), part.0.checked_sub(spec.experts()));
+            if let (Some(shard), Some(moves_per_s)) = (shard, timing.moves_per_s) {
+                learner.limit_moves(moves_per_s * shares[shard as usize]);
+            }
+            Owner::new(learner, shard.is_some())
+        };
         let trainer = |_| {
-            let shard = |part| {
-                let period_s = timing.exchange_s * spec.shard_len(part) as f64 / largest as f64;
-                Shard { period_s, exchange_due_s: rng.random::<f64>() * period_s, ..Shard::default() }
-            };
-            let shards = spec.shard_parts().map(shard).collect();
+            let shards = spec.shard_parts().map(|_| Shard::default()).collect();
             let due_s = rng.random::<f64>() * timing.round_s;
             Trainer {
                 due_s,
@@ -98,11 +97,10 @@ impl<'a> Swarm<'a> {
                     self.advance(trainer);
                 }
             }
-            for (_, part, ticket, gradient, tokens) in self.pushes.extract_if(.., |push| push.0 <= self.now_s)
-            {
+            for (_, part, ticket, gradient) in self.pushes.extract_if(.., |push| push.0 <= self.now_s) {
                 let owner = &mut self.owners[part.0 as usize];
                 if owner.spend(ticket, self.now_s) {
-                    owner.learner.add_gradient(&gradient, tokens).expect("training has not diverged");
+                    owner.learner.add_gradient(&gradient).expect("training has not diverged");
                 }
             }
             self.owners.iter_mut().for_each(|owner| owner.step_if_due(self.now_s, self.timing.planned_s));
@@ -169,18 +167,10 @@ impl<'a> Swarm<'a> {
     }
 
     fn begin(&mut self, trainer: &mut Trainer) -> Pass {
-        for (part, shard) in
-            self.spec.shard_parts().zip(&mut trainer.shards).filter(|(_, shard)| shard.ticket.is_none())
-        {
+        for (part, shard) in self.spec.shard_parts().zip(&mut trainer.shards) {
             let age_s = self.timing.pull_s * self.rng.random_range(0.375..1.625);
             let (ticket, weights) = self.owners[part.0 as usize].pulled(self.now_s - age_s);
-            shard.pulls += 1;
-            let wants_change = self.timing.exchange_s > 0.0 && shard.pulls % (self.timing.changes + 1) != 0;
-            match shard.held.replace(weights.clone()).filter(|_| wants_change) {
-                Some(held) => trainer.trunk.shift_shard(part, &weights.change_from(&held)),
-                None => trainer.trunk.load_shard(part, weights),
-            }
-            .expect("training has not diverged");
+            trainer.trunk.load_shard(part, weights.clone()).expect("training has not diverged");
             shard.ticket = Some(ticket);
         }
         let length = self.timing.length.unwrap_or(self.spec.context);
@@ -221,17 +211,14 @@ impl<'a> Swarm<'a> {
         pass.absorb(returned.collect());
     }
 
-    fn finish(&mut self, trainer: &mut Trainer, pass: Pass) {
-        for ((part, shard), gradient) in self.spec.shard_parts().zip(&mut trainer.shards).zip(pass.finish()) {
-            shard.feedback.add(&gradient, self.timing.tokens as u32);
-            if shard.exchange_due_s <= self.now_s
-                && let (Some(ticket), Some((gradient, tokens))) =
-                    (shard.ticket.take(), shard.feedback.take(self.timing.push_bits))
+    fn finish(&mut self, trainer: &mut Trainer, mut pass: Pass) {
+        let shards = trainer.shards.iter_mut().zip(self.spec.shard_shares());
+        for ((part, gradient), (shard, share)) in pass.take_gradients().zip(shards) {
+            let entries = self.timing.entries.map_or(gradient.len(), |entries| (entries * share) as usize);
+            if let Some(push) = shard.feedback.push(gradient, self.timing.tokens as u32, entries)
+                && let Some(ticket) = shard.ticket.take().filter(|_| !self.rng.random_bool(self.timing.lost))
             {
-                shard.exchange_due_s += shard.period_s;
-                if !self.rng.random_bool(self.timing.lost) {
-                    self.pushes.push((self.now_s + PUSH_S, part, ticket, gradient, tokens));
-                }
+                self.pushes.push((self.now_s + PUSH_S, part, ticket, push));
             }
         }
         for (expert, owner) in (0..self.spec.experts()).map(PartId).zip(&mut self.owners) {

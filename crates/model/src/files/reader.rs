@@ -100,7 +100,7 @@ impl Export {
         for shard in self.spec.shard_parts() {
             let weights = self.weights(shard)?;
             let packed = Packed::pack(&weights, weights.len(), Bits::Full);
-            inference.trunk.load_shard(shard, &packed).map_err(|why| damaged(&self.dir, why))?;
+            inference.trunk.load_shard(shard, packed.into()).map_err(|why| damaged(&self.dir, why))?;
         }
         for expert in (0..self.spec.experts()).map(PartId) {
             inference.routes.set(expert, Some(self.bias(expert)));

@@ -2,14 +2,16 @@
 
 use hivemesh_ids::PartId;
 use hivemesh_model::limits::MAGNITUDE_MAX;
-use hivemesh_model::{Bits, Learner, Model, ModelSpec, Packed, Routes, Trunk, UnpackError};
+use hivemesh_model::{
+    Bits, Delta, Learner, Model, ModelSpec, Packed, Routes, SparseGradient, Trunk, UnpackError,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use crate::small;
 
-const ALL_BITS: &[Bits] = &[Bits::Two, Bits::Four, Bits::Eight, Bits::Full];
+const ALL_BITS: &[Bits] = &[Bits::Four, Bits::Eight, Bits::Full];
 
 /// Overwrites a few bytes, and sometimes cuts the end off.
 #[derive(Debug)]
@@ -47,16 +49,6 @@ proptest! {
     }
 
     #[test]
-    fn two_bits_lose_less_than_the_numbers_themselves(
-        values in vec(prop_oneof![Just(0.0f32), -1.0..1.0f32, -1000.0..1000.0f32], 1..200),
-    ) {
-        let packed = Packed::pack(&values, values.len(), Bits::Two);
-        prop_assert_eq!(packed.wire_bytes(), Packed::bytes_for(1, values.len(), Bits::Two));
-        let error = crate::moved(&values, -1.0, &packed.unpack_row(values.len())?);
-        prop_assert!(crate::dot(&error, &error) <= 0.9 * crate::dot(&values, &values));
-    }
-
-    #[test]
     fn any_packed_bytes(bits in 0..5u8, width in 0..70usize, bytes in vec(any::<u8>(), 0..100)) {
         let message = [&[bits, width as u8, bytes.len() as u8], bytes.as_slice()].concat();
         if let Ok(packed) = postcard::from_bytes::<Packed>(&message) {
@@ -65,18 +57,32 @@ proptest! {
     }
 
     #[test]
-    fn a_damaged_shard_or_gradient(shard: Index, bits in select(ALL_BITS), damage in Damage::any()) {
+    fn a_damaged_shard(shard: Index, bits in select(ALL_BITS), damage in Damage::any()) {
         let spec = small();
         let part = PartId(spec.experts() + shard.index(spec.shards() as usize) as u32);
-        let mut learner = Learner::initial(&spec, part);
+        let learner = Learner::initial(&spec, part);
         let message = damage.done_to(postcard::to_stdvec(&Packed::pack(learner.weights(), spec.shard_len(part), bits))?);
         if let Ok(packed) = postcard::from_bytes::<Packed>(&message) {
-            let loaded = Trunk::initial(&spec).load_shard(part, &packed);
-            let is_no_change = packed.wire_bytes() == 0;
-            prop_assert_eq!(Trunk::initial(&spec).shift_shard(part, &packed), if is_no_change { Ok(()) } else { loaded });
-            prop_assert_eq!(learner.add_gradient(&packed, 1), loaded);
+            let unpacked = packed.unpack_row(spec.shard_len(part)).map(drop);
+            prop_assert_eq!(Trunk::initial(&spec).load_shard(part, packed.into()), unpacked);
+        }
+    }
+
+    #[test]
+    fn a_damaged_gradient_or_delta(shard: Index, damage in Damage::any()) {
+        let spec = small();
+        let part = PartId(spec.experts() + shard.index(spec.shards() as usize) as u32);
+        let (mut learner, len) = (Learner::initial(&spec, part), spec.shard_len(part));
+        let (mut weights, gradient) = (learner.packed().clone(), SparseGradient::of(&crate::noise(&mut crate::rng(1), len), 1, len / 4));
+        if let Ok(gradient) = postcard::from_bytes(&damage.done_to(postcard::to_stdvec(&gradient)?)) {
+            let _refused_or_taken = learner.add_gradient(&gradient);
             learner.step(crate::PACE);
             prop_assert!(sane(learner.weights()));
+        }
+        let delta = Delta::between(&weights, learner.packed());
+        if let Ok(delta) = postcard::from_bytes::<Delta>(&damage.done_to(postcard::to_stdvec(&delta)?)) {
+            let _refused_or_taken = delta.apply(&mut weights);
+            prop_assert_eq!(weights.check_weights(len).is_ok(), weights.unpack_row(len).is_ok());
         }
     }
 

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::PartId;
-use hivemesh_model::{Bits, CheckpointError, Feedback, Learner, ModelSpec, Pace, Packed};
+use hivemesh_model::{CheckpointError, Learner, ModelSpec, Pace, SparseGradient};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{PACE, dot, moved, noise, rng, small};
@@ -19,7 +19,7 @@ fn teach(expert: &mut Learner, rng: &mut ChaCha8Rng) -> f32 {
 }
 
 fn push(shard: &mut Learner, gradient: &[f32], tokens: u32) {
-    shard.add_gradient(&Packed::pack(gradient, gradient.len(), Bits::Full), tokens).unwrap();
+    shard.add_gradient(&SparseGradient::of(gradient, tokens, gradient.len())).unwrap();
 }
 
 #[test]
@@ -158,43 +158,6 @@ fn a_busy_expert_asks_for_less_and_an_idle_one_for_more() {
 }
 
 #[test]
-fn feedback_delivers_even_what_is_too_small_for_four_bits() {
-    let (mut feedback, mut delivered) = (Feedback::default(), vec![0.0; 2]);
-    feedback.add(&[f32::NAN, 0.0], 1);
-    assert!(feedback.take(Bits::Four).is_none());
-    for _ in 0..100 {
-        feedback.add(&[1.0, 0.01], 3);
-        let (push, tokens) = feedback.take(Bits::Four).unwrap();
-        assert_eq!((push.bits(), tokens), (Bits::Four, 3));
-        delivered = moved(&delivered, 1.0, &push.unpack_row(2).unwrap());
-    }
-    assert!((delivered[0] - 100.0).abs() < 0.1 && (delivered[1] - 1.0).abs() < 0.1, "{delivered:?}");
-}
-
-#[test]
-fn at_two_bits_what_is_held_back_stays_small_even_beside_outliers() {
-    let (mut feedback, mut rng, len) = (Feedback::default(), rng(9), 301);
-    let mut owed = vec![0.0; len];
-    for push in 0..500 {
-        let mut gradient = noise(&mut rng, len);
-        gradient[7] = 30.0;
-        feedback.add(&gradient, 1);
-        let (sent, _) = feedback.take(Bits::Two).unwrap();
-        owed = moved(&moved(&owed, 1.0, &gradient), -1.0, &sent.unpack_row(len).unwrap());
-        assert!(dot(&owed, &owed) < 9.0 * dot(&gradient, &gradient), "after {push} pushes");
-    }
-}
-
-/// A trainer is told "no change" from step 0, and goes on with the weights that it made from the seed.
-#[test]
-fn an_untrained_shard_serves_exactly_the_initial_weights() {
-    for part in small().shard_parts() {
-        let shard = Learner::initial(&small(), part);
-        assert_eq!(shard.served().unpack_row(shard.weights().len()).unwrap(), shard.weights());
-    }
-}
-
-#[test]
 fn a_shard_serves_the_weights_that_its_version_names_and_its_checkpoint_holds() {
     let (spec, mut rng) = (small(), rng(11));
     let part = spec.shard_parts().next().unwrap();
@@ -204,7 +167,7 @@ fn a_shard_serves_the_weights_that_its_version_names_and_its_checkpoint_holds() 
         shard.step(PACE);
     }
     let restored = Learner::restore(&spec, part, &shard.checkpoint()).unwrap();
-    assert!(shard.served() == restored.served());
+    assert!(shard.packed() == restored.packed());
 }
 
 /// The schedule ends when the part's age reaches the run's length, so two cadences must end together.

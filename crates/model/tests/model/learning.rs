@@ -37,7 +37,7 @@ fn owners_and_trainers_start_from_the_same_weights_and_the_seed_decides_them() {
     for part in (0..spec.parts()).map(PartId) {
         let learner = Learner::initial(&spec, part);
         model.load(part, &learner.checkpoint()).unwrap();
-        assert_eq!(learner.served().unpack_row(spec.shard_len(part)).unwrap(), learner.weights());
+        assert_eq!(learner.packed().unpack_row(spec.shard_len(part)).unwrap(), learner.weights());
     }
     assert_eq!(model.bits_per_token(&text), initial);
     let other = Arc::new(ModelSpec { seed: 1, ..ModelSpec::clone(&spec) });

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod decoders;
+mod exchange;
 mod files;
 mod learner;
 mod learning;

@@ -34,11 +34,7 @@ impl Bench {
     fn forward(&self, batch: &Batch) -> (Pass, Vec<Vec<Visit>>) {
         let mut trunk = Trunk::initial(&self.spec);
         for (part, weights) in self.spec.shard_parts().zip(&self.shards) {
-            // In two halves, as a trainer gets them: some weights, and then a change to them.
-            let half: Vec<f32> = weights.iter().map(|weight| weight / 2.0).collect();
-            let half = Packed::pack(&half, half.len(), Bits::Full);
-            trunk.load_shard(part, &half).unwrap();
-            trunk.shift_shard(part, &half).unwrap();
+            trunk.load_shard(part, Packed::pack(weights, weights.len(), Bits::Full).into()).unwrap();
         }
         let mut pass = Pass::begin(&trunk, batch.clone());
         let answer = |visit: &Visit| {
@@ -71,7 +67,7 @@ impl Bench {
                     .collect(),
             );
         }
-        pass.finish()
+        pass.take_gradients().map(|(_, gradient)| gradient).collect::<Vec<_>>()
     }
 }
 
@@ -191,7 +187,7 @@ fn passes_over_one_trunk_run_on_several_threads_and_agree() {
             let dys = pass.output_gradients();
             pass.absorb(dys);
         }
-        pass.finish()
+        pass.take_gradients().map(|(_, gradient)| gradient).collect::<Vec<_>>()
     };
     let alone = step();
     std::thread::scope(|scope| {

@@ -145,11 +145,8 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
         let (net, no_rows) = (caller.client.net(), Packed::pack(&[], spec.expert_width, Bits::Four));
         let deadline = || net.world().now() + CALL_DEADLINE;
 
-        let items = [EXPERT, PartId(spec.experts()), PartId(u32::MAX)].map(|part| ForwardItem {
-            part,
-            input: Some(no_rows.clone()),
-            held: None,
-        });
+        let items = [EXPERT, PartId(spec.experts()), PartId(u32::MAX)]
+            .map(|part| ForwardItem { part, input: Input::Rows(no_rows.clone()) });
         let forward = Forward {
             client: caller.client.id(),
             first_number: u64::MAX,
@@ -163,8 +160,7 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
         };
 
         let Output { version, ticket, .. } = *output;
-        let (gradient, tokens, unused_ms) = (no_rows, u32::MAX, u32::MAX);
-        let items = vec![BackwardItem { part: EXPERT, version, ticket, gradient, tokens, unused_ms }];
+        let items = vec![BackwardItem { part: EXPERT, version, ticket, gradient: Payload::Rows(no_rows) }];
         caller.run(net.call(owner, &Backward { items }, deadline())).await.unwrap();
         bed.sleep(seconds(5)).await;
         assert_eq!(

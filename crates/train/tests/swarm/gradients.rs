@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use hivemesh_client::{CallError, Gradient};
+use hivemesh_client::{CallError, Gradient, Payload};
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Packed, Pass, Routes, Trunk};
+use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Packed, Pass, Routes, SparseGradient, Trunk};
 use hivemesh_testbed::{Links, Testbed};
 
 use crate::harness::*;
@@ -67,8 +67,9 @@ fn remote_gradients_match_the_same_models_local_ones() {
                     .collect(),
             );
         }
-        let (remote, local) = (remote.finish(), local.finish());
-        assert!(local.iter().flatten().any(|&value| value != 0.0));
+        let (remote, local) =
+            (Vec::from_iter(remote.take_gradients()), Vec::from_iter(local.take_gradients()));
+        assert!(local.iter().flat_map(|(_, gradient)| gradient).any(|&value| value != 0.0));
         assert_eq!(remote, local);
     });
 }
@@ -152,9 +153,21 @@ fn bad_gradients_never_reach_the_weights() {
             for bad in
                 [f32::NAN, f32::INFINITY, 1e30].map(|value| vec![value; len]).into_iter().chain(misshapen)
             {
-                let asked = caller.client.forward_packed(vec![(part, input.clone())]);
+                let (asked, payload) = match input.clone() {
+                    Some(input) => (
+                        caller.client.forward_packed(vec![(part, input)]),
+                        Payload::Rows(Packed::pack(&bad, len, Bits::Full)),
+                    ),
+                    // A sparse gradient has no length of its own, so it is misshapen only if it is too long, or is rows.
+                    None if bad.len() < len => {
+                        (caller.client.pull([part]), Payload::Rows(Packed::pack(&bad, len, Bits::Full)))
+                    }
+                    None => {
+                        (caller.client.pull([part]), Payload::Shard(SparseGradient::of(&bad, 1, bad.len())))
+                    }
+                };
                 let ticket = caller.run(asked.all()).await.remove(0).unwrap().ticket;
-                let gradient = Gradient { ticket, rows: Packed::pack(&bad, len, Bits::Full), tokens: 1 };
+                let gradient = Gradient { ticket, payload };
                 let result = caller.run(caller.client.backward_packed(vec![gradient]).all()).await.remove(0);
                 assert!(matches!(result, Err(CallError::Invalid(_))), "{result:?}");
             }

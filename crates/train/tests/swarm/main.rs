@@ -6,3 +6,4 @@ mod gradients;
 mod harness;
 mod overload;
 mod training;
+mod trunk;

@@ -109,7 +109,7 @@ fn a_round_too_large_for_one_deadline_gets_through_a_valve() {
 
             // Three seconds of the link.
             let input = Packed::pack(&rows(6000), small_spec().expert_width, Bits::Eight);
-            let calls = (0..18).map(|expert| (PartId(expert), Some(input.clone()))).collect();
+            let calls = (0..18).map(|expert| (PartId(expert), input.clone())).collect();
             let round = async { caller.client.forward_through(valve.as_ref(), calls).all().await };
             caller.run(round).await.iter().filter(|result| result.is_ok()).count()
         })

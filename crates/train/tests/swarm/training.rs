@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
-use hivemesh_model::{Model, ModelSpec};
+use hivemesh_model::Model;
 use hivemesh_train::{Activity, TrainConfig, Trainer};
 
 use crate::harness::*;
@@ -14,7 +14,7 @@ use crate::harness::*;
 const TEXT: &str = include_str!("../../../../LICENSE");
 const HOSTS: usize = 6;
 
-fn start_trainer(member: &Member) -> Trainer {
+pub fn start_trainer(member: &Member) -> Trainer {
     let config = TrainConfig { step_tokens_max: Some(128) };
     let trainer = Trainer::start(member.client.clone(), Arc::new(Bytes::from(TEXT)), config);
     trainer.set_running(true);
@@ -59,41 +59,6 @@ fn trainers_teach_one_shared_model_and_a_broken_one_does_it_no_harm() {
     assert!(broken_early[1] < broken_early[0], "learning stopped: {report}");
     // By 150 s this short text is learnt by heart, and the loss only wanders, by about 0.03.
     assert!(broken_early[2].max(broken_late[2]) < healthy[2] + 0.05, "{report}");
-}
-
-#[test]
-fn a_trunk_too_large_to_pull_for_every_step_is_followed_through_its_changes() {
-    hivemesh_testbed::run(5, |bed| async move {
-        let spec = ModelSpec { width: 512, heads: 4, head_width: 32, ..small_spec() };
-        let swarm = Swarm::start(&bed, spec, HOSTS, 1).await;
-        let trainer = start_trainers(&swarm).remove(0);
-        bed.sleep(seconds(90)).await;
-
-        let sent = |member: &Member| member.client.world().meter().readings().counter("bytes_sent", "trunk");
-        let pulls: u64 = swarm.members[..HOSTS].iter().map(sent).sum();
-        // There is a push at 2 bits for each pull.
-        let whole = 4 * sent(&swarm.members[HOSTS]);
-        let status = trainer.status();
-        assert!(status.bits_per_token.unwrap() < 3.0, "{status:?}");
-        assert!(pulls * 2 < whole, "{pulls} bytes were pulled, and whole weights would take {whole}");
-    });
-}
-
-#[test]
-fn a_large_trunk_that_nobody_has_trained_yet_is_not_sent() {
-    hivemesh_testbed::run(6, |bed| async move {
-        let spec = ModelSpec { width: 1024, heads: 8, head_width: 64, ..small_spec() };
-        let swarm = Swarm::start(&bed, spec.clone(), HOSTS, 1).await;
-        let member = &swarm.members[HOSTS];
-        let trainer = start_trainer(member);
-        while trainer.status().activity != Activity::Training {
-            bed.sleep(seconds(1) / 10).await;
-        }
-        let sent = |member: &Member| member.client.world().meter().readings().counter("bytes_sent", "trunk");
-        bed.sleep(seconds(1)).await;
-        let pulled: u64 = swarm.members[..HOSTS].iter().map(sent).sum();
-        assert!(pulled * 4 < spec.trunk_params() as u64, "{pulled} bytes for {}", spec.trunk_params());
-    });
 }
 
 #[test]

@@ -46,6 +46,8 @@ pub struct Figures {
     pub repair_s: Spread,
     pub staleness: Spread,
     pub trunk_gap_s: Spread,
+    pub trunk_drift_percent: Spread,
+    pub trunk_lag_percent: Spread,
     pub calls: Counts,
     pub calls_by_role: BTreeMap<Role, Counts>,
     pub top5_call_share: Option<f64>,
@@ -110,6 +112,8 @@ impl Figures {
             repair_s: recovery::repairs_s(ledger).into_iter().collect(),
             staleness: spread("staleness"),
             trunk_gap_s: trainers().map(|node| node.trunk_gap_s).collect(),
+            trunk_drift_percent: spread("trunk_drift_percent"),
+            trunk_lag_percent: spread("trunk_lag_percent"),
             calls: counts(&meter, "calls", &OUTCOMES),
             calls_by_role: ledger
                 .meters

@@ -1,0 +1,79 @@
+//! Pulls of shards. Whatever travels, the caller is given the owner's weights, checked against their hash.
+
+use std::sync::Arc;
+
+use hivemesh_ids::{Fingerprint, PartId};
+use hivemesh_model::{Bits, Delta, Packed};
+use hivemesh_protocol::calls::{Body, ForwardItem, Input};
+
+use crate::forward::Call;
+use crate::{Answer, CallError, Client, Replies, Valve};
+
+/// A shard's weights that the caller has.
+#[derive(Clone, Debug)]
+pub struct Held {
+    pub weights: Arc<Packed>,
+    pub fingerprint: Fingerprint,
+}
+
+pub struct ShardPull {
+    pub part: PartId,
+    /// If the owner remembers these weights, it sends only the deltas since. If not, it may answer `Rationed`.
+    pub held: Option<Held>,
+    /// The likely size of the answer, for which room is kept on the link.
+    pub expected_bytes: usize,
+}
+
+impl Held {
+    pub fn new(weights: Arc<Packed>) -> Self {
+        Self { fingerprint: weights.fingerprint(), weights }
+    }
+}
+
+impl Client {
+    /// Each host's pulls are made when `valve` lets them through.
+    pub fn pull_through(&self, valve: Option<&Valve>, pulls: Vec<ShardPull>) -> Replies<Answer<Packed>> {
+        let call = |ShardPull { part, held, expected_bytes }| Call {
+            item: ForwardItem {
+                part,
+                input: Input::Pull { held: held.as_ref().map(|held: &Held| held.fingerprint) },
+            },
+            base: held.map(|held| held.weights),
+            reply_bytes: expected_bytes,
+        };
+        self.forward_calls(valve, pulls.into_iter().map(call))
+    }
+
+    /// Pulls shards whole.
+    pub fn pull(&self, shards: impl IntoIterator<Item = PartId>) -> Replies<Answer<Packed>> {
+        let whole_bytes = |part| Packed::bytes_for(1, self.spec().shard_len(part), Bits::Eight);
+        let pull = |part| ShardPull { part, held: None, expected_bytes: whole_bytes(part) };
+        self.pull_through(None, shards.into_iter().map(pull).collect())
+    }
+}
+
+/// The `len` weights that an answer comes to, if they are those that its version names.
+pub(crate) fn weights_of(
+    body: Body,
+    base: Option<&Packed>,
+    len: usize,
+    named: Fingerprint,
+) -> Result<Packed, CallError> {
+    let weights = match body {
+        Body::Whole(weights) => Some(weights),
+        // No honest owner sends more than the whole would take, and applying more could hold up this thread.
+        Body::Deltas(deltas) => {
+            let base =
+                base.filter(|base| deltas.iter().map(Delta::wire_bytes).sum::<usize>() <= base.wire_bytes());
+            deltas
+                .iter()
+                .try_fold(base.cloned(), |mut weights, delta| {
+                    delta.apply(weights.as_mut()?).ok().map(|()| weights)
+                })
+                .flatten()
+        }
+    };
+    let weights =
+        weights.filter(|weights| weights.check_weights(len).is_ok() && weights.fingerprint() == named);
+    weights.ok_or_else(|| CallError::Invalid("the owner sent other weights than it named; pull again".into()))
+}

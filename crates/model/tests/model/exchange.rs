@@ -1,0 +1,83 @@
+//! Deltas down, and sparse gradients up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_model::{Delta, Feedback, Learner, ModelSpec, Pace, SparseGradient};
+
+use crate::{PACE, dot, moved, noise, rng};
+
+fn dense(push: &SparseGradient, len: usize) -> Vec<f32> {
+    let mut values = vec![0.0; len];
+    push.entries(len).unwrap().into_iter().for_each(|(place, value)| values[place] = value);
+    values
+}
+
+#[test]
+fn deltas_give_exactly_the_owners_weights_while_they_grow_from_nothing_or_shrink() {
+    let (spec, mut rng) = (Arc::new(ModelSpec::tiny()), rng(1));
+    for (part, moves_per_s) in spec.shard_parts().zip([1e9, 20.0, 200.0].into_iter().cycle()) {
+        let (mut owner, len) = (Learner::initial(&spec, part), spec.shard_len(part));
+        owner.limit_moves(moves_per_s);
+        let (mut copy, drift) = (owner.packed().clone(), noise(&mut rng, len));
+        for step in 0..40 {
+            let before = owner.packed().clone();
+            let gradient =
+                if step < 20 { moved(&drift, 1.0, &noise(&mut rng, len)) } else { owner.weights().to_vec() };
+            owner.add_own_gradient(&gradient, 10_000);
+            owner.step(Pace { rate_scale: 4.0, ..PACE });
+            Delta::between(&before, owner.packed()).apply(&mut copy).unwrap();
+            assert!(copy == *owner.packed(), "{part:?} at step {step}");
+        }
+        assert_ne!(copy.fingerprint(), Learner::initial(&spec, part).fingerprint());
+    }
+}
+
+#[test]
+fn weights_that_may_move_only_a_hundredth_at_a_step_keep_to_that_and_catch_up_in_the_end() {
+    let (spec, mut rng) = (Arc::new(ModelSpec { vocab: 256, ..ModelSpec::loom().with_layers(1) }), rng(2));
+    let part = spec.shard_parts().max_by_key(|&part| spec.shard_len(part)).unwrap();
+    let (mut owner, len) = (Learner::initial(&spec, part), spec.shard_len(part));
+    owner.limit_moves(len as f64 / 100.0);
+    let (mut bytes, mut worst_lag) = (0, 0f32);
+    for step in 0..150 {
+        let before = owner.packed().clone();
+        owner.add_own_gradient(&noise(&mut rng, len), 10_000);
+        owner.step(Pace {
+            elapsed: Duration::from_secs(1),
+            rate_scale: if step < 30 { 1.0 } else { 0.0 },
+            ..PACE
+        });
+        bytes += Delta::between(&before, owner.packed()).wire_bytes();
+        worst_lag = worst_lag.max(owner.lag());
+    }
+    let bytes_per_move = bytes as f64 / (1.5 * len as f64);
+    assert!(bytes_per_move < 1.7, "{bytes_per_move}");
+    assert!(owner.lag() < 0.01 && worst_lag > 0.02, "{} at the end, and {worst_lag} at worst", owner.lag());
+}
+
+#[test]
+fn a_push_has_the_largest_entries_and_about_as_many_as_were_asked_for() {
+    let (len, gradient) = (100_000, noise(&mut rng(3), 100_000));
+    let push = SparseGradient::of(&gradient, 1, 2000);
+    let (entries, sent) = (push.entries(len).unwrap(), dense(&push, len));
+    assert!((1500..2500).contains(&entries.len()) && push.wire_bytes() < 3 * entries.len() / 2);
+    let least_sent = entries.iter().map(|&(place, _)| gradient[place].abs()).fold(f32::MAX, f32::min);
+    assert!(gradient.iter().zip(&sent).all(|(value, &sent)| sent != 0.0 || value.abs() < least_sent));
+
+    let miss = moved(&gradient, -1.0, &dense(&SparseGradient::of(&gradient, 1, len), len));
+    assert!(dot(&miss, &miss) < 0.02 * dot(&gradient, &gradient));
+}
+
+#[test]
+fn feedback_gets_through_what_no_single_push_would_hold_and_forgets_a_bad_gradient() {
+    let (len, mut feedback) = (4096, Feedback::default());
+    let gradient: Vec<f32> = (0..len).map(|place| 1.0 + place as f32 / len as f32).collect();
+    assert!(feedback.push(vec![f32::NAN; len], 1, len).is_none());
+    let mut delivered = vec![0.0; len];
+    for _ in 0..40 {
+        delivered =
+            moved(&delivered, 1.0, &dense(&feedback.push(gradient.clone(), 1, len / 2).unwrap(), len));
+    }
+    assert!(delivered.iter().zip(&gradient).all(|(sum, value)| (20.0..41.0).contains(&(sum / value))));
+}

@@ -1,0 +1,39 @@
+//! What the trunk may take of a link, and how trainers lend each other its shards.
+
+use std::sync::Arc;
+
+use hivemesh_ids::{PartId, Version};
+use hivemesh_model::Packed;
+use hivemesh_net::{Class, Purpose, Rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::calls::MESSAGE_BYTES_MAX;
+
+/// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
+/// much, so this must suit the slowest link: it is an eighth of 10 Mbps.
+pub const DELTA_BYTES_PER_S: f64 = 150_000.0;
+
+/// What a delta spends on each weight that moves, measured with about 1% of them moving.
+pub const BYTES_PER_MOVE: f64 = 1.5;
+
+/// Whether a shard of `len` weights always travels whole. Its deltas would save a few packets at most.
+pub fn is_sent_whole(len: usize) -> bool {
+    len <= 8 << 10
+}
+
+/// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.
+/// Nothing vouches for the answer until the owner has confirmed its hash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Borrow {
+    pub part: PartId,
+    pub at_least: Version,
+}
+
+impl Rpc for Borrow {
+    type Reply = Option<(Version, Arc<Packed>)>;
+    const METHOD: u8 = 68;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Trunk;
+    const BYTES_MAX: usize = 64;
+    const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
+}

@@ -1,0 +1,153 @@
+//! Getting whole shards: on joining, and whenever an owner has no delta from our copy.
+//!
+//! After a failover every trainer needs the heir's weights at once, which no home uplink could send. So
+//! the heir sends a few, and the others borrow from any trainer that has them, as in gossip. A borrowed copy
+//! is trusted once the owner has answered a pull from it. While an owner is away, newcomers train on a
+//! borrowed copy as it is.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use hivemesh_client::{CallError, Held, ShardPull, Turnstile};
+use hivemesh_ids::{PartId, Version};
+use hivemesh_net::Class;
+use hivemesh_protocol::trunk::Borrow;
+use hivemesh_world::Task;
+use rand::seq::IndexedRandom;
+use tokio::sync::Semaphore;
+
+use crate::exchange::{Exchange, Shard};
+
+/// Between looks at the copies, and between attempts to mend one.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// Lenders are asked only this often for a shard that has no owner: while a swarm forms, none has anything.
+const OWNERLESS_PAUSE: Duration = Duration::from_secs(5);
+/// An owner that would not send a shard is asked again after this many lenders have been.
+const LENDERS_PER_OWNER: u32 = 12;
+/// Enough shards of the largest size to fill 50 Mbps at a round trip of a second.
+const TRANSFERS_MAX: usize = 48;
+const BORROW_PATIENCE: Duration = Duration::from_secs(4);
+/// A trainer lends only while its link has less than this queued.
+const LENDING_BACKLOG_MAX: Duration = Duration::from_millis(300);
+
+struct CatchUp {
+    exchange: Arc<Exchange>,
+    transfers: Semaphore,
+    turnstile: Turnstile,
+    /// Whether the last shard that was asked for needed no bytes, as at a run's start. The next then books none.
+    was_free: AtomicBool,
+}
+
+/// Lends our copies to others, and mends those that fall behind, for as long as it is polled.
+pub async fn run(exchange: Arc<Exchange>) {
+    lend(&exchange);
+    let (turnstile, transfers) = (Turnstile::new(exchange.client.clone()), Semaphore::new(TRANSFERS_MAX));
+    let catch_up = Arc::new(CatchUp { exchange, transfers, turnstile, was_free: AtomicBool::new(false) });
+    let (client, mut mending) = (&catch_up.exchange.client, BTreeMap::<PartId, Task>::new());
+    loop {
+        for (&part, shard) in &catch_up.exchange.shards {
+            let is_behind = shard.copy.lock().is_behind(client.epoch(part));
+            if is_behind {
+                mending
+                    .entry(part)
+                    .or_insert_with(|| client.world().spawn_owned(catch_up.clone().mend(part)));
+            } else {
+                mending.remove(&part);
+            }
+        }
+        client.world().sleep(RETRY_PAUSE).await;
+    }
+}
+
+fn lend(exchange: &Arc<Exchange>) {
+    let weak = Arc::downgrade(exchange);
+    exchange.client.net().serve(move |_, Borrow { part, at_least }| {
+        let weak = weak.clone();
+        async move {
+            let has_room =
+                |exchange: &Arc<Exchange>| exchange.client.net().backlog(Class::Call) < LENDING_BACKLOG_MAX;
+            let exchange = weak.upgrade().filter(has_room)?;
+            let copy = exchange.shards.get(&part)?.copy.lock();
+            Some((copy.version().filter(|&version| version >= at_least)?, copy.held.weights.clone()))
+        }
+    });
+}
+
+impl CatchUp {
+    /// Goes on until it is dropped.
+    async fn mend(self: Arc<Self>, part: PartId) {
+        let (client, shard) = (&self.exchange.client, &self.exchange.shards[&part]);
+        let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
+        loop {
+            let (is_behind, held) = {
+                let copy = shard.copy.lock();
+                (copy.is_behind(client.epoch(part)), copy.held.clone())
+            };
+            let has_owner = client.round_trip(part).is_some();
+            if is_behind && has_owner && lenders_left == 0 {
+                lenders_left = LENDERS_PER_OWNER;
+                if self.pull(part, shard, held, false).await.is_err() {
+                    continue;
+                }
+            } else if is_behind && (has_owner || client.world().since(borrowed_at) >= OWNERLESS_PAUSE) {
+                (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
+                if let Some(borrowed) = self.borrow(part, shard).await.filter(|_| has_owner) {
+                    let _tried_again_if_need_be = self.pull(part, shard, borrowed, true).await;
+                }
+            }
+            client.world().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn pull(
+        &self,
+        part: PartId,
+        shard: &Shard,
+        held: Held,
+        is_borrowed: bool,
+    ) -> Result<(), CallError> {
+        let (client, base) = (&self.exchange.client, held.fingerprint);
+        let _turn = self.take_turn().await;
+        let is_small = is_borrowed || self.was_free.load(Ordering::Relaxed);
+        let pull = ShardPull {
+            part,
+            held: Some(held),
+            expected_bytes: if is_small { 0 } else { shard.whole_bytes() },
+        };
+        let answer =
+            client.pull_through(None, vec![pull]).all().await.pop().unwrap_or(Err(CallError::Timeout))?;
+        if !is_borrowed {
+            self.was_free.store(answer.weights == base, Ordering::Relaxed);
+        }
+        shard.copy.lock().take_answer(answer, client.world().now());
+        Ok(())
+    }
+
+    /// Asks one peer for a copy that is newer than ours, and from the owner's present epoch if we have one at all.
+    async fn borrow(&self, part: PartId, shard: &Shard) -> Option<Held> {
+        let client = &self.exchange.client;
+        let _turn = self.take_turn().await;
+        let ours = shard.copy.lock().version();
+        let at_least =
+            ours.map_or(Version::default(), |ours| ours.next().max(client.epoch(part).unwrap_or(ours)));
+        let lender = *client.net().peers().choose(&mut client.world().rng())?;
+        let deadline = client.world().now() + BORROW_PATIENCE;
+        // Before any owner is known, most likely nobody has anything to lend.
+        let expected_bytes = client.epoch(part).map_or(0, |_| shard.whole_bytes());
+        let lent =
+            client.net().call_expecting(lender, &Borrow { part, at_least }, expected_bytes, deadline).await;
+        let (version, weights) =
+            lent.ok()?.filter(|(_, weights)| weights.check_weights(shard.len).is_ok())?;
+        let held = Held::new(weights);
+        shard.copy.lock().take_lent(version, &held, client.world().now());
+        Some(held)
+    }
+
+    async fn take_turn(&self) -> impl Sized {
+        let turn = self.transfers.acquire().await;
+        self.turnstile.pass().await;
+        turn
+    }
+}

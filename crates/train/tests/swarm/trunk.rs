@@ -1,0 +1,153 @@
+//! Keeping trainers' copies of a large trunk: deltas, failovers, newcomers and absent owners.
+
+use hivemesh_custody::Tenant;
+use hivemesh_ids::PartId;
+use hivemesh_model::ModelSpec;
+use hivemesh_testbed::Testbed;
+use hivemesh_train::{Activity, Trainer};
+
+use crate::harness::*;
+use crate::training::start_trainer;
+
+const HOSTS: usize = 6;
+
+fn wide_spec() -> ModelSpec {
+    ModelSpec { width: 512, heads: 4, head_width: 32, ..small_spec() }
+}
+
+fn trunk_bytes_sent(members: &[Member]) -> u64 {
+    members.iter().map(|member| member.client.world().meter().readings().counter("bytes_sent", "trunk")).sum()
+}
+
+fn largest_shard(spec: &ModelSpec) -> PartId {
+    spec.shard_parts().max_by_key(|&part| spec.shard_len(part)).unwrap()
+}
+
+/// Returns how many seconds that took.
+async fn until_training(bed: &Testbed, trainer: &Trainer) -> f64 {
+    for tenths in 0..1200 {
+        if trainer.status().activity == Activity::Training {
+            return f64::from(tenths) / 10.0;
+        }
+        bed.sleep(seconds(1) / 10).await;
+    }
+    panic!("after two minutes it is {:?}", trainer.status().activity);
+}
+
+/// One trainer teaches every shard something, and then pauses.
+async fn teach(bed: &Testbed, member: &Member) -> Trainer {
+    let trainer = start_trainer(member);
+    bed.sleep(seconds(15)).await;
+    trainer.set_running(false);
+    bed.sleep(seconds(10)).await;
+    trainer
+}
+
+#[test]
+fn a_large_trunk_is_followed_through_its_deltas() {
+    hivemesh_testbed::run(5, |bed| async move {
+        let swarm = Swarm::start(&bed, wide_spec(), HOSTS, 1).await;
+        let trainer = start_trainer(&swarm.members[HOSTS]);
+        bed.sleep(seconds(90)).await;
+
+        let (status, pulled) = (trainer.status(), trunk_bytes_sent(&swarm.members[..HOSTS]));
+        let whole = status.steps * wide_spec().trunk_params() as u64;
+        assert!(status.bits_per_token.unwrap() < 3.0, "{status:?}");
+        assert!(pulled * 2 < whole, "{pulled} bytes were pulled, and whole weights would take {whole}");
+        let calls = swarm.members[HOSTS].client.world().meter().readings();
+        assert_eq!(
+            calls.counter("calls", "invalid"),
+            0,
+            "some deltas didn't give the weights that were named"
+        );
+    });
+}
+
+#[test]
+fn a_large_trunk_that_nobody_has_trained_yet_is_not_sent() {
+    hivemesh_testbed::run(6, |bed| async move {
+        let spec = ModelSpec { width: 1024, heads: 8, head_width: 64, ..small_spec() };
+        let swarm = Swarm::start(&bed, spec.clone(), HOSTS, 1).await;
+        until_training(&bed, &start_trainer(&swarm.members[HOSTS])).await;
+        bed.sleep(seconds(1)).await;
+        let pulled = trunk_bytes_sent(&swarm.members[..HOSTS]);
+        assert!(pulled * 4 < spec.trunk_params() as u64, "{pulled} bytes for {}", spec.trunk_params());
+    });
+}
+
+#[test]
+fn a_failover_costs_the_heir_about_the_same_with_ten_times_the_trainers() {
+    let whole_shards_sent = |trainers: usize| {
+        hivemesh_testbed::run(7, |bed| async move {
+            let (spec, part) = (wide_spec(), largest_shard(&wide_spec()));
+            let swarm = Swarm::start(&bed, spec.clone(), HOSTS, 2 + trainers).await;
+            let (owner, heir) = (&swarm.members[part.0 as usize % HOSTS], &swarm.members[HOSTS..][..1]);
+            let _teacher = teach(&bed, &swarm.members[HOSTS + 1]).await;
+            let saved = owner.state(part).await;
+            let _teacher = teach(&bed, &swarm.members[HOSTS + 1]).await;
+
+            // Paused trainers keep their copies too, and cost this test no arithmetic.
+            let followers: Vec<_> = swarm.members[HOSTS + 2..].iter().map(start_trainer).collect();
+            followers.iter().for_each(|trainer| trainer.set_running(false));
+            bed.sleep(seconds(40)).await;
+            let answered = |member: &Member| member.client.world().meter().readings().counter("calls", "ok");
+            let before: Vec<u64> = swarm.members[HOSTS + 2..].iter().map(answered).collect();
+
+            owner.host.evict(part);
+            heir[0].own(part, epoch(2, saved.version.step), Some(saved)).await;
+            bed.sleep(seconds(45)).await;
+            let after = swarm.members[HOSTS + 2..].iter().map(answered);
+            assert!(
+                after.zip(before).all(|(after, before)| after > before),
+                "a trainer lacks the heir's weights"
+            );
+            trunk_bytes_sent(heir) as f64 / spec.shard_len(part) as f64
+        })
+    };
+    let (few, many) = (whole_shards_sent(6), whole_shards_sent(60));
+    assert!(many < 2.5 * few && many < 20.0, "{few} with 6 trainers, and {many} with 60");
+}
+
+#[test]
+fn a_newcomer_trains_on_borrowed_shards_while_their_owner_is_away() {
+    hivemesh_testbed::run(8, |bed| async move {
+        let swarm = Swarm::start(&bed, wide_spec(), HOSTS, 2).await;
+        let _teacher = teach(&bed, &swarm.members[HOSTS]).await;
+        swarm.members[2].machine.kill();
+        bed.sleep(seconds(40)).await;
+
+        let newcomer = start_trainer(&swarm.members[HOSTS + 1]);
+        until_training(&bed, &newcomer).await;
+        bed.sleep(seconds(10)).await;
+        assert!(newcomer.status().steps > 0);
+    });
+}
+
+#[test]
+fn a_slow_owner_does_not_hold_a_newcomer_up() {
+    hivemesh_testbed::run(9, |bed| async move {
+        let spec = ModelSpec { width: 1024, heads: 12, head_width: 64, ..small_spec() };
+        let swarm = Swarm::start(&bed, spec.clone(), HOSTS, 1).await;
+        let others: Vec<_> = swarm.members[..HOSTS].iter().map(start_trainer).collect();
+        bed.sleep(seconds(10)).await;
+        others.iter().for_each(|trainer| trainer.set_running(false));
+        bed.sleep(seconds(10)).await;
+        // Every shard gets a new owner's log, so that the newcomer's initial weights are of no use.
+        for part in spec.shard_parts() {
+            let owner = &swarm.members[part.0 as usize % HOSTS];
+            let state = owner.state(part).await;
+            owner.own(part, epoch(2, state.version.step), Some(state)).await;
+        }
+        bed.sleep(seconds(60)).await;
+        swarm.members[2].machine.set_mbps(1.0, 1.0);
+
+        let newcomer = &swarm.members[HOSTS];
+        newcomer.machine.set_mbps(10.0, 20.0);
+        let took_s = until_training(&bed, &start_trainer(newcomer)).await;
+        let link_needs_s = 8.0 * spec.trunk_params() as f64 / 20e6;
+        assert!(
+            link_needs_s < took_s && took_s < 15.0 + 1.5 * link_needs_s,
+            "{took_s} s, and its link needs {link_needs_s}"
+        );
+    });
+}
