@@ -1,0 +1,36 @@
+# Exact deltas
+
+**Decision.** A version of a shard names the very weights that trainers use and that are saved. Those 8-bit weights follow the optimizer's a few at a time, so that
+what changed can be sent exactly in 150 KB/s. Every step pulls and pushes every shard, one stage at a time. A trainer that lacks a base borrows the shard from another trainer.
+
+## The problem
+
+A shard's version named two sets of weights. Trainers got the optimizer's newest, and the hash and the save were of a running average, 8.7% away. Large shards also came as 2-bit
+changes, so no trainer had either set, and every eighth pull was whole to clear the error. Our checkers saw none of it, since both compared the hash that the owner *said*.
+
+The same design was slow. A dense change costs 2.5 bits a weight however little has changed, so the real trunk took 276 s to go round. And after a failover every trainer pulled the
+whole shard from one home uplink.
+
+## What we built
+
+**The average is gone** (`2570289`), and the client hashes whatever it pulls. The outside check now pulls shards too, and compares them with the saves byte for byte.
+
+**Weights that follow.** An owner keeps 32-bit weights for its optimizer, as before. At each step only the 8-bit weights furthest behind them catch up, as many as the shard's share of the
+budget pays for. Each group of 64 keeps its step size until its largest weight outgrows it, so that the others don't change. The difference between two versions is then a sparse vector of small
+integers, coded as run lengths. A trainer names the hash of what it has, and gets the deltas since.
+
+Naming the base by its hash removed three special cases: the run's initial weights, a handover and an imported model are all just "a base that the owner knows, or doesn't".
+
+**One rule for all shards.** There were two kinds, with periods, a queue of bases to sum gradients under, and an outbox. Now a stage of the pass pulls its shards while the round before it waits for experts, and
+pushes the largest entries of their gradients as soon as it has them. So the head's turnaround is one round, however deep the model.
+
+**Borrowing.** An owner sends a whole shard to four trainers whose base it doesn't know, and then to one every 2 s. The others ask random trainers until one has the new epoch, and then pull from the owner, whose
+hash vouches for the copy. A newcomer whose owner is slow or away does the same, and trains on the borrowed copy.
+
+## Not built, and why
+
+These are arguments, not measurements.
+
+- **Merging deltas for each caller** would save about a quarter of their bytes, since runs are shorter in a denser vector. It needs old versions kept or rebuilt, and a cache. The log of deltas costs an owner no work for each pull.
+- **Having the owner name lenders.** In the first seconds after a failover those it could name don't have the shard yet, so callers would retry just as they do with random ones.
+- **Trainers that keep old versions,** so that an heir could send deltas from its save. It doubles their copy of the trunk, and does nothing for newcomers or for an owner that is away.
