@@ -13,6 +13,7 @@ mod organiser_folder;
 mod page;
 mod status;
 mod volunteer;
+mod waiting;
 mod words;
 
 use std::io::{IsTerminal, stderr};

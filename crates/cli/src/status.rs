@@ -9,6 +9,7 @@ use hivemesh_train::Activity;
 use serde::{Deserialize, Serialize};
 
 use crate::volunteer::{Limits, Totals};
+use crate::waiting::{Abandoned, Waiting};
 use crate::words::{self, count, some};
 
 /// Joining is promised within this many seconds, so a longer wait needs explaining.
@@ -50,6 +51,10 @@ pub struct Status {
     pub state: State,
     pub summary: String,
     pub troubles: Vec<String>,
+    /// Worth knowing, though nothing is wrong now.
+    pub notes: Vec<String>,
+    pub waiting: Vec<Waiting>,
+    pub abandoned: Vec<Abandoned>,
     pub version: String,
     pub run: String,
     pub name: String,
@@ -102,8 +107,10 @@ impl Status {
             ),
         };
         self.troubles.extend(self.node.iter().flat_map(|node| node.custody.troubles.clone()));
+        self.troubles.extend(Waiting::in_words(&self.waiting));
         self.troubles.extend(self.node.as_ref().and_then(lost_text));
         self.troubles.extend(self.node.as_ref().and_then(imports_text));
+        self.notes.extend(Abandoned::in_words(&self.abandoned));
     }
 
     fn at_work(&self, node: &NodeStatus, short_of_memory: bool) -> (State, String) {
@@ -173,6 +180,7 @@ impl fmt::Display for Status {
         let Totals { tokens, answers, month_bytes, .. } = self.totals;
         writeln!(f, "{}", self.summary)?;
         self.troubles.iter().try_for_each(|trouble| writeln!(f, "Warning: {trouble}"))?;
+        self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}"))?;
         writeln!(f, "\nrun       {}", self.run)?;
         writeln!(f, "node      {}", format!("{} {}", self.name, self.id).trim())?;
         writeln!(

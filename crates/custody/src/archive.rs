@@ -1,13 +1,14 @@
 //! Reading what a swarm has saved, without joining it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
 use futures::future::try_join_all;
 use hivemesh_dht::Dht;
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_net::Net;
+use hivemesh_net::{Identity, Net, Rpc};
+use hivemesh_world::history::Event;
 
 use crate::config::{council_of, councils};
 use crate::directory::Directory;
@@ -15,8 +16,8 @@ use crate::ledger::Copies;
 use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
 use crate::retrieve::{Miss, Retriever};
 use crate::window::Window;
-use crate::wire::{Survey, Whereabouts};
-use crate::{PartState, PartSurvey, Saved};
+use crate::wire::{GiveUp, ListWaiting, Survey, Whereabouts};
+use crate::{PartState, PartSurvey, Saved, WaitingPart};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -32,6 +33,8 @@ pub enum ArchiveError {
     TooSlow(PartId),
     #[error("part {} was salvaged, and has not yet reached three peers; try again when three with room are running", .0.0)]
     NotYetSaved(PartId),
+    #[error("that key did not found this run; use the organiser's")]
+    NotOrganiser,
 }
 
 /// Cheap to clone.
@@ -113,6 +116,34 @@ impl Archive {
         Ok(lines.into_iter().map(survey).collect())
     }
 
+    /// Every part that waits for a holder, in order.
+    pub async fn waiting(&self) -> Result<Vec<WaitingPart>, ArchiveError> {
+        let ask = async |council| self.ask_leader(council, &ListWaiting { council }).await;
+        let lists = try_join_all((0..councils(self.parts)).map(ask)).await?;
+        let mut waiting: Vec<_> = lists.into_iter().flat_map(|(_, waiting)| waiting).collect();
+        waiting.sort_by_key(|waiting| waiting.part);
+        Ok(waiting)
+    }
+
+    /// Has those of `parts` that wait go on from the newest copy that a running member has, or from their initial
+    /// weights, and returns them. The others are left alone.
+    pub async fn give_up(&self, organiser: &Identity, parts: &[PartId]) -> Result<Vec<PartId>, ArchiveError> {
+        if organiser.id() != self.directory.organiser {
+            return Err(ArchiveError::NotOrganiser);
+        }
+        let give_up = async |council| {
+            let (generation, mut waiting) = self.ask_leader(council, &ListWaiting { council }).await?;
+            waiting.retain(|waiting| parts.contains(&waiting.part));
+            for &WaitingPart { part, .. } in &waiting {
+                self.directory.world().record(Event::Order { kind: "give_up", part: Some(part) });
+            }
+            let saves = waiting.into_iter().map(|waiting| (waiting.part, waiting.saved)).collect();
+            self.ask_leader(council, &GiveUp::sign(organiser, council, generation, saves)).await
+        };
+        let councils: BTreeSet<u16> = parts.iter().map(|&part| council_of(part, self.parts)).collect();
+        Ok(try_join_all(councils.into_iter().map(give_up)).await?.concat())
+    }
+
     async fn find(&self, part: PartId) -> Result<Whereabouts, ArchiveError> {
         if part.0 >= self.parts {
             return Err(ArchiveError::NoSuchPart(part));
@@ -122,16 +153,24 @@ impl Archive {
     }
 
     async fn ask(&self, council: u16, part: Option<PartId>) -> Result<Lines, ArchiveError> {
+        let surveyed = self.ask_leader(council, &Survey { council, part }).await?;
+        surveyed.contacts.into_iter().for_each(|contact| _ = self.directory.net.learn(contact));
+        Ok(surveyed.lines.into_iter().collect())
+    }
+
+    async fn ask_leader<R: Rpc<Reply = Option<T>>, T>(
+        &self,
+        council: u16,
+        request: &R,
+    ) -> Result<T, ArchiveError> {
         let (directory, world) = (&self.directory, self.directory.world());
         let deadline: Instant = world.now() + ARCHIVE_PATIENCE;
         let ask = async {
             loop {
                 if let Some(leader) = directory.leader(council)
-                    && let Ok(Some(surveyed)) =
-                        directory.call(leader, &Survey { council, part }, SLOW_CALL_TIME).await
+                    && let Ok(Some(reply)) = directory.call(leader, request, SLOW_CALL_TIME).await
                 {
-                    surveyed.contacts.into_iter().for_each(|contact| _ = directory.net.learn(contact));
-                    return surveyed.lines.into_iter().collect();
+                    return reply;
                 }
                 let pause = world.sleep(TICK * 4);
                 let known = directory.mandate(council);

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use hivemesh_dht::Dht;
 use hivemesh_net::Net;
 
+use crate::chair::Notices;
 use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, CHORES_EVERY, LEASE, LEAVE_TIME};
 use crate::member::{Member, Post};
 use crate::vault::Vault;
-use crate::{CustodyConfig, CustodyStatus, Tenant, Warrant};
+use crate::{CustodyConfig, CustodyStatus, Outage, Tenant, Warrant};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -157,23 +158,27 @@ impl Custody {
             troubles
                 .push("this node can't write to its disk, so it holds no new copies; free some space".into());
         }
-        troubles.extend(posts.iter().find_map(Post::save_trouble).map(String::from));
+        troubles.extend(posts.iter().find_map(Post::save_trouble));
         for post in posts {
             let council = post.council;
             if self.0.leaderless_for(post).is_some_and(|silence| silence >= LEASE) {
-                troubles.push(format!(
-                    "council {council} does not answer, so its parts are not being saved; \
-                     if most of its voters are gone for good, the organiser must recover it"
-                ));
+                let unexplained = || {
+                    format!(
+                        "none of council {council}'s voters can be heard from, so its parts are not being saved; \
+                         if they are gone for good, the organiser must recover it with `hivemesh order recover {council}`"
+                    )
+                };
+                troubles.push(post.outage().as_ref().map_or_else(unexplained, Outage::to_string));
+                status.outages.extend(post.outage());
             }
-            let Some((seat, waiting)) = post.seat().filter(|_| post.is_seated()).map(|seat| seat.status())
-            else {
-                continue;
-            };
-            status.seats.push(seat);
-            if waiting > 0 {
+            status.seats.extend(post.seat().filter(|_| post.is_seated()).map(|seat| seat.status()));
+            let Notices { waiting_count, waiting, abandoned } = post.notices(self.0.directory.net.id());
+            status.waiting.extend(waiting);
+            status.abandoned.extend(abandoned);
+            if waiting_count > 0 {
                 troubles.push(format!(
-                    "{waiting} parts of council {council} wait for a peer with their saved copies to return"
+                    "{waiting_count} of council {council}'s parts must wait for a peer with a saved copy, however long \
+                     it takes; only the organiser's `hivemesh order give-up` goes on without it"
                 ));
             }
         }
@@ -187,7 +192,7 @@ impl Custody {
         let lost = world.meter().readings().total("parts_lost");
         if lost > 0 {
             troubles.push(format!(
-                "{lost} parts lost every copy of their last save, and went on from an older one"
+                "{lost} parts lost every copy of their last save or were given up, and went on from an older one"
             ));
         }
         status

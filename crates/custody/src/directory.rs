@@ -12,6 +12,7 @@ use hivemesh_world::{Rng, World};
 use parking_lot::Mutex;
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use crate::Outage;
 use crate::codec::{decode, encode};
 use crate::limits::{CALL_TIME, LOOKUP_EVERY, LOOKUPS_MAX, RECORDS_CHECKED_MAX, SEARCH_TIME};
 use crate::warrant::Mandate;
@@ -96,6 +97,17 @@ impl Directory {
         true
     }
 
+    pub fn announce_outage(&self, council: u16, outage: Option<&Outage>) {
+        self.dht.announce_one(outage_key(council), outage.map(|outage| encode(outage).into()));
+    }
+
+    /// What the council's voters say of why it has no leader.
+    pub async fn outages(&self, council: u16) -> Vec<Outage> {
+        let records = self.dht.get(outage_key(council), self.world().now() + SEARCH_TIME).await;
+        let accounts = records.into_iter().flatten().filter_map(|record| decode::<Outage>(&record.value));
+        accounts.filter(|outage| outage.council == council).collect()
+    }
+
     /// Returns whether `peer` named a newer leader.
     pub async fn inquire(&self, peer: PeerId, council: u16, enrol: bool) -> bool {
         let reply = self.call(peer, &Inquire { council, enrol }, CALL_TIME).await;
@@ -177,4 +189,8 @@ impl Directory {
 
 fn key(council: u16) -> Key {
     Key::of(format!("council {council}").as_bytes())
+}
+
+fn outage_key(council: u16) -> Key {
+    Key::of(format!("outage of council {council}").as_bytes())
 }

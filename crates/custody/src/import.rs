@@ -38,7 +38,9 @@ impl Member {
             match held.get(&part) {
                 Some(&label) if label == checkpoint.label => continue,
                 Some(_) => return Err(StartError::OtherImport),
-                None => deposits.push(Deposit { checkpoint, serial: 0, keep: None }),
+                None => {
+                    deposits.push(Deposit { checkpoint, serial: 0, keep: None, since: Version::default() })
+                }
             }
             bytes += length;
             if deposits.len() == BUNDLE_PARTS_MAX || bytes >= BUNDLE_BYTES_MAX {

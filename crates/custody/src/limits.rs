@@ -20,8 +20,6 @@ pub const COPIES: usize = 4;
 pub const COPIES_VITAL: usize = 6;
 /// The peers that a member is offered to keep its copies: enough for a shard, and two spares.
 pub const PARTNERS: usize = COPIES_VITAL + 1;
-/// The first promise excuses a loss once every holder has been down this long; the rest is slack.
-pub const HOLDER_GIVEN_UP: Duration = seconds(600 + 15);
 
 // Councils.
 
@@ -65,6 +63,8 @@ pub const HEARTBEAT_TICKS: usize = 4;
 pub const ELECTION_TICKS: usize = 16;
 /// Voters stand one after another, far enough apart for one's request to reach the next.
 pub const ELECTION_STAGGER_TICKS: usize = 3;
+/// Without a leader, each of 13 voters stands at least once in this long, so one that is not heard is absent.
+pub const VOTER_HEARD_WITHIN: Duration = seconds(20);
 /// Proposals wait this long for company, so that a voter syncs its disk at most twice a second.
 pub const BATCH_TICKS: u64 = 2;
 pub const APPENDS_IN_FLIGHT_MAX: usize = 16;
@@ -110,12 +110,12 @@ pub const LEADER_MISSED: Duration = seconds(5);
 pub const LEASE: Duration = seconds(30);
 /// An owner that wakes refuses calls for this long while it asks for a new lease: two round trips, and one to spare.
 pub const RENEWAL_AWAITED: Duration = seconds(3);
-/// An owner that hears its peers but no leader serves on for this long, which is how long a holder is waited for.
-pub const CARETAKING_MAX: Duration = seconds(600);
 /// A caretaker must itself be heard. It asks a peer who leads at least three times in this long.
 pub const CARETAKER_HEARD_WITHIN: Duration = seconds(20);
 /// What a caretaker grants itself at a time: enough for a new leader to poll it twice.
 pub const CARETAKER_LEASE: Duration = seconds(10);
+/// Of the parts that wait, and of the copies that were abandoned, a brief lists this many: 3 KB at most.
+pub const NOTICES_MAX: usize = 12;
 /// A small call, with time to connect and to lose a packet.
 pub const CALL_TIME: Duration = seconds(5);
 /// A call that waits for a commit, or carries a council's whole state.
@@ -254,6 +254,8 @@ pub const SCRUB_AFTER: Duration = seconds(30);
 pub const SCRUB_BYTES_PER_S: f64 = 200_000.0;
 /// An honest owner needs two: the saved copy and the next.
 pub const COPIES_PER_SENDER_AND_PART_MAX: usize = 4;
+/// With those of branches that were abandoned, which are never dropped.
+pub const COPIES_OF_ALL_BRANCHES_MAX: usize = 8 * COPIES_PER_SENDER_AND_PART_MAX;
 /// One sender's room, in checkpoints of the largest size, and at the least.
 pub const SENDER_CHECKPOINTS_MAX: u64 = 128;
 pub const SENDER_BYTES_MIN: u64 = 128 << 20;

@@ -3,6 +3,8 @@
 use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Outage;
+
 /// This node's view. It takes no I/O to get.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CustodyStatus {
@@ -19,6 +21,12 @@ pub struct CustodyStatus {
     pub seats: Vec<SeatStatus>,
     /// The age of the oldest update on this node that is not yet saved.
     pub unsaved_age_s: f64,
+    /// In the councils that this node serves. A council names only the first few; see [`crate::Archive::waiting`].
+    pub waiting: Vec<WaitingPart>,
+    /// All that are on this node, and the first few on the other members of its councils.
+    pub abandoned: Vec<AbandonedCopy>,
+    /// Those of its councils that have had no leader for a while, if a voter of theirs can be heard from.
+    pub outages: Vec<Outage>,
     /// What a person should know, in plain words. Empty when all is well.
     pub troubles: Vec<String>,
 }
@@ -49,4 +57,22 @@ pub struct PartSurvey {
     pub part: PartId,
     pub owner: Option<PeerId>,
     pub saved: Option<Saved>,
+}
+
+/// A part that can't go on until a peer returns with a copy, or the organiser gives it up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaitingPart {
+    pub part: PartId,
+    /// `None` if the council was re-founded and has found no trace of the part.
+    pub saved: Option<Version>,
+    /// Any one of them will do. Empty if the council doesn't know who has a copy.
+    pub holders: Vec<PeerId>,
+}
+
+/// A checkpoint that turned up after its part had gone on without it. Its holder keeps it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AbandonedCopy {
+    pub part: PartId,
+    pub version: Version,
+    pub holder: PeerId,
 }

@@ -24,7 +24,7 @@ pub struct InstallError(pub String);
 #[async_trait]
 pub trait Tenant: Send + Sync + 'static {
     /// Takes the part as `version`: a new epoch, at the step of `from`, or at step 0 of the initial
-    /// weights. The tenant records `Event::Own`. It serves nothing until it is given a lease.
+    /// weights. It serves nothing until it is given a lease.
     async fn install(
         &self,
         part: PartId,
@@ -32,7 +32,8 @@ pub trait Tenant: Send + Sync + 'static {
         from: Option<PartState>,
     ) -> Result<(), InstallError>;
 
-    /// Comes right after `install` and before any lease: the proof for callers that the part is this node's.
+    /// The council has confirmed, since `install`, that the part is this node's, and this is the proof for
+    /// callers. It comes before any lease. The tenant records `Event::Own`.
     fn entitle(&self, part: PartId, deed: Deed);
 
     /// Cheap: custody asks often, to see whether there is anything to save.

@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_net::{Class, Contact, Purpose, Rpc};
+use hivemesh_net::{Class, Contact, Identity, Purpose, Rpc, Signature, verify};
 use serde::{Deserialize, Serialize};
 
+use crate::WaitingPart;
 use crate::chair::{Brief, Report};
 use crate::checkpoint::{Checkpoint, Digest, Label};
+use crate::codec::encode;
 use crate::consensus::{Envelope, SeatId};
-use crate::ledger::{Copies, SaveBatch};
+use crate::ledger::{Copies, Lineage, SaveBatch};
 use crate::limits::CHECKPOINT_BYTES_MAX;
 use crate::warrant::{Deed, Mandate};
 
@@ -42,6 +44,9 @@ calls! {
     40: Fetch [SMALL] => Option<Bytes> [LARGE], Bulk, Saves;
     41: Invite [SMALL] => () [SMALL], Control, Custody;
     42: Recollect [SMALL] => (u32, u64) [SMALL], Control, Custody;
+    43: ConfirmOwner [SMALL] => Option<Version> [SMALL], Control, Custody;
+    48: ListWaiting [SMALL] => Option<(u32, Vec<WaitingPart>)> [LIST], Call, Custody;
+    49: GiveUp [LIST] => Option<Vec<PartId>> [LIST], Call, Custody;
 }
 
 /// Seat to seat: one of Raft's messages. The reply is true if the receiver has no trace of the seat's log.
@@ -100,6 +105,48 @@ pub enum Polled {
     Superseded(Mandate),
 }
 
+/// Heir to leader, once it has loaded the part: is this epoch still mine? A yes is the part's [`Lineage::since`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ConfirmOwner {
+    pub life: u64,
+    pub part: PartId,
+    pub generation: u32,
+    pub epoch: u32,
+}
+
+/// Anyone to leader. The reply has the council's generation too.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListWaiting {
+    pub council: u16,
+}
+
+/// Organiser to leader. It names the saves, so that it can't be replayed against later ones.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GiveUp {
+    pub council: u16,
+    pub generation: u32,
+    pub saves: Vec<(PartId, Option<Version>)>,
+    signature: Signature,
+}
+
+impl GiveUp {
+    const DOMAIN: &str = "hivemesh give up";
+
+    pub fn sign(
+        organiser: &Identity,
+        council: u16,
+        generation: u32,
+        saves: Vec<(PartId, Option<Version>)>,
+    ) -> Self {
+        let signature = organiser.sign(Self::DOMAIN, &encode(&(generation, &saves)));
+        Self { council, generation, saves, signature }
+    }
+
+    pub fn is_from(&self, organiser: PeerId) -> bool {
+        verify(organiser, Self::DOMAIN, &encode(&(self.generation, &self.saves)), &self.signature)
+    }
+}
+
 /// Owner to leader. Once the council has decided, the reply names the parts that it refused.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Commit {
@@ -118,6 +165,8 @@ pub struct Audit {
     pub missing: Vec<(PartId, Digest)>,
     /// What an earlier generation had saved, if the caller sat on it.
     pub remembered: Vec<(PartId, Version)>,
+    /// What the caller keeps of versions that their parts went on without.
+    pub abandoned: Vec<(PartId, Version)>,
 }
 
 /// A council's word on one part, from after the audit arrived.
@@ -127,9 +176,10 @@ pub struct Verdict {
     /// The generation and epoch. A copy from a later one is forged.
     pub current: (u32, u32),
     pub saved: Option<Label>,
+    pub lineage: Lineage,
     /// Whether the council counts on the caller for it.
     pub listed: bool,
-    /// Whether enough peers have it for older copies to go.
+    /// Whether enough peers have it for copies of its ancestors to go.
     pub safe: bool,
 }
 
@@ -143,7 +193,7 @@ pub struct Search {
 pub struct Inventory {
     pub held: Vec<(PartId, Label)>,
     /// What an earlier generation had saved, if the member sat on it.
-    pub remembered: Option<Vec<(PartId, Copies)>>,
+    pub remembered: Vec<(PartId, Copies)>,
 }
 
 /// Anyone to leader: one part's line, or all.
@@ -178,8 +228,10 @@ pub struct Store {
 pub struct Deposit {
     pub checkpoint: Checkpoint,
     pub serial: u32,
-    /// The saved copy. The sender's other earlier ones will never be needed.
+    /// The saved copy. The sender's other earlier ones from `since` on will never be needed.
     pub keep: Option<Digest>,
+    /// The part's [`Lineage::since`].
+    pub since: Version,
 }
 
 /// Anyone to holder.

@@ -75,6 +75,8 @@ pub struct Host {
 
 struct Tenancy {
     part: Arc<Part>,
+    /// What to record once the council has confirmed that the part is this node's.
+    unconfirmed: Option<hivemesh_world::history::Event<'static>>,
     _stepping: Task,
 }
 

@@ -63,8 +63,7 @@ pub const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a part that was handed over goes on answering forward calls. In the simulator its heir
 /// took 3 to 5 s more to get a lease and be found.
 pub const PARTING: Duration = Duration::from_secs(6);
-/// It goes on for longer while no heir is listed, up to as long as a caretaker would.
+/// It goes on for as long as no heir is listed, and looks for one this often.
 pub const HEIR_SOUGHT_EVERY: Duration = Duration::from_millis(2800);
-pub const HEIR_AWAITED: Duration = Duration::from_secs(600);
 const _: () =
     assert!(2 * HEIR_SOUGHT_EVERY.as_millis() < PARTING.as_millis(), "a search must end before the lease");

@@ -5,15 +5,14 @@ use std::sync::Arc;
 use hivemesh_protocol::listing::{self, Listing};
 
 use crate::Host;
-use crate::limits::{HEIR_AWAITED, HEIR_SOUGHT_EVERY, PARTING};
+use crate::limits::{HEIR_SOUGHT_EVERY, PARTING};
 use crate::part::Part;
 
 impl Host {
     pub(crate) async fn await_heir(self: Arc<Self>, part: Arc<Part>) {
-        let given_up = self.world.now() + HEIR_AWAITED;
         let is_parting = || self.parting.lock().get(&part.id).is_some_and(|other| Arc::ptr_eq(other, &part));
         let mut due = self.world.now() + HEIR_SOUGHT_EVERY;
-        while due < given_up {
+        loop {
             self.world.sleep_until(due).await;
             if !is_parting() || self.heir_is_listed(&part).await {
                 return;

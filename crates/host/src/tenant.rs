@@ -56,14 +56,15 @@ impl Tenant for Host {
         let part = Arc::new(Part::new(id, learner, log, version, weights, self.world.now()));
         self.evict(id);
         self.parting.lock().remove(&id);
-        self.world.record(Event::Own { part: id, parent, version, weights });
+        let unconfirmed = Some(Event::Own { part: id, parent, version, weights });
         let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
-        self.parts.lock().insert(id, Tenancy { part, _stepping });
+        self.parts.lock().insert(id, Tenancy { part, unconfirmed, _stepping });
         Ok(())
     }
 
     fn entitle(&self, id: PartId, deed: Deed) {
-        if let Some(part) = self.held(id) {
+        if let Some(Tenancy { part, unconfirmed, .. }) = self.parts.lock().get_mut(&id) {
+            unconfirmed.take().into_iter().for_each(|own| self.world.record(own));
             part.summary.lock().deed = Some(deed);
         }
     }
@@ -92,7 +93,7 @@ impl Tenant for Host {
 
     fn evict(&self, id: PartId) {
         let evicted = self.parts.lock().remove(&id);
-        if let Some(Tenancy { part, .. }) = evicted {
+        if let Some(Tenancy { part, unconfirmed: None, .. }) = evicted {
             let mut summary = part.summary.lock();
             let was_frozen = std::mem::replace(&mut summary.closed, true);
             summary.lease = summary.lease.min(was_frozen.then(|| self.world.now() + PARTING));

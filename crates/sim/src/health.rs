@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use hivemesh_client::Client;
 use hivemesh_custody::{SeatStatus, council_of, councils, read_checkpoint};
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -106,18 +105,22 @@ impl Swarm {
             .or((callable < 1.0).then(|| format!("only {:.0}% of the experts answer", callable * 100.0)))
     }
 
-    /// Whether some part's newest save is on no running node, while one of its holders is down.
-    pub async fn waits_for_a_holder(&self) -> bool {
-        for part in (0..self.witness().setup().spec.parts()).map(PartId) {
-            let Some(save) = self.view().saved(part).cloned() else { continue };
-            let copies =
-                join_all(save.holders.iter().map(|&holder| self.read(holder, part, save.version))).await;
-            let is_down = |&holder: &PeerId| !self.machine(self.host(holder)).is_up();
-            if copies.iter().all(Option::is_none) && save.holders.iter().any(is_down) {
-                return true;
-            }
+    /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.
+    pub async fn give_up_waiting_parts(&self) -> bool {
+        let running = |host| Some((host, self.node(host)?));
+        let Some((host, node)) = self.plan().members.iter().map(|member| member.host).find_map(running)
+        else {
+            return false;
+        };
+        let (archive, mut hopeless) = (node.archive(), Vec::new());
+        for waiting in
+            self.machine(host).run(archive.waiting()).await.and_then(Result::ok).unwrap_or_default()
+        {
+            let is_gone = |&holder: &PeerId| !self.machine(self.host(holder)).is_up();
+            hopeless.extend(waiting.holders.iter().all(is_gone).then_some(waiting.part));
         }
-        false
+        let given_up = self.machine(host).run(archive.give_up(self.organiser().identity(), &hopeless)).await;
+        given_up.and_then(Result::ok).is_some_and(|parts| !parts.is_empty())
     }
 
     /// A line for each running node, to begin a diagnosis with.

@@ -16,9 +16,6 @@ pub const SCORE_EVERY: Duration = Duration::from_secs(20);
 /// sets itself are 60 s for a repair and 30 s for a failover; this leaves room for one after the other, twice.
 pub const HEALING_MAX: Duration = Duration::from_secs(180);
 
-/// The first promise makes a part wait this long for a holder that may still return.
-pub const HOLDER_AWAITED: Duration = Duration::from_secs(600);
-
 /// The first promise.
 pub const COPIES_MIN: usize = 3;
 

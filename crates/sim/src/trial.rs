@@ -8,7 +8,7 @@ use hivemesh_weather::{Director, Plan, Scenario};
 use hivemesh_witness::{Gathered, Report, Scorer, View, Witness};
 
 use crate::bound::{self, Bound};
-use crate::limits::{HEALING_MAX, HOLDER_AWAITED, LOOK_EVERY, SAMPLE_EVERY, SCORE_EVERY};
+use crate::limits::{HEALING_MAX, LOOK_EVERY, SAMPLE_EVERY, SCORE_EVERY};
 use crate::{Swarm, draw, logging};
 
 pub struct Trial {
@@ -102,8 +102,8 @@ async fn demand_progress(swarm: &Swarm) -> Result<(), String> {
     if result.is_err() && bound::refound_hopeless_councils(swarm).await {
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
-    if result.is_err() && swarm.waits_for_a_holder().await {
-        result = swarm.wait_until_clear(HOLDER_AWAITED, stalled).await;
+    if result.is_err() && swarm.give_up_waiting_parts().await {
+        result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     result.map_err(|why| format!("no progress after healing: {why}\n{}", swarm.describe()))
 }

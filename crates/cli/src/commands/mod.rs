@@ -1,6 +1,7 @@
 //! What each command reads, does and prints.
 
 pub mod export;
+mod give_up;
 mod import;
 pub mod init;
 pub mod join;

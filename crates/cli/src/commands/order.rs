@@ -6,9 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use hivemesh_custody::Warrant;
 use hivemesh_ids::PeerId;
-use hivemesh_run::Order;
 use hivemesh_run::limits::RATE_SCALE_MAX;
+use hivemesh_run::{Invite, Order};
 
+use super::give_up;
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -39,6 +40,16 @@ enum What {
     Rate { scale: f32 },
     /// Shut a key out for good. `hivemesh members` lists the ids
     Ban { peer: String },
+    /// Stop waiting for these parts' holders, and go on from an older copy or from initial weights.
+    /// With no part named, list those that wait
+    GiveUp {
+        /// As `hivemesh status` names them: 3.0.15 or trunk.7
+        #[arg(value_name = "PART")]
+        parts: Vec<String>,
+        /// Every part that waits
+        #[arg(long, conflicts_with = "parts")]
+        all: bool,
+    },
     /// Re-found, on the local node, a council that has lost its majority for good
     Recover { council: u16 },
 }
@@ -64,10 +75,12 @@ pub fn main(args: Args) -> Result<()> {
                 .ok()
                 .context("that is not a peer's whole id; `hivemesh members` lists them")?,
         ),
+        What::GiveUp { parts, all } => {
+            return give_up::main(&folder, &invite(&folder, &args.target)?, &parts, all);
+        }
         What::Recover { council } => return recover(&folder, &args.target, council),
     };
-    let invite = args.target.invite()?.or(folder.invite()).context("give the run's invite with --invite")?;
-    folder.check(&invite)?;
+    let invite = invite(&folder, &args.target)?;
     guest::block_on(async {
         let guest = guest::connect(&invite).await?;
         let mut takers = guest.give(&folder.organiser, order).await;
@@ -82,6 +95,12 @@ pub fn main(args: Args) -> Result<()> {
         println!("Handed to {}, who will pass it on.", words::some(takers, "member"));
         Ok(())
     })
+}
+
+fn invite(folder: &OrganiserFolder, target: &Target) -> Result<Invite> {
+    let invite = target.invite()?.or(folder.invite()).context("give the run's invite with --invite")?;
+    folder.check(&invite)?;
+    Ok(invite)
 }
 
 fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()> {

@@ -17,7 +17,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use hivemesh_ids::PeerId;
 use hivemesh_net::DialError;
-use hivemesh_node::Node;
+use hivemesh_node::{Node, NodeStatus};
 use parking_lot::Mutex;
 
 pub use ledger::Totals;
@@ -34,6 +34,7 @@ use swarm_view::Onlooker;
 use crate::home::{Home, Settings};
 use crate::limits::MONTHLY_REST_SHARE;
 use crate::status::{Phase, Rest, Status};
+use crate::waiting::{Abandoned, Waiting};
 
 pub struct Volunteer {
     home: Home,
@@ -131,6 +132,10 @@ impl Volunteer {
             node: state.node.as_ref().map(Node::status),
             ..Status::default()
         };
+        if let Some((node, NodeStatus { custody, .. })) = state.node.as_ref().zip(status.node.as_ref()) {
+            status.waiting = Waiting::list(&node.run().model, &custody.waiting);
+            status.abandoned = Abandoned::list(&node.run().model, &custody.abandoned);
+        }
         status.explain(state.phase, state.refusal, state.memory.diet() != Diet::Full);
         status
     }

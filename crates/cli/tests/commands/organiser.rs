@@ -92,8 +92,17 @@ fn the_key_recovers_a_council_whose_majority_is_gone() {
     desk.run("order --key run pause");
     until_all_five_vote(&nodes);
     desk.refuses("order --key run --dir v2 recover 0", "council 0 is working");
+    assert_eq!(desk.run("order --key run --dir v2 give-up"), "No part waits.\n");
+    desk.refuses("order --key run --dir v2 give-up 0.1 trunk.0", "these don't: 0.1, trunk.0");
+    desk.refuses("order --key run --dir v2 give-up 9.9", "no part 9.9");
+    let gone: Vec<_> =
+        nodes[..3].iter().map(|node| node.json("status")["id"].to_string()[1..9].to_owned()).collect();
     nodes.drain(..3);
-    nodes[0].until("it says what is wrong", |status| status["troubles"].to_string().contains("council"));
+    nodes[0].until("it says who is awaited", |status| {
+        let troubles = status["troubles"].to_string();
+        troubles.contains("2 of its 5 voters are here, and 3 more must return")
+            && gone.iter().all(|id| troubles.contains(id))
+    });
 
     desk.refuses("order --key run --dir v2 recover 99", "numbered from 0");
     desk.run("order --key run --dir v2 recover 0");

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::consensus::SeatId;
 use crate::ledger::Copies;
 use crate::limits::RATING_MAX;
+use crate::{AbandonedCopy, WaitingPart};
 
 /// All that a council wants of one member. Each brief replaces the last, so none need arrive.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +26,15 @@ pub struct Brief {
     pub councils_each: Option<u16>,
     /// The member wants to go, and nothing depends on it any more.
     pub released: bool,
+    pub notices: Notices,
+}
+
+/// What every member's `status` shows of its council's parts. The lists may be cut short.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notices {
+    pub waiting_count: u32,
+    pub waiting: Vec<WaitingPart>,
+    pub abandoned: Vec<AbandonedCopy>,
 }
 
 impl Brief {

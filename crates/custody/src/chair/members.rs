@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::{Brief, Report};
 use crate::ledger::Owner;
@@ -26,6 +26,8 @@ pub struct Member {
     pub polled: Option<Duration>,
     pub brief: Option<Brief>,
     pub edition: u64,
+    /// What it keeps, by its last audit, of versions that their parts went on without.
+    pub abandoned: Vec<(PartId, Version)>,
     /// The share of an even load that it can bear, as far as the leader has seen.
     pub vigour: f32,
     /// Since when its load has been on the same side of high, or its vigour the same.
@@ -43,6 +45,7 @@ impl Members {
             polled: None,
             brief: None,
             edition: 0,
+            abandoned: Vec::new(),
             vigour: 1.0,
             steady_since: now,
         });

@@ -16,9 +16,9 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 
-pub use brief::{Brief, Duty, Report, Task};
+pub use brief::{Brief, Duty, Notices, Report, Task};
 pub use salvage::Findings;
 pub use seating::Move;
 
@@ -26,6 +26,7 @@ use crate::config::Layout;
 use crate::consensus::{Roster, SeatId};
 use crate::ledger::{Command, Copies, Ledger, Line, Owner};
 use crate::limits::*;
+use crate::{AbandonedCopy, WaitingPart};
 use members::Members;
 use owners::Owners;
 use partners::Ring;
@@ -141,32 +142,50 @@ impl Chair {
 
     /// Parts that can go on only from whatever a search of the members finds.
     pub fn strays(&self, ledger: &Ledger) -> Vec<(PartId, Line)> {
-        let gone = |saved: &Copies| {
-            saved.holders.iter().all(|&holder| self.members.silence(holder) >= HOLDER_GIVEN_UP)
+        let is_stray = |part, line: &Line| {
+            let is_unheld = line.saved.as_ref().is_some_and(|saved| saved.holders.is_empty());
+            !self.owners.is_running(part) && (line.in_census || line.given_up || is_unheld)
         };
-        let is_stray = |part, line: &Line| match &line.saved {
-            // Nothing came before an import but random weights.
-            Some(_) if line.is_imported() => false,
-            // A new leader first gives a running owner, and members with older copies, time to find it.
-            Some(saved) => self.in_office() >= CENSUS_WAIT && !self.owners.is_running(part) && gone(saved),
-            None => self.in_office() >= CENSUS_WAIT && line.in_census,
-        };
-        ledger
-            .lines
-            .iter()
+        // A new leader first gives a running owner, and members with older copies, time to find it.
+        let lines = ledger.lines.iter().filter(|_| self.in_office() >= CENSUS_WAIT);
+        lines
             .filter(|&(&part, line)| is_stray(part, line))
             .map(|(&part, line)| (part, line.clone()))
             .collect()
     }
 
-    /// Parts whose saved copies are all on peers that are away.
-    pub fn waiting(&self, ledger: &Ledger) -> usize {
-        let away = |saved: &Copies| saved.holders.iter().all(|&holder| self.members.is_dead(holder));
-        ledger
-            .lines
-            .iter()
-            .filter(|&(&part, line)| !self.owners.is_running(part) && line.saved.as_ref().is_some_and(away))
-            .count()
+    /// Parts that can't go on until a peer returns with a copy, or the organiser gives them up.
+    pub fn waiting<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = WaitingPart> + 'a {
+        let waits = |part, line: &Line| {
+            let is_out_of_reach = match &line.saved {
+                Some(saved) => saved.holders.iter().all(|&holder| self.members.is_dead(holder)),
+                None => line.in_census && self.in_office() >= CENSUS_WAIT + SEARCH_EVERY,
+            };
+            is_out_of_reach && !self.owners.is_running(part) && !line.may_resume(None, ledger.generation())
+        };
+        ledger.lines.iter().filter(move |&(&part, line)| waits(part, line)).map(|(&part, line)| WaitingPart {
+            part,
+            saved: line.saved_version(),
+            holders: line.saved.as_ref().map(|saved| saved.holders.clone()).unwrap_or_default(),
+        })
+    }
+
+    /// Takes in all the copies that `holder` keeps of versions that their parts went on without.
+    pub fn hear_abandoned(&mut self, holder: PeerId, copies: &[(PartId, Version)]) {
+        if let Some(member) = self.members.all.get_mut(&holder) {
+            member.abandoned = copies.iter().take(NOTICES_MAX).copied().collect();
+        }
+    }
+
+    fn notices(&self, ledger: &Ledger) -> Notices {
+        let abandoned = self.members.all.iter().flat_map(|(&holder, member)| {
+            member.abandoned.iter().map(move |&(part, version)| AbandonedCopy { part, version, holder })
+        });
+        Notices {
+            waiting_count: self.waiting(ledger).count() as u32,
+            waiting: self.waiting(ledger).take(NOTICES_MAX).collect(),
+            abandoned: abandoned.take(NOTICES_MAX).collect(),
+        }
     }
 
     pub fn live_copies(&self, copies: &Copies) -> usize {
@@ -210,6 +229,7 @@ impl Chair {
         }
 
         let voters: Vec<PeerId> = roster.voters().map(|(_, peer)| peer).collect();
+        let notices = self.notices(ledger);
         for peer in self.live_members() {
             let Some(member) = self.members.all.get_mut(&peer) else { continue };
             let Some(report) = &member.report else { continue };
@@ -228,6 +248,7 @@ impl Chair {
                 last_seat: roster.last_seat(),
                 roster_edition: roster.edition(),
                 councils_each: self.councils_each,
+                notices: notices.clone(),
             };
             if member.brief.as_ref() != Some(&brief) {
                 self.editions += 1;

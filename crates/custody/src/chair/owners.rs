@@ -181,8 +181,12 @@ impl Owners {
         // The last goes first: the one that has moved least, so that no part is kept out of service twice running.
         movable.values_mut().for_each(|parts| parts.sort_by_key(|(_, line)| Reverse(line.epoch)));
         // A part is out of service from its release until its heir runs it. That costs nothing before training.
-        let is_trained = |part: &&PartId| ledger.lines.get(part).is_some_and(|line| line.saved.is_some());
-        let mut out = self.handovers.keys().chain(self.starting.keys()).filter(is_trained).count();
+        // One that waits for its holders doesn't count either, or it would hold up the others for as long.
+        let is_moving = |part: &&PartId| {
+            let saved = ledger.lines.get(part).and_then(|line| line.saved.as_ref());
+            saved.is_some_and(|saved| saved.holders.iter().any(|&holder| !members.is_dead(holder)))
+        };
+        let mut out = self.handovers.keys().chain(self.starting.keys()).filter(is_moving).count();
         let out_max = ((ledger.lines.len() as f32 * MOVING_SHARE_MAX) as usize).max(MOVING_MIN);
         let mut even = true;
         while let Some(&(from, vital)) =

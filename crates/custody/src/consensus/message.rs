@@ -21,7 +21,7 @@ pub struct Envelope {
     pub to: SeatId,
     /// Drawn anew each time the sender's seat is read from its disk.
     pub(super) life: u64,
-    pub(super) standing: Standing,
+    pub standing: Standing,
     pub(super) term: u64,
     pub(super) body: Body,
 }

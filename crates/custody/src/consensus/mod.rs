@@ -19,6 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use message::Envelope;
+pub use quorum::{Standing, shortfall as quorum_shortfall};
 pub use record::{Image, Write};
 pub use replica::{Output, Replica};
 pub use roster::{Reseat, Role, Roster, SeatId};

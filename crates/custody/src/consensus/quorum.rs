@@ -29,6 +29,21 @@ pub fn is_met(roster: &Roster, agree: impl Fn(SeatId) -> Option<Standing>) -> bo
     })
 }
 
+/// How many of the voters who are not `present` must return, with the standing given, to make a quorum.
+pub fn shortfall(
+    roster: &Roster,
+    present: impl Fn(SeatId) -> Option<Standing>,
+    returning: Standing,
+) -> Option<usize> {
+    let mut absent: Vec<SeatId> =
+        roster.voters().map(|(seat, _)| seat).filter(|&seat| present(seat).is_none()).collect();
+    // While the roster changes, those who count in both of its majorities help the most.
+    absent.sort_by_key(|seat| !roster.electorates().iter().all(|voters| voters.contains(seat)));
+    (0..=absent.len()).find(|&count| {
+        is_met(roster, |seat| present(seat).or(absent[..count].contains(&seat).then_some(returning)))
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use hivemesh_ids::PeerId;

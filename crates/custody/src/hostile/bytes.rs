@@ -70,7 +70,7 @@ proptest! {
     #[test]
     fn a_damaged_bundle_yields_only_checkpoints_that_were_in_it(damage in damage()) {
         let originals = [checkpoint(1), checkpoint(2)];
-        let deposits = originals.iter().map(|checkpoint| Deposit { checkpoint: checkpoint.clone(), serial: 1, keep: None });
+        let deposits = originals.iter().map(|checkpoint| Deposit { checkpoint: checkpoint.clone(), serial: 1, keep: None, since: Default::default() });
         let file = damaged(Bundle { sender: PeerId([1; 32]), deposits: deposits.collect() }.to_file().into(), &damage);
         for deposit in Bundle::read(&file).0.into_iter().flat_map(|bundle| bundle.deposits) {
             prop_assert!(originals.contains(&deposit.checkpoint));

@@ -105,7 +105,9 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
         let (part, _) = swarm.ordinary_part();
         let (villain, holder, saved) =
             (villain(&swarm, part), swarm.holders(part)[0], swarm.saved(part).unwrap());
-        let store = |checkpoint| Store { deposits: vec![Deposit { checkpoint, serial: 1, keep: None }] };
+        let store = |checkpoint| Store {
+            deposits: vec![Deposit { checkpoint, serial: 1, keep: None, since: Version::default() }],
+        };
         let in_epoch = |epoch| forgery(part, Version { epoch, ..saved });
 
         let disk = swarm.life(holder).net.world().disk();

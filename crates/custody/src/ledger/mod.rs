@@ -2,6 +2,7 @@
 //!
 //! Every command names the epoch that it was meant for, so one that is late or repeated does nothing.
 
+mod lineage;
 #[cfg(test)]
 mod tests;
 
@@ -9,6 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 use serde::{Deserialize, Serialize};
+
+pub use lineage::Lineage;
 
 use crate::Warrant;
 use crate::checkpoint::{Digest, Label};
@@ -34,6 +37,9 @@ pub struct Line {
     pub in_census: bool,
     /// What the census found, and the newest save of an earlier generation that has been heard of.
     pub inherited: [Option<Version>; 2],
+    pub lineage: Lineage,
+    /// The organiser has said not to wait for `saved`, or for the census to find anything.
+    pub given_up: bool,
 }
 
 /// One life of a peer. A restart ends it, so no epoch is ever begun twice.
@@ -70,7 +76,11 @@ pub enum Command {
     Recall {
         saves: Vec<(PartId, Version)>,
     },
-    /// Ends a census, or gives up on a save that can't be had. The part goes on from `from`.
+    /// The organiser's order, for parts that are still at these saves.
+    GiveUp {
+        saves: Vec<(PartId, Option<Version>)>,
+    },
+    /// Ends a census, or the search for a save that is lost or given up. The part goes on from `from`.
     Resume {
         part: PartId,
         epoch: u32,
@@ -101,9 +111,27 @@ pub enum Effect {
     Lost { part: PartId, lost: Version, resumed: Option<Version> },
 }
 
+impl Line {
+    pub fn saved_version(&self) -> Option<Version> {
+        Some(self.saved.as_ref()?.label.version)
+    }
+
+    /// Whether the part may go on from `from`. Going back takes the organiser's order, or every holder's word
+    /// that its copy is gone. A save that a census supplied may not be the last, so its holders' word won't do.
+    /// Nor will the founder's for an import, before which there were only random weights.
+    pub fn may_resume(&self, from: Option<Version>, generation: u32) -> bool {
+        let is_lost =
+            |saved: &Copies| saved.holders.is_empty() && saved.label.version.generation == generation;
+        self.given_up
+            || (self.saved.as_ref().is_some_and(is_lost) && !self.is_imported())
+            || (from.is_some() && from >= self.saved_version())
+    }
+}
+
 impl Ledger {
     pub fn new(warrant: Warrant, parts: impl Iterator<Item = PartId>) -> Self {
-        let line = Line { in_census: warrant.generation() > 0, ..Line::default() };
+        let lineage = Lineage::of_generation(warrant.generation());
+        let line = Line { in_census: warrant.generation() > 0, lineage, ..Line::default() };
         Self { warrant, lines: parts.map(|part| (part, line.clone())).collect() }
     }
 
@@ -139,13 +167,16 @@ impl Ledger {
             && self.lines.get(&part).is_some_and(|line| !line.in_census && line.inherited[1] < Some(saved))
     }
 
-    fn resume(line: &mut Line, part: PartId, from: Option<Copies>) -> Option<Effect> {
+    fn resume(line: &mut Line, part: PartId, from: Option<Copies>, generation: u32) -> Option<Effect> {
         let resumed = from.as_ref().map(|copies| copies.label.version);
-        let lost = line.saved.as_ref().map(|copies| copies.label.version);
+        if !line.may_resume(resumed, generation) {
+            return None;
+        }
+        let (lost, epoch) = (line.saved_version(), line.epoch.saturating_add(1));
+        let lineage = line.lineage.branch(resumed, Version { generation, epoch, step: 0 });
         let inherited = if line.in_census { [resumed; 2] } else { line.inherited };
         let salvaged = from.as_ref().is_some_and(|copies| copies.holders.len() < COPIES_MIN);
-        *line =
-            Line { epoch: line.epoch.saturating_add(1), saved: from, salvaged, inherited, ..Line::default() };
+        *line = Line { epoch, saved: from, salvaged, inherited, lineage, ..Line::default() };
         lost.filter(|&lost| Some(lost) != resumed).map(|lost| Effect::Lost { part, lost, resumed })
     }
 }
@@ -171,6 +202,7 @@ impl Machine for Ledger {
                         && let Some(line) = self.lines.get_mut(&save.part)
                     {
                         (line.serial, line.saved, line.salvaged) = (save.serial, Some(copies.clone()), false);
+                        line.given_up = false;
                         effects.push(Effect::Saved(save.part, copies));
                     }
                 }
@@ -193,11 +225,20 @@ impl Machine for Ledger {
                     }
                 }
             }
+            Command::GiveUp { saves } => {
+                for (part, saved) in saves {
+                    if let Some(line) = self.lines.get_mut(&part).filter(|line| line.saved_version() == saved)
+                    {
+                        line.given_up = true;
+                    }
+                }
+            }
             Command::Resume { part, epoch, serial, from } => {
+                let generation = self.generation();
                 if let Some(line) =
                     self.lines.get_mut(&part).filter(|line| (line.epoch, line.serial) == (epoch, serial))
                 {
-                    effects.extend(Self::resume(line, part, from));
+                    effects.extend(Self::resume(line, part, from, generation));
                 }
             }
         }

@@ -61,3 +61,22 @@ fn commands_that_come_late_do_nothing() {
     late.into_iter().for_each(|command| ledger.apply(command, &mut Vec::new()));
     assert_eq!(*ledger, before);
 }
+
+#[test]
+fn a_part_goes_back_only_on_the_organisers_order_or_every_holders_word() {
+    let mut saved = anns_ledger();
+    assert!(save(&mut saved, ANN, (1, 5), 1, &[0, 1, 2]));
+    let goes_back_after = |commands: Vec<Command>| {
+        let (mut ledger, resume) =
+            (saved.clone(), Command::Resume { part: PART, epoch: 1, serial: 1, from: None });
+        commands.into_iter().chain([resume]).for_each(|command| ledger.apply(command, &mut Vec::new()));
+        ledger.lines[&PART].saved.is_none()
+    };
+    let strike = |peer| Command::Strike { holder: PeerId([peer; 32]), copies: vec![(PART, Digest([1; 16]))] };
+    let give_up =
+        |step| Command::GiveUp { saves: vec![(PART, Some(Version { generation: 0, epoch: 1, step }))] };
+    assert!(!goes_back_after(vec![strike(1), strike(2)]));
+    assert!(goes_back_after(vec![strike(1), strike(2), strike(3)]));
+    assert!(!goes_back_after(vec![give_up(4)]));
+    assert!(goes_back_after(vec![give_up(5)]));
+}

@@ -1,20 +1,23 @@
 //! Checking this node's copies against what a council believes it has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
+use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Rpc;
 
 use super::{Member, Post};
 use crate::limits::{AUDIT_EVERY, CHORES_EVERY, LEADER_MISSED, SLOW_CALL_TIME};
-use crate::wire::Audit;
+use crate::wire::{Audit, Verdict};
 
 #[derive(Default)]
 pub(super) struct Auditing {
     under_way: bool,
     /// When the last whole audit began, and the vault's count of spoilt copies then.
     last: Option<(Instant, u64)>,
+    /// The copies here of versions that their parts went on without, by the last verdicts.
+    pub abandoned: Vec<(PartId, Version)>,
 }
 
 impl Member {
@@ -49,14 +52,17 @@ impl Member {
                 .map(|(part, _)| part)
                 .filter(|&part| self.layout.council_of(part) == council);
             let held = held.collect::<BTreeSet<_>>().into_iter().collect();
-            let remembered =
-                post.remembered().into_iter().flatten().map(|(part, copies)| (part, copies.label.version));
-            let audit = Audit { council, held, missing, remembered: remembered.collect() };
+            let remembered = post.remembered().into_iter().map(|(part, copies)| (part, copies.label.version));
+            let told = post.state.lock().auditing.abandoned.clone();
+            let audit = Audit { council, held, missing, remembered: remembered.collect(), abandoned: told };
             let Some(verdicts) = self.ask_leader(council, &audit).await else { break false };
             // If the other holders have just lost their disks too, an old copy here may be the best there is.
             let is_early = self.world().since(self.started) < AUDIT_EVERY;
             missing = self.vault.reconcile(&verdicts, if is_early { 0 } else { mark }).await;
-            if missing.is_empty() {
+            let abandoned = self.abandoned(&verdicts);
+            let is_told = abandoned == audit.abandoned;
+            post.state.lock().auditing.abandoned = abandoned;
+            if missing.is_empty() && is_told {
                 break true;
             }
         };
@@ -65,7 +71,20 @@ impl Member {
             self.world().sleep(LEADER_MISSED).await;
         }
         let auditing = &mut post.state.lock().auditing;
-        *auditing = Auditing { under_way: false, last: if whole { Some(last) } else { auditing.last } };
+        (auditing.under_way, auditing.last) = (false, if whole { Some(last) } else { auditing.last });
+    }
+
+    /// The newest of each part.
+    fn abandoned(&self, verdicts: &[Verdict]) -> Vec<(PartId, Version)> {
+        let lineages: BTreeMap<_, _> =
+            verdicts.iter().map(|verdict| (verdict.part, &verdict.lineage)).collect();
+        let mut copies: Vec<_> =
+            self.vault.labels().0.into_iter().map(|(part, label)| (part, label.version)).collect();
+        copies.retain(|(part, version)| {
+            lineages.get(part).is_some_and(|lineage| lineage.has_abandoned(*version))
+        });
+        copies.sort();
+        copies.into_iter().collect::<BTreeMap<_, _>>().into_iter().collect()
     }
 
     /// One attempt, which ends early if another leader takes over. A failure takes a moment, so it can be looped on.

@@ -29,19 +29,9 @@ impl Lease {
         self.granted = self.granted.max(Some(reported));
     }
 
-    pub fn granted(&self) -> Option<Instant> {
-        self.granted
-    }
-
     /// Whether this node is back in touch, with a lease that no leader has renewed since.
     pub fn awaits_renewal(&self, in_touch_since: Option<Instant>) -> bool {
         in_touch_since.is_some_and(|since| self.granted.is_some_and(|then| !is_since(then, since)))
-    }
-
-    /// For a part that this node may have slept through starting, and that may have gone to another meanwhile.
-    /// A caretaker serves it only if it was running when a leader last answered a report.
-    pub fn covers(&self, began: Instant) -> bool {
-        self.granted >= Some(began) || self.caretaking < Some(began)
     }
 
     pub fn until(&mut self, circumstances: &Circumstances) -> Option<Instant> {
@@ -57,13 +47,13 @@ impl Lease {
         // take a live part away from its callers, so its owner serves on as a caretaker.
         // Coming back in touch took an answer too, and the first calls after a sleep may all go to the dead.
         let answered = answered.max(in_touch_since);
-        if unled && is_within(answered, CARETAKER_HEARD_WITHIN) && is_within(self.granted, CARETAKING_MAX) {
+        if unled && is_within(answered, CARETAKER_HEARD_WITHIN) && self.granted.is_some() {
             self.caretaking = Some(now);
         }
         let is_fresh = |&then: &Instant| alone || in_touch_since.is_some_and(|since| is_since(then, since));
         let granted = self.granted.filter(is_fresh).map(|from| from + LEASE);
         let caretaking = self.caretaking.filter(is_fresh).map(|from| from + CARETAKER_LEASE);
-        granted.max(caretaking.min(self.granted.map(|from| from + CARETAKING_MAX)))
+        granted.max(caretaking)
     }
 }
 

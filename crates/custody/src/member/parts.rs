@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use hivemesh_ids::{PartId, Version};
+use hivemesh_world::history::Event;
 
 use super::lease::Circumstances;
 use super::{Member, Post};
 use crate::Deed;
 use crate::chair::{Duty, Task};
 use crate::checkpoint::Label;
-use crate::limits::{MEMBER_DEAD, RESTORE_RETRY};
+use crate::limits::RESTORE_RETRY;
+use crate::wire::ConfirmOwner;
 
 /// One epoch of one part. Briefs only move forward, so an epoch that has gone never comes back.
 pub(super) struct Owned {
@@ -27,12 +29,9 @@ pub(super) struct Owned {
     pub unsaved_since: Option<Instant>,
     /// Its turn to be saved has come.
     pub is_due: bool,
-    /// When this node was told to start it, and when it had.
-    given: Instant,
-    began: Option<Instant>,
+    /// Where the part's present branch begins.
+    pub since: Version,
     leased_until: Option<Instant>,
-    /// Once it has served, a later sleep casts no doubt on how it began.
-    has_served: bool,
 }
 
 pub(super) enum Phase {
@@ -47,12 +46,7 @@ pub(super) enum Phase {
 }
 
 impl Owned {
-    fn starting(
-        Version { generation, epoch, .. }: Version,
-        task: Task,
-        start: hivemesh_world::Task,
-        given: Instant,
-    ) -> Self {
+    fn starting(Version { generation, epoch, .. }: Version, task: Task, start: hivemesh_world::Task) -> Self {
         let phase = Phase::Starting { _task: start };
         Self {
             generation,
@@ -64,10 +58,8 @@ impl Owned {
             serial: 0,
             unsaved_since: None,
             is_due: false,
-            given,
-            began: None,
+            since: Version::default(),
             leased_until: None,
-            has_served: false,
         }
     }
 
@@ -107,7 +99,6 @@ impl Member {
                         version,
                         task,
                         self.world().spawn_owned(self.clone().start(part, version, deed)),
-                        self.world().now(),
                     ),
                 );
             }
@@ -127,18 +118,16 @@ impl Member {
         state.parts.get_mut(&part).filter(|owned| owned.is_in(version)).map(act)
     }
 
-    /// Waits for a holder for as long as it takes: the council decides when to give up.
+    /// Waits for a holder for as long as it takes.
     async fn start(self: Arc<Self>, part: PartId, epoch: Version, deed: Deed) {
-        let (saved, from, _turn) = loop {
+        let (saved, from, turn) = loop {
             let turn = self.restores.acquire().await;
             let task = self.with_owned(part, epoch, |owned| owned.task.clone());
-            match task.filter(|_| self.is_sure_of(part)) {
+            match task {
                 Some(Task::Start(None)) => break (None, None, turn),
                 Some(Task::Start(Some(copies))) => {
                     let bytes_max = self.config.checkpoint_bytes_of(part);
-                    if let Ok(checkpoint) = self.retriever.retrieve(part, &copies, bytes_max).await
-                        && self.is_sure_of(part)
-                    {
+                    if let Ok(checkpoint) = self.retriever.retrieve(part, &copies, bytes_max).await {
                         break (Some(copies.label), Some(checkpoint.into_state()), turn);
                     }
                 }
@@ -151,22 +140,28 @@ impl Member {
         if let Err(error) = self.tenant.install(part, version, from).await {
             return tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");
         }
-        self.tenant.entitle(part, deed);
-        self.with_owned(part, epoch, |owned| {
-            (owned.saved, owned.phase, owned.began) = (saved, Phase::Running, Some(self.world().now()));
+        drop(turn);
+        let since = self.confirm_owner(part, epoch).await;
+        let began = self.with_owned(part, epoch, |owned| {
+            (owned.saved, owned.since, owned.phase) = (saved, since, Phase::Running);
         });
-        self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
+        if began.is_some() {
+            self.tenant.entitle(part, deed);
+            self.tend_parts(&self.posts[usize::from(self.layout.council_of(part))]);
+        }
     }
 
-    /// A node that has slept since its leader last spoke, or has been out of its hearing long enough to be
-    /// taken for dead, may have lost the part meanwhile. It must not begin after its successor has saved.
-    fn is_sure_of(&self, part: PartId) -> bool {
-        let since = self.directory.net.in_touch_since();
-        let state = self.posts[usize::from(self.layout.council_of(part))].state.lock();
-        let given = state.parts.get(&part).map(|owned| owned.given);
-        let is_recent =
-            |word| since.is_some_and(|since| since <= word) && self.world().since(word) < MEMBER_DEAD;
-        state.brief.voters == [self.id()] || given.max(state.lease.granted()).is_some_and(is_recent)
+    /// Any time may pass while an heir loads, and its part may go to another meanwhile. A yes from the council's
+    /// log shows that no successor had been named when the question was asked, so none can have saved before.
+    /// After a no, the next brief ends this task.
+    async fn confirm_owner(&self, part: PartId, Version { generation, epoch, .. }: Version) -> Version {
+        let question = ConfirmOwner { life: self.life, part, generation, epoch };
+        loop {
+            self.world().record(Event::Loaded { part });
+            if let Some(since) = self.ask_leader(self.layout.council_of(part), &question).await {
+                return since;
+            }
+        }
     }
 
     /// Keeps leases in step with the council's word, and notes when parts first have something to save.
@@ -181,11 +176,7 @@ impl Member {
         let lease =
             state.lease.until(&Circumstances { now, in_touch_since, polled: state.polled, answered, alone });
         for (&part, owned) in state.parts.iter_mut().filter(|(_, owned)| owned.is_running()) {
-            let covered = owned.has_served
-                || in_touch_since.is_some_and(|since| since <= owned.given)
-                || owned.began.is_some_and(|began| state.lease.covers(began));
-            let until = lease.filter(|_| covered && owned.generation == generation);
-            owned.has_served |= until.is_some_and(|until| now < until);
+            let until = lease.filter(|_| owned.generation == generation);
             if until != std::mem::replace(&mut owned.leased_until, until) {
                 self.tenant.lease(part, until.unwrap_or(now));
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 use parking_lot::Mutex;
 
 use super::Member;
@@ -13,8 +13,9 @@ use super::lease::Lease;
 use super::parts::Owned;
 use super::saver::Saving;
 use super::seats::Sitting;
-use crate::chair::Brief;
+use crate::chair::{Brief, Notices};
 use crate::limits::*;
+use crate::{AbandonedCopy, Outage};
 
 pub struct Post {
     pub council: u16,
@@ -33,6 +34,9 @@ pub(super) struct State {
     pub lease: Lease,
     pub parts: BTreeMap<PartId, Owned>,
     pub seeking: bool,
+    /// Why there is no leader, as far as this node has heard.
+    outage: Option<Outage>,
+    announces_outage: bool,
     pub saving: Saving,
     pub auditing: Auditing,
 }
@@ -63,18 +67,35 @@ impl Post {
         self.state.lock().parts.values().filter_map(|owned| owned.unsaved_since).min()
     }
 
+    /// What the council last said, with all the abandoned copies that this node keeps itself.
+    pub fn notices(&self, me: PeerId) -> Notices {
+        let state = self.state.lock();
+        let mut notices = if state.brief.released { Notices::default() } else { state.brief.notices.clone() };
+        notices.abandoned.retain(|copy| copy.holder != me);
+        let own = state.auditing.abandoned.iter();
+        notices.abandoned.extend(own.map(|&(part, version)| AbandonedCopy { part, version, holder: me }));
+        notices
+    }
+
+    pub fn outage(&self) -> Option<Outage> {
+        self.state.lock().outage.clone()
+    }
+
     /// Why saving is not possible, if it is not.
-    pub fn save_trouble(&self) -> Option<&'static str> {
+    pub fn save_trouble(&self) -> Option<String> {
         let state = self.state.lock();
         if state.parts.is_empty() {
             None
         } else if state.brief.partners.len() + 1 < COPIES_MIN {
-            Some("nothing can be saved until three nodes with room on their disks have joined")
+            Some(format!(
+                "nothing can be saved until three nodes with room on their disks have joined: {} more must come",
+                COPIES_MIN - 1 - state.brief.partners.len()
+            ))
         } else {
             state
                 .saving
                 .has_failed()
-                .then_some("the last save did not reach three nodes; it is being tried again")
+                .then(|| "the last save did not reach three nodes; it is being tried again".into())
         }
     }
 }
@@ -115,7 +136,16 @@ impl Member {
     }
 
     fn tend_leader(self: &Arc<Self>, post: &Post) {
-        let Some(silence) = self.leaderless_for(post) else { return };
+        let silence = self.leaderless_for(post);
+        let is_outage = silence.is_some_and(|silence| silence >= VOTER_HEARD_WITHIN);
+        if !is_outage {
+            let state = &mut *post.state.lock();
+            state.outage = None;
+            if std::mem::take(&mut state.announces_outage) {
+                self.directory.announce_outage(post.council, None);
+            }
+        }
+        let Some(silence) = silence else { return };
         let in_touch_since = self.directory.net.in_touch_since();
         let state = &mut *post.state.lock();
         // If its clock slept too, an owner has noticed no silence, though its leader may have given it up.
@@ -123,7 +153,20 @@ impl Member {
         if (silence >= LEADER_MISSED || state.polled.is_none() || has_woken) && !state.seeking {
             state.seeking = true;
             self.world().spawn(self.clone().seek_leader(post.council));
+            if is_outage {
+                self.world().spawn(self.clone().explain_outage(post.council));
+            }
         }
+    }
+
+    async fn explain_outage(self: Arc<Self>, council: u16) {
+        let post = &self.posts[usize::from(council)];
+        let own = post.seat().and_then(|seat| seat.outage());
+        if std::mem::replace(&mut post.state.lock().announces_outage, own.is_some()) || own.is_some() {
+            self.directory.announce_outage(council, own.as_ref());
+        }
+        let accounts = self.directory.outages(council).await.into_iter().chain(own);
+        post.state.lock().outage = Outage::best(accounts, self.directory.generation(council));
     }
 
     /// A new leader polls those whom its ledger names. This is for the rest, and for whom it can't find.

@@ -60,10 +60,10 @@ impl Member {
         })?;
         let state =
             if job.handover { self.tenant.freeze(part).await } else { self.tenant.state(part).await }?;
-        let (serial, keep) = self.with_owned(part, job.epoch, |owned| {
+        let (serial, keep, since) = self.with_owned(part, job.epoch, |owned| {
             let wanted = owned.is_in(state.version) && (job.repair || owned.lacks(state.version));
             owned.serial += u32::from(wanted);
-            wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest)))
+            wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest), owned.since))
         })??;
         let (tenant, bytes) = (self.tenant.clone(), state.bytes.len());
         let seal = move || Some(Checkpoint::new(part, state)).filter(|sealed| sealed.is_sound(&*tenant));
@@ -75,7 +75,7 @@ impl Member {
             return None;
         };
         Some(Draft {
-            deposit: Deposit { checkpoint, serial, keep },
+            deposit: Deposit { checkpoint, serial, keep, since },
             taken,
             heir: job.heir,
             asked: Vec::new(),

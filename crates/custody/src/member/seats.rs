@@ -1,5 +1,6 @@
 //! Taking, keeping and giving up a seat on a council.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
@@ -32,8 +33,8 @@ pub(super) struct Sitting {
     next_attempt: Option<Instant>,
     /// The newest generation that is written down.
     fence: u32,
-    /// What a generation that has been replaced had saved.
-    remembered: Option<Vec<(PartId, Copies)>>,
+    /// What the generations that have been replaced had saved.
+    remembered: BTreeMap<PartId, Copies>,
 }
 
 impl Post {
@@ -52,8 +53,8 @@ impl Post {
         seated.unwrap_or_default().max((state.briefed.0.0, state.brief.roster_edition))
     }
 
-    pub(super) fn remembered(&self) -> Option<Vec<(PartId, Copies)>> {
-        self.sitting.lock().remembered.clone()
+    pub(super) fn remembered(&self) -> Vec<(PartId, Copies)> {
+        self.sitting.lock().remembered.clone().into_iter().collect()
     }
 
     pub(super) fn offer_seat(&self, offered: Place) {
@@ -90,8 +91,8 @@ impl Sitting {
     fn vacate(&mut self, generation: u32) {
         let Some(Occupied { seat, .. }) = &self.occupied.take() else { return };
         if let Some(ledger) = seat.ledger().filter(|_| seat.generation < generation) {
-            self.remembered =
-                Some(ledger.lines.into_iter().filter_map(|(part, line)| Some((part, line.saved?))).collect());
+            self.remembered
+                .extend(ledger.lines.into_iter().filter_map(|(part, line)| Some((part, line.saved?))));
         }
     }
 }

@@ -31,6 +31,11 @@ impl Member {
             |member, from, audit: Audit| async move { member.seat(audit.council)?.audit(from, audit).await },
         );
         self.on(|member, _, survey: Survey| async move { member.seat(survey.council)?.survey(survey).await });
+        self.on(|member, from, asked: ConfirmOwner| async move {
+            member.seat(member.layout.council_of(asked.part))?.confirm_owner(from, asked).await
+        });
+        self.on(|member, _, ListWaiting { council }| async move { member.seat(council)?.waiting().await });
+        self.on(|member, _, order: GiveUp| async move { member.seat(order.council)?.give_up(order).await });
         self.on(|member, from, search| async move { member.take_stock(from, search) });
         self.on(|member, from, store| async move { member.store(from, store).await });
         self.on(|member, _, fetch: Fetch| async move { member.vault.fetch(fetch.part, fetch.digest).await });

@@ -4,10 +4,11 @@ mod office;
 mod requests;
 mod second_opinion;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use hivemesh_ids::PeerId;
 use hivemesh_world::{Disk, Task, World};
@@ -15,13 +16,13 @@ use parking_lot::Mutex;
 use rand::Rng as _;
 use tokio::sync::Notify;
 
-use crate::SeatStatus;
 use crate::config::Layout;
-use crate::consensus::{Envelope, Image, Output, Replica, SeatId, Write};
+use crate::consensus::{Envelope, Image, Output, Replica, SeatId, Standing, Write};
 use crate::directory::Directory;
 use crate::ledger::Ledger;
-use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
+use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK, VOTER_HEARD_WITHIN};
 use crate::wire::{Consent, Invite};
+use crate::{Outage, SeatStatus};
 use office::Office;
 
 pub struct Seat {
@@ -43,6 +44,16 @@ struct State {
     office: Option<Office>,
     /// Who last spoke for a seat that the roster doesn't have yet, so that it can be answered.
     stranger: Option<(SeatId, PeerId)>,
+    /// When each seat of the roster last spoke, and its standing then.
+    heard: BTreeMap<SeatId, (Instant, Standing)>,
+}
+
+impl State {
+    fn receive(&mut self, envelope: Envelope, now: Instant) {
+        self.heard.insert(envelope.from, (now, envelope.standing));
+        self.heard.retain(|&seat, _| self.replica.peer(seat).is_some());
+        self.replica.receive(envelope);
+    }
 }
 
 /// Keeps a seat running.
@@ -83,7 +94,13 @@ impl Seat {
         let world = directory.world().clone();
         let (generation, id) = (image.generation, image.seat);
         let replica = Replica::new(image, world.rng().random());
-        let state = Mutex::new(State { replica, writes: VecDeque::new(), office: None, stranger: None });
+        let state = Mutex::new(State {
+            replica,
+            writes: VecDeque::new(),
+            office: None,
+            stranger: None,
+            heard: BTreeMap::new(),
+        });
         let (has_writes, stopped) = Default::default();
         let seat = Arc::new(Self { council, generation, id, layout, directory, state, has_writes, stopped });
         seat.with(|_| ());
@@ -114,23 +131,31 @@ impl Seat {
         self.state.lock().replica.state().map(|(_, ledger)| ledger.clone())
     }
 
-    pub fn status(&self) -> (SeatStatus, usize) {
+    pub fn status(&self) -> SeatStatus {
         let State { replica, office, .. } = &*self.state.lock();
         let voters: Vec<(SeatId, PeerId)> =
             replica.state().iter().flat_map(|(roster, _)| roster.established_voters()).collect();
-        let status = SeatStatus {
+        SeatStatus {
             council: self.council,
             generation: self.generation,
             leads: office.is_some(),
             votes: replica.is_sure() && voters.iter().any(|&(seat, _)| seat == self.id),
             voters: voters.into_iter().map(|(_, peer)| peer).collect(),
             settled: office.as_ref().is_some_and(|office| office.chair.is_settled()) && replica.can_reseat(),
+        }
+    }
+
+    /// For a council that has no leader. Only a voter can tell, since nobody asks a learner for its vote.
+    pub fn outage(&self) -> Option<Outage> {
+        let State { replica, heard, .. } = &*self.state.lock();
+        let (roster, _) =
+            replica.state().filter(|(roster, _)| roster.voters().any(|(seat, _)| seat == self.id))?;
+        let present = |seat| match heard.get(&seat) {
+            _ if seat == self.id => Some(replica.standing()),
+            Some(&(when, standing)) if self.world().since(when) < VOTER_HEARD_WITHIN => Some(standing),
+            _ => None,
         };
-        let waiting = office
-            .as_ref()
-            .zip(replica.state())
-            .map_or(0, |(office, (_, ledger))| office.chair.waiting(ledger));
-        (status, waiting)
+        Some(Outage::new(self.council, self.generation, roster, present))
     }
 
     /// Takes a message for this seat. Returns true if the seat is still blank.
@@ -149,7 +174,7 @@ impl Seat {
                 if state.replica.peer(envelope.from).is_none() {
                     state.stranger = Some((envelope.from, from));
                 }
-                state.replica.receive(envelope);
+                state.receive(envelope, self.world().now());
             }
             blank
         });
@@ -205,11 +230,11 @@ impl Seat {
 
     /// `peer` has answered that it knows nothing of the seat to which `envelope` went.
     async fn meet_blank(self: &Arc<Self>, peer: PeerId, envelope: Envelope) {
-        let invite = self.with(|State { replica, .. }| {
+        let invite = self.with(|state| {
             if let Some(vote) = envelope.blank_vote() {
-                replica.receive(vote);
+                state.receive(vote, self.world().now());
             }
-            let (term, (_, ledger)) = (replica.term_elected()?, replica.state()?);
+            let (term, (_, ledger)) = (state.replica.term_elected()?, state.replica.state()?);
             Some(Invite {
                 mandate: ledger.warrant.mandate(self.council, term, self.directory.net.id()),
                 seat: envelope.to,

@@ -105,7 +105,7 @@ impl Seat {
             }
             Effect::Saved(..) => {}
             Effect::Lost { part, lost, resumed } => {
-                tracing::error!(part = part.0, %lost, ?resumed, "every copy of a saved version is gone");
+                tracing::error!(part = part.0, %lost, ?resumed, "a part goes on without its last save");
                 self.world().meter().count("parts_lost", "", 1);
                 self.world().record(Event::Lost { part, lost, resumed });
             }
@@ -213,8 +213,7 @@ impl Seat {
             let still = office.chair.strays(ledger);
             let in_office = office.chair.in_office();
             let strays = strays.iter().filter(|stray| still.contains(stray));
-            let commands =
-                strays.filter_map(|(part, line)| findings.resume(*part, line, self.generation, in_office));
+            let commands = strays.filter_map(|(part, line)| findings.resume(*part, line, self.generation));
             drop(office.submit(commands.collect()));
             office.next_search = Some(in_office + SEARCH_EVERY);
             Some(())

@@ -3,19 +3,55 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::Seat;
+use crate::WaitingPart;
 use crate::chair::Chair;
 use crate::ledger::{Command, Ledger, Owner, SaveBatch};
 use crate::limits::{COPIES_MIN, PARTNERS, ROUND_PARTS_MAX, SLOW_CALL_TIME};
-use crate::wire::{Audit, Commit, Survey, Surveyed, Verdict, Whereabouts};
+use crate::wire::{Audit, Commit, ConfirmOwner, GiveUp, Survey, Surveyed, Verdict, Whereabouts};
 
 impl Seat {
     pub fn enrol(&self, peer: PeerId) {
         if let Some(office) = &mut self.state.lock().office {
             office.chair.enrol(peer);
         }
+    }
+
+    /// Where the part's present branch begins, if the epoch is still the caller's.
+    pub async fn confirm_owner(self: &Arc<Self>, peer: PeerId, asked: ConfirmOwner) -> Option<Version> {
+        let ConfirmOwner { life, part, generation, epoch } = asked;
+        let answer = |_: &Chair, ledger: &Ledger| {
+            let line =
+                ledger.owned(part, Owner { peer, life }, epoch).filter(|_| generation == self.generation);
+            Some(line?.lineage.since)
+        };
+        self.decide(|_, _| Vec::new(), answer).await?
+    }
+
+    pub async fn waiting(self: &Arc<Self>) -> Option<(u32, Vec<WaitingPart>)> {
+        self.decide(|_, _| Vec::new(), |chair, ledger| (self.generation, chair.waiting(ledger).collect()))
+            .await
+    }
+
+    /// Returns the parts that were given up. One whose holder has come back meanwhile is not.
+    pub async fn give_up(self: &Arc<Self>, order: GiveUp) -> Option<Vec<PartId>> {
+        if order.generation != self.generation || !order.is_from(self.directory.organiser) {
+            return None;
+        }
+        let propose = |chair: &Chair, ledger: &Ledger| {
+            let waiting = chair.waiting(ledger).map(|waiting| (waiting.part, waiting.saved));
+            vec![Command::GiveUp { saves: waiting.filter(|save| order.saves.contains(save)).collect() }]
+        };
+        let answer = |_: &Chair, ledger: &Ledger| {
+            // If the order is a repeat, the part may have gone on already.
+            let is_given_up = |&&(part, saved): &&(PartId, Option<Version>)| {
+                ledger.lines.get(&part).is_some_and(|line| line.given_up || line.saved_version() < saved)
+            };
+            order.saves.iter().filter(is_given_up).map(|&(part, _)| part).collect()
+        };
+        self.decide(propose, answer).await
     }
 
     /// Returns the parts whose saves were refused.
@@ -52,6 +88,9 @@ impl Seat {
     }
 
     pub async fn audit(self: &Arc<Self>, holder: PeerId, audit: Audit) -> Option<Vec<Verdict>> {
+        if let Some(office) = &mut self.state.lock().office {
+            office.chair.hear_abandoned(holder, &audit.abandoned);
+        }
         let missing: BTreeSet<_> = audit.missing.into_iter().collect();
         let remembered: BTreeMap<_, _> = audit.remembered.into_iter().collect();
         let held: BTreeSet<_> = audit.held.into_iter().collect();
@@ -72,6 +111,7 @@ impl Seat {
                     part,
                     current: (ledger.generation(), line.epoch),
                     saved: line.saved.as_ref().map(|saved| saved.label),
+                    lineage: line.lineage.clone(),
                     listed: line.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
                     safe: line.saved.as_ref().is_some_and(|saved| chair.live_copies(saved) >= COPIES_MIN),
                 });

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::bundle::Bundle;
 use crate::checkpoint::{Digest, Label};
@@ -53,12 +53,14 @@ impl Index {
 
     /// Drops what `deposit` makes needless: an owner settles each save before it begins the next.
     /// A sender can drop only what it sent, so nobody but a part's owner can harm its saved copies.
+    /// What it sent on an earlier branch is left for the council's verdict.
     pub fn withdraw(&mut self, sender: PeerId, deposit: &Deposit) {
-        let Deposit { checkpoint, serial, keep } = deposit;
+        let Deposit { checkpoint, serial, keep, since } = deposit;
         let Some(copies) = self.copies.get_mut(&checkpoint.part) else { return };
         let mut kept = false;
         copies.retain(|held| {
             held.sender != sender
+                || held.label.version < *since
                 || (held.label.version, held.serial) >= (checkpoint.label.version, *serial)
                 || (Some(held.label.digest) == *keep && !std::mem::replace(&mut kept, true))
         });
@@ -73,7 +75,8 @@ impl Index {
         let Some(copies) = self.copies.get_mut(&verdict.part) else { return };
         copies.retain(|held| {
             let version = held.label.version;
-            let outdated = verdict.safe && verdict.saved.is_some_and(|saved| version < saved.version);
+            let is_older = verdict.saved.is_some_and(|saved| version < saved.version);
+            let outdated = verdict.safe && is_older && verdict.lineage.includes(version);
             let forged = version.generation == verdict.current.0 && version.epoch > verdict.current.1;
             held.number > mark || !(outdated || forged)
         });
@@ -134,8 +137,9 @@ impl Index {
         self.copies.values().map(Vec::len).sum()
     }
 
-    pub fn copies_from(&self, sender: PeerId, part: PartId) -> usize {
-        self.copies.get(&part).map_or(0, |copies| copies.iter().filter(|held| held.sender == sender).count())
+    pub fn copies_from(&self, sender: PeerId, part: PartId, since: Version) -> usize {
+        let copies = self.copies.get(&part).into_iter().flatten();
+        copies.filter(|held| held.sender == sender && held.label.version >= since).count()
     }
 
     /// On the disk: from one sender, or from all.

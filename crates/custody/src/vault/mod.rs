@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_world::history::Event;
 use hivemesh_world::{Rng, World};
 use parking_lot::Mutex;
@@ -125,7 +125,9 @@ impl Vault {
         let State { index, limit_bytes, promised_bytes, rng, .. } = &mut *self.state.lock();
         bundle.deposits.iter().for_each(|deposit| index.withdraw(bundle.sender, deposit));
         let is_modest = |deposit: &Deposit| {
-            index.copies_from(bundle.sender, deposit.checkpoint.part) < COPIES_PER_SENDER_AND_PART_MAX
+            let copies = |since| index.copies_from(bundle.sender, deposit.checkpoint.part, since);
+            copies(deposit.since) < COPIES_PER_SENDER_AND_PART_MAX
+                && copies(Version::default()) < COPIES_OF_ALL_BRANCHES_MAX
         };
         let sender_bytes_max = (self.checkpoint_bytes_max * SENDER_CHECKPOINTS_MAX).max(SENDER_BYTES_MIN);
         let is_import = bundle.deposits.iter().all(|deposit| deposit.checkpoint.label.version == IMPORTED);

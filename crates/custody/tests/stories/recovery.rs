@@ -1,7 +1,9 @@
 //! When every copy, or most of a council, is gone.
 
-use hivemesh_custody::{RecoverError, Warrant};
-use hivemesh_ids::PartId;
+use std::collections::BTreeSet;
+
+use hivemesh_custody::{ArchiveError, RecoverError, WaitingPart, Warrant, read_checkpoint};
+use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Identity;
 use hivemesh_testbed::run;
 
@@ -24,7 +26,7 @@ fn a_part_waits_while_all_its_holders_are_away_and_goes_on_when_one_returns() {
         let saved = swarm.saved(part);
         swarm.kill(&holders);
         swarm.train(true);
-        swarm.wait(560).await;
+        swarm.wait(1500).await;
         assert!(!swarm.served().contains_key(&part));
         assert!(swarm.has_trouble(swarm.voters()[0], "wait for a peer"));
 
@@ -35,19 +37,111 @@ fn a_part_waits_while_all_its_holders_are_away_and_goes_on_when_one_returns() {
 }
 
 #[test]
-fn a_part_whose_holders_stay_away_is_reported_lost_after_ten_minutes() {
+fn a_part_that_is_given_up_goes_on_and_a_copy_that_turns_up_is_kept_and_reported() {
     run(51, async |bed| {
-        let swarm = Swarm::training(bed, 16, 18).await;
+        let mut swarm = Swarm::training(bed, 16, 18).await;
         let (part, holders) = resting_part(&swarm).await;
         let saved = swarm.saved(part).unwrap();
+        let ids: BTreeSet<_> = holders.iter().map(|&holder| swarm.life(holder).net.id()).collect();
         swarm.kill(&holders);
-        swarm.wait(600).await;
-        assert_eq!(swarm.losses(), 0);
+        swarm.wait(60).await;
+        for node in swarm.up() {
+            let waiting = swarm.life(node).custody.status().waiting;
+            let listed = waiting.into_iter().find(|waiting| waiting.part == part).unwrap();
+            assert_eq!((listed.saved, listed.holders.into_iter().collect()), (Some(saved), ids.clone()));
+        }
 
-        swarm.serve_all(60).await;
-        assert!(swarm.history(part).lost.contains_key(&saved) && swarm.served()[&part].0 > saved);
-        assert!(swarm.has_trouble(swarm.voters()[0], "lost every copy"));
+        let (node, running) = (swarm.up()[0], *swarm.served().keys().next().unwrap());
+        assert_eq!(
+            give_up(&swarm, node, &Identity::from_seed([9; 32]), &[part]).await,
+            Err(ArchiveError::NotOrganiser)
+        );
+        assert_eq!(give_up(&swarm, node, &swarm.organiser, &[part, running]).await, Ok(vec![part]));
+        swarm.until("it is served", 30, |swarm| swarm.served().contains_key(&part)).await;
+        assert_eq!((swarm.history(part).lost, swarm.losses()), ([(saved, None)].into(), 1));
+        assert!(swarm.has_trouble(swarm.voters()[0], "given up"));
+
+        swarm.train(true);
+        for &holder in &holders {
+            swarm.restart(holder).await;
+        }
+        swarm.wait(120).await;
+        assert!(swarm.saved(part) > Some(saved));
+        assert_eq!(keepers_of(&swarm, part, saved).await, holders.iter().copied().collect());
+        for node in swarm.up() {
+            let abandoned = swarm.life(node).custody.status().abandoned;
+            assert!(abandoned.iter().all(|copy| (copy.part, copy.version) == (part, saved)));
+            assert_eq!(abandoned.iter().map(|copy| copy.holder).collect::<BTreeSet<_>>(), ids);
+        }
     });
+}
+
+async fn give_up(
+    swarm: &Swarm,
+    node: usize,
+    key: &Identity,
+    parts: &[PartId],
+) -> Result<Vec<PartId>, ArchiveError> {
+    swarm.machine(node).run(swarm.life(node).archive.give_up(key, parts)).await.unwrap()
+}
+
+/// The running nodes whose disks really have that version.
+async fn keepers_of(swarm: &Swarm, part: PartId, version: Version) -> BTreeSet<usize> {
+    let mut keepers = BTreeSet::new();
+    for node in swarm.up() {
+        let found = read_checkpoint(swarm.life(node).net.world().disk(), part, version).await;
+        keepers.extend(found.map(|_| node));
+    }
+    keepers
+}
+
+#[test]
+fn an_owner_that_gets_a_given_up_part_back_does_not_withdraw_its_old_save() {
+    run(56, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 18).await;
+        let (part, holders) = resting_part(&swarm).await;
+        let (saved, owner) = (swarm.saved(part).unwrap(), swarm.owner(part));
+        swarm.kill(&holders);
+        swarm.wait(40).await;
+        give_up(&swarm, swarm.up()[0], &swarm.organiser, &[part]).await.unwrap();
+        swarm.until("it is served", 30, |swarm| swarm.served().contains_key(&part)).await;
+
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_parts_max(Some(0)));
+        swarm.restart(owner).await;
+        let is_back = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node == owner);
+        swarm.until("its old owner runs it", 120, is_back).await;
+        swarm.train(true);
+        swarm.wait(40).await;
+        assert!(swarm.saved(part) > Some(saved) && swarm.holders(part).contains(&owner));
+        assert_eq!(keepers_of(&swarm, part, saved).await, [owner].into());
+    });
+}
+
+#[test]
+fn a_census_that_finds_no_trace_of_a_part_waits_for_a_holder_or_the_organiser() {
+    for holder_returns in [true, false] {
+        run(57, async |bed| {
+            let mut swarm = Swarm::training(bed, 24, 26).await;
+            let (part, holders) = resting_part(&swarm).await;
+            let saved = swarm.saved(part);
+            let seated = |node: &usize| !swarm.life(*node).custody.status().seats.is_empty();
+            let dead: Vec<_> = swarm.up().into_iter().filter(seated).chain(holders.clone()).collect();
+            swarm.kill(&dead);
+            let node = swarm.up()[0];
+            recover(&swarm, node, &swarm.organiser, 1).await.unwrap();
+            swarm.wait(if holder_returns { 700 } else { 60 }).await;
+            let waiting = swarm.machine(node).run(swarm.life(node).archive.waiting()).await.unwrap().unwrap();
+            assert!(waiting.contains(&WaitingPart { part, saved: None, holders: Vec::new() }), "{waiting:?}");
+
+            if holder_returns {
+                swarm.restart(holders[0]).await;
+            } else {
+                assert_eq!(give_up(&swarm, node, &swarm.organiser, &[part]).await, Ok(vec![part]));
+            }
+            swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+            assert_eq!(swarm.history(part).restored(), saved.filter(|_| holder_returns));
+        });
+    }
 }
 
 #[test]
@@ -159,5 +253,36 @@ fn a_salvaged_copy_is_not_called_saved_until_three_peers_have_it() {
         let saved = swarm.machine(20).run(swarm.life(20).archive.saved(part)).await.unwrap();
         let holders = saved.unwrap().unwrap().holders;
         assert!(holders.len() >= 3, "called saved on {holders:?}");
+    });
+}
+
+#[test]
+fn after_a_blackout_every_member_says_which_voters_are_awaited_and_how_many_must_return() {
+    run(58, async |bed| {
+        let mut swarm = Swarm::training(bed, 14, 16).await;
+        let (everyone, absent) = (swarm.up(), swarm.voters()[3..7].to_vec());
+        let mut awaited: BTreeSet<_> = absent.iter().map(|&voter| swarm.life(voter).net.id()).collect();
+        swarm.kill(&everyone);
+        for node in everyone.into_iter().filter(|node| !absent.contains(node)) {
+            swarm.restart(node).await;
+        }
+        // Five of nine are here, and it takes seven.
+        for (needed, returning) in [(2, absent[0]), (1, absent[1])] {
+            swarm.wait(60).await;
+            for node in swarm.up() {
+                let outage = swarm.life(node).custody.status().outages.pop().unwrap();
+                assert_eq!((outage.voters, outage.needed), (9, Some(needed)));
+                assert_eq!(outage.absent.into_iter().collect::<BTreeSet<_>>(), awaited);
+                assert!(swarm.has_trouble(node, &format!("{needed} more must return")));
+                assert!(awaited.iter().all(|peer| swarm.has_trouble(node, &format!("{peer:.8}"))));
+            }
+            swarm.restart(returning).await;
+            awaited.remove(&swarm.life(returning).net.id());
+        }
+        swarm
+            .until("nobody is awaited", 60, |swarm| {
+                swarm.up().into_iter().all(|node| !swarm.has_trouble(node, "not being saved"))
+            })
+            .await;
     });
 }

@@ -17,6 +17,8 @@ pub struct History {
     pub epochs: BTreeMap<Version, Option<Version>>,
     saves: BTreeSet<Version>,
     pub saved: Option<Version>,
+    /// What was saved when each heir last said that it had loaded the part.
+    saved_when_loaded: BTreeMap<PeerId, Option<Version>>,
     pub holders: Vec<PeerId>,
     /// Each loss that was reported, and what the part went on from.
     pub lost: BTreeMap<Version, Option<Version>>,
@@ -68,6 +70,10 @@ impl Recorder for Witness {
             Event::Step { part, version, weights, .. } => {
                 parts.entry(part).or_default().name(version, weights)
             }
+            Event::Loaded { part } => {
+                let history = parts.entry(part).or_default();
+                history.saved_when_loaded.insert(self.1, history.saved);
+            }
             Event::Own { part, parent, version, weights } => {
                 let history = parts.entry(part).or_default();
                 assert!(
@@ -75,7 +81,9 @@ impl Recorder for Witness {
                     "{part:?} began {version} twice"
                 );
                 assert!(parent < Some(version), "{part:?} went back from {parent:?} to {version}");
-                // An owner that was slow to start may have been overtaken; it can't save.
+                let rival =
+                    history.saved_when_loaded[&self.1].filter(|saved| saved.generation == version.generation);
+                assert!(rival < Some(version), "{part:?} began {version} after {rival:?} was saved");
                 if let Some(saved) = history.saved.filter(|&saved| saved < version) {
                     let excused = saved.generation < version.generation;
                     assert!(

@@ -20,9 +20,13 @@ pub struct Learner {
     pub load_per_part: Mutex<f32>,
     /// A part whose checkpoints come out with one bit flipped, as from bad memory.
     pub flipping: Mutex<Option<PartId>>,
+    /// How long a checkpoint takes to load, and the parts that are being loaded.
+    pub install_time: Mutex<Duration>,
+    pub installing: Mutex<Vec<PartId>>,
 }
 
 struct Part {
+    parent: Option<Version>,
     version: Version,
     weights: Fingerprint,
     lease: Option<Instant>,
@@ -33,8 +37,16 @@ impl Learner {
     /// Every part that is served steps once a second while `training`.
     pub fn start(world: World, config: CustodyConfig, training: Arc<AtomicBool>) -> Arc<Self> {
         let (parts, load_per_part) = (Mutex::default(), Mutex::new(0.005));
-        let learner =
-            Arc::new(Self { world: world.clone(), config, parts, load_per_part, flipping: Mutex::default() });
+        let (install_time, installing) = (Mutex::new(Duration::from_millis(5)), Mutex::default());
+        let learner = Arc::new(Self {
+            world: world.clone(),
+            config,
+            parts,
+            load_per_part,
+            install_time,
+            installing,
+            flipping: Mutex::default(),
+        });
         let (this, mut rng) = (learner.clone(), world.rng());
         world.spawn(async move {
             loop {
@@ -78,7 +90,10 @@ impl Tenant for Learner {
         version: Version,
         from: Option<PartState>,
     ) -> Result<(), InstallError> {
-        self.world.sleep(Duration::from_millis(5)).await;
+        let install_time = *self.install_time.lock();
+        self.installing.lock().push(part);
+        self.world.sleep(install_time).await;
+        self.installing.lock().retain(|&other| other != part);
         if let Some(from) = &from {
             assert!(
                 from.bytes.chunks(8).all(|chunk| chunk == from.weights.0),
@@ -86,12 +101,15 @@ impl Tenant for Learner {
             );
         }
         let weights = from.as_ref().map_or(Fingerprint::default(), |from| from.weights);
-        self.world.record(Event::Own { part, parent: from.map(|from| from.version), version, weights });
-        self.parts.lock().insert(part, Part { version, weights, lease: None, frozen: false });
+        let parent = from.map(|from| from.version);
+        self.parts.lock().insert(part, Part { parent, version, weights, lease: None, frozen: false });
         Ok(())
     }
 
-    fn entitle(&self, _: PartId, _: Deed) {}
+    fn entitle(&self, part: PartId, _: Deed) {
+        let Part { parent, version, weights, .. } = self.parts.lock()[&part];
+        self.world.record(Event::Own { part, parent, version, weights });
+    }
 
     fn version(&self, part: PartId) -> Option<Version> {
         Some(self.parts.lock().get(&part)?.version)

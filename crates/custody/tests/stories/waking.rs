@@ -53,3 +53,43 @@ fn an_owner_that_wakes_deposed_hears_so_before_it_would_serve_again() {
         });
     }
 }
+
+#[test]
+fn an_heir_that_is_starved_while_it_loads_never_begins_after_its_successor_has_saved() {
+    run(112, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let (part, owner) = swarm.ordinary_part();
+        let set_install_time = |time| {
+            swarm.up().into_iter().for_each(|node| *swarm.life(node).learner.install_time.lock() = time);
+        };
+        let heir = |swarm: &Swarm| {
+            swarm.up().into_iter().find(|&node| swarm.life(node).learner.installing.lock().contains(&part))
+        };
+        set_install_time(Duration::from_secs(45));
+        swarm.kill(&[owner]);
+        swarm.until("an heir is loading", 20, |swarm| heir(swarm).is_some()).await;
+        let (starved, saved) = (heir(&swarm).unwrap(), swarm.saved(part));
+        set_install_time(Duration::from_millis(5));
+        swarm.isolate(&[starved]);
+        swarm.until("its successor has saved", 44, |swarm| swarm.saved(part) > saved).await;
+        assert_eq!(heir(&swarm), Some(starved));
+
+        let epochs = swarm.history(part).epochs;
+        swarm.wait(50).await;
+        swarm.bed.heal();
+        swarm.wait(10).await;
+        assert_eq!(swarm.history(part).epochs.range(..=epochs.keys().last().unwrap()).count(), epochs.len());
+    });
+}
+
+#[test]
+fn an_owner_serves_for_as_long_as_its_council_is_away() {
+    run(113, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let ((part, owner), mut voters) = (swarm.ordinary_part(), swarm.voters());
+        voters.retain(|&voter| voter != owner);
+        swarm.kill(&voters);
+        swarm.wait(1500).await;
+        assert_eq!(swarm.owner(part), owner);
+    });
+}

@@ -33,7 +33,7 @@ function showStatus() {
   find("lamp").className = status.state;
   find("summary").textContent = status.state === "paused" ? "Paused. Nothing is being sent or computed." : status.summary;
   find("pause").textContent = status.paused ? "Resume" : "Pause";
-  find("troubles").replaceChildren(...status.troubles.map((trouble) => make("li", "", trouble)));
+  find("troubles").replaceChildren(...[...status.troubles, ...status.notes].map((trouble) => make("li", "", trouble)));
   find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
 
   const facts = {

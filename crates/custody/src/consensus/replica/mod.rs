@@ -209,7 +209,7 @@ impl<M: Machine> Replica<M> {
         }
     }
 
-    fn standing(&self) -> Standing {
+    pub fn standing(&self) -> Standing {
         match (self.sure, self.state()) {
             (true, _) => Standing::Sure,
             (false, Some(_)) => Standing::Unsure,

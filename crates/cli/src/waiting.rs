@@ -1,0 +1,75 @@
+//! The parts that wait for a holder, and the copies that turned up too late, by the names that people use.
+
+use std::collections::BTreeMap;
+
+use hivemesh_custody::{AbandonedCopy, WaitingPart};
+use hivemesh_model::ModelSpec;
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Waiting {
+    pub part: String,
+    /// Any one of them will do. Empty if nobody knows who has a copy.
+    pub holders: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Abandoned {
+    pub part: String,
+    pub version: String,
+    pub holder: String,
+}
+
+impl Waiting {
+    /// Leaves out a part that the run doesn't have, which only a lying council would name.
+    pub fn list(spec: &ModelSpec, waiting: &[WaitingPart]) -> Vec<Self> {
+        let name = |waiting: &WaitingPart| Self {
+            part: spec.part_name(waiting.part),
+            holders: waiting.holders.iter().map(ToString::to_string).collect(),
+        };
+        waiting.iter().filter(|waiting| waiting.part.0 < spec.parts()).map(name).collect()
+    }
+
+    /// One sentence for each set of holders.
+    pub fn in_words(waiting: &[Self]) -> Vec<String> {
+        let by_holders = grouped(waiting.iter().map(|waiting| (&waiting.holders, waiting.part.clone())));
+        let sentence = |(holders, parts): (&Vec<String>, Vec<String>)| {
+            let (verb, parts) = (if parts.len() == 1 { "waits" } else { "wait" }, parts.join(", "));
+            match holders.iter().map(|holder| format!("{holder:.8}")).collect::<Vec<_>>().join(", ") {
+                nobody if nobody.is_empty() => format!("{parts} {verb} for any member that has a copy"),
+                holders => format!("{parts} {verb} for one of these members to return: {holders}"),
+            }
+        };
+        by_holders.into_iter().map(sentence).collect()
+    }
+}
+
+impl Abandoned {
+    pub fn list(spec: &ModelSpec, copies: &[AbandonedCopy]) -> Vec<Self> {
+        let name = |copy: &AbandonedCopy| Self {
+            part: spec.part_name(copy.part),
+            version: copy.version.to_string(),
+            holder: copy.holder.to_string(),
+        };
+        copies.iter().filter(|copy| copy.part.0 < spec.parts()).map(name).collect()
+    }
+
+    /// One sentence for each part.
+    pub fn in_words(copies: &[Self]) -> Vec<String> {
+        let by_save =
+            grouped(copies.iter().map(|copy| ((&copy.part, &copy.version), format!("{:.8}", copy.holder))));
+        let sentence = |((part, version), holders): (_, Vec<String>)| {
+            format!(
+                "{part} went on without its version {version}, which has turned up and is kept by {}",
+                holders.join(", ")
+            )
+        };
+        by_save.into_iter().map(sentence).collect()
+    }
+}
+
+fn grouped<K: Ord>(items: impl Iterator<Item = (K, String)>) -> BTreeMap<K, Vec<String>> {
+    let mut groups = BTreeMap::<K, Vec<String>>::new();
+    items.for_each(|(key, item)| groups.entry(key).or_default().push(item));
+    groups
+}

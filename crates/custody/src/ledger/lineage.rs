@@ -1,0 +1,79 @@
+//! Which older versions a part's saved version descends from. A holder drops no others.
+//!
+//! As a rule that is all of them. It is not once the part has gone on without a save: one that was lost,
+//! given up, or out of a census's sight.
+
+use hivemesh_ids::Version;
+use serde::{Deserialize, Serialize};
+
+/// Forgetting the oldest range only makes holders keep more. Few parts ever branch twice.
+const RANGES_MAX: usize = 4;
+
+/// Besides ancestors, the ranges hold checkpoints that were never confirmed, such as a deposed owner's last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The first and last version of each range before the present branch, in order.
+    earlier: Vec<(Version, Version)>,
+    /// Where the present branch begins.
+    pub since: Version,
+}
+
+impl Lineage {
+    /// For a council that knows nothing of earlier generations.
+    pub fn of_generation(generation: u32) -> Self {
+        Self { earlier: Vec::new(), since: Version { generation, ..Version::default() } }
+    }
+
+    pub fn includes(&self, version: Version) -> bool {
+        version >= self.since || self.earlier.iter().any(|&(first, last)| (first..=last).contains(&version))
+    }
+
+    /// Whether the part went on without this version. Of those before the first range, nothing is known.
+    pub fn has_abandoned(&self, version: Version) -> bool {
+        !self.includes(version) && self.earlier.first().is_none_or(|&(first, _)| first < version)
+    }
+
+    /// The lineage of a new branch that begins at `since`, from `parent` or from the initial weights.
+    pub fn branch(&self, parent: Option<Version>, since: Version) -> Self {
+        let mut earlier: Vec<_> = match parent {
+            None => Vec::new(),
+            Some(parent) if self.includes(parent) => (self.earlier.iter().copied())
+                .chain([(self.since, parent)])
+                .filter(|&(first, _)| first <= parent)
+                .map(|(first, last)| (first, last.min(parent)))
+                .collect(),
+            Some(parent) => vec![(Version { step: 0, ..parent }, parent)],
+        };
+        earlier.drain(..earlier.len().saturating_sub(RANGES_MAX));
+        Self { earlier, since }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn at(epoch: u32, step: u64) -> Version {
+        Version { generation: 0, epoch, step }
+    }
+
+    #[test]
+    fn a_branch_keeps_its_parents_ancestors_and_nothing_after_them() {
+        let lineage = Lineage::default().branch(Some(at(2, 50)), at(5, 0));
+        assert!([at(1, 9), at(2, 50), at(5, 50), at(7, 90)].iter().all(|&version| lineage.includes(version)));
+        assert!([at(2, 51), at(4, 90)].iter().all(|&version| lineage.has_abandoned(version)));
+
+        let further_back = lineage.branch(Some(at(1, 5)), at(8, 0));
+        assert!(further_back.includes(at(1, 5)));
+        assert!([at(1, 9), at(2, 50), at(7, 90)].iter().all(|&version| further_back.has_abandoned(version)));
+        assert!(lineage.branch(None, at(8, 0)).has_abandoned(at(1, 1)));
+    }
+
+    #[test]
+    fn a_parent_of_unknown_descent_vouches_only_for_its_own_epoch() {
+        let since = Version { generation: 1, epoch: 1, step: 0 };
+        let lineage = Lineage::of_generation(1).branch(Some(at(3, 50)), since);
+        assert!(lineage.includes(at(3, 40)) && lineage.has_abandoned(at(3, 51)));
+        assert!(!lineage.includes(at(2, 30)) && !lineage.has_abandoned(at(2, 30)));
+    }
+}
