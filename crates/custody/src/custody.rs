@@ -164,8 +164,8 @@ impl Custody {
             if self.0.leaderless_for(post).is_some_and(|silence| silence >= LEASE) {
                 let unexplained = || {
                     format!(
-                        "none of council {council}'s voters can be heard from, so its parts are not being saved; \
-                         if they are gone for good, the organiser must recover it with `hivemesh order recover {council}`"
+                        "council {council} does not answer, so its parts are not being saved: none of its voters can be heard \
+                         from; if they are gone for good, the organiser must recover it with `hivemesh order recover {council}`"
                     )
                 };
                 troubles.push(post.outage().as_ref().map_or_else(unexplained, Outage::to_string));

@@ -58,7 +58,7 @@ impl fmt::Display for Outage {
         let here = voters.saturating_sub(absent.len());
         write!(
             f,
-            "council {council} has no leader, so its parts are not being saved: {here} of its {voters} voters are here"
+            "council {council} does not answer, so its parts are not being saved: {here} of its {voters} voters are here"
         )?;
         let names: Vec<_> = absent.iter().map(|peer| format!("{peer:.8}")).collect();
         let recover = format!("the organiser must recover it with `hivemesh order recover {council}`");

@@ -42,10 +42,13 @@ fn a_partition_splits_a_council_and_only_the_majority_saves() {
         let strays: Vec<_> =
             swarm.served().into_iter().filter(|(_, (_, owner))| minority.contains(owner)).collect();
         swarm.wait(45).await;
-        for (part, (then, _)) in strays {
-            let saved = swarm.saved(part).unwrap();
-            assert!(!saved.same_epoch(then) || saved <= then, "the minority saved");
-        }
+        let assert_minority_saved_nothing = || {
+            for &(part, (then, _)) in &strays {
+                let saved = swarm.saved(part).unwrap();
+                assert!(!saved.same_epoch(then) || saved <= then, "the minority saved");
+            }
+        };
+        assert_minority_saved_nothing();
         assert!(minority.iter().all(|&node| swarm.has_trouble(node, "does not answer")));
         for part in
             swarm.parts().filter(|&part| swarm.holders(part).iter().any(|holder| !minority.contains(holder)))
@@ -53,14 +56,22 @@ fn a_partition_splits_a_council_and_only_the_majority_saves() {
             assert!(!minority.contains(&swarm.owner(part)));
         }
 
-        // The minority's owners serve whoever is on their side, but not for ever.
+        // The minority's owners serve whoever is on their side, since for all they know the majority is only off for the night.
         let serves = |swarm: &Swarm, node| !swarm.life(node).learner.served().is_empty();
         assert!(minority.iter().all(|&node| serves(&swarm, node)));
-        swarm
-            .until("the caretakers stop", 570, |swarm| !minority.iter().any(|&node| serves(swarm, node)))
-            .await;
+        swarm.wait(570).await;
+        assert!(minority.iter().all(|&node| serves(&swarm, node)));
+        assert_minority_saved_nothing();
 
         swarm.bed.heal();
+        let serves_old_epoch = |swarm: &Swarm, &(part, (then, owner)): &(_, (_, usize))| {
+            swarm.life(owner).learner.served().iter().any(|&(id, now)| id == part && now.same_epoch(then))
+        };
+        swarm
+            .until("the caretakers stop", 60, |swarm| {
+                !strays.iter().any(|stray| serves_old_epoch(swarm, stray))
+            })
+            .await;
         swarm.settle(90).await;
         swarm.save_all(20).await;
         assert_eq!(swarm.losses(), 0);
