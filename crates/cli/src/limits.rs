@@ -31,7 +31,7 @@ pub const MEMORY_RETRY_AFTER: Duration = Duration::from_secs(600);
 
 /// A handover that takes longer is given up; the swarm then goes on from the last saves.
 pub const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(180);
-/// How long the organiser's node waits, when it leaves, for its corpus to be copied.
+/// How long the organiser's node waits, when it leaves, for one more piece of its corpus to be copied.
 pub const CORPUS_PATIENCE: Duration = Duration::from_secs(60);
 /// Before founding, the invite's addresses get this long to show that the run exists: two slow round trips.
 pub const FOUNDING_KNOCK: Duration = Duration::from_secs(3);
@@ -51,7 +51,8 @@ pub const SURVEY_PARTS_PER_S: u32 = 100;
 /// So that the round trips of small parts overlap. Large ones wait their turn in the archive.
 pub const EXPORT_PARTS_AT_ONCE: usize = 128;
 pub const EXPORT_TRIES: usize = 4;
-pub const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(120);
+/// For each piece of the tokenizer and the held-out text.
+pub const PIECE_TIMEOUT: Duration = Duration::from_secs(45);
 pub const MIRROR_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Below these, `doctor` complains.

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::time::Instant;
 
+use hivemesh_corpus::limits::COPIES_WANTED;
+use hivemesh_corpus::{LibraryStatus, Replication};
 use hivemesh_net::{DialError, Reachability};
 use hivemesh_node::NodeStatus;
 use hivemesh_train::Activity;
@@ -28,6 +30,7 @@ pub enum Rest {
     Leaving,
     Paused,
     Traffic,
+    TrafficUnknown,
     Memory,
 }
 
@@ -101,6 +104,10 @@ impl Status {
                 State::Resting,
                 "Resting: the month's traffic is used up. Raise its limit, or wait for the 1st.".into(),
             ),
+            (Phase::Resting(Rest::TrafficUnknown), _) => (
+                State::Resting,
+                "Resting: the count of the month's traffic is lost. Set its limit again, or wait for the 1st.".into(),
+            ),
             (Phase::Resting(Rest::Memory), _) => (
                 State::Resting,
                 "Resting: the run needs more memory than its limit allows. Raise the limit.".into(),
@@ -161,6 +168,29 @@ fn imports_text(node: &NodeStatus) -> Option<String> {
     Some(format!("{parts} may be on this machine alone; keep it running until this warning has gone"))
 }
 
+fn corpus_in_words(corpus: &LibraryStatus, has_imports: bool) -> String {
+    let held = format!("{} of {} pieces here", corpus.held, corpus.pieces);
+    match corpus.replication {
+        Some(Replication { safe_to_leave: true, .. }) if has_imports => {
+            format!("{held}; each is on {COPIES_WANTED} other disks, but the imported parts are not")
+        }
+        Some(Replication { safe_to_leave: true, .. }) => {
+            format!("{held}; each is on {COPIES_WANTED} other disks, so it is safe for you to leave")
+        }
+        Some(Replication { copies_missing: 0, .. }) => {
+            format!("{held}; don't leave yet, since the mirror doesn't have the rest of the corpus")
+        }
+        Some(Replication { copies_missing, .. }) => format!(
+            "{held}; don't leave yet, since each must be on {COPIES_WANTED} other disks ({copies_missing} copies to go)"
+        ),
+        None if corpus.mirrored_tokens == 0 => held,
+        None => format!(
+            "{held}, and {} of the mirror's text read ahead",
+            some(corpus.hours_ahead as usize, "hour")
+        ),
+    }
+}
+
 pub fn reach_in_words(reachability: Reachability) -> String {
     match reachability {
         Reachability::Unknown => "not tested yet".into(),
@@ -204,11 +234,7 @@ impl fmt::Display for Status {
                 words::bytes(node.custody.disk_bytes)
             )?;
             if let Some(corpus) = &node.corpus {
-                writeln!(
-                    f,
-                    "corpus    {} of {} pieces here, {} of them seen nowhere else",
-                    corpus.held, corpus.pieces, corpus.only_here
-                )?;
+                writeln!(f, "corpus    {}", corpus_in_words(corpus, node.custody.imports_held > 0))?;
             }
             if node.rate_scale != 1.0 {
                 writeln!(f, "orders    the learning rate is scaled by {}", node.rate_scale)?;

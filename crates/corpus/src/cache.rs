@@ -1,72 +1,69 @@
-//! The pieces on this machine: those cached in the node's folder, and the organiser's originals.
+//! Pieces in the node's folder.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use hivemesh_world::{Disk, World};
 use parking_lot::Mutex;
 
 use crate::Digest;
-use crate::manifest::FILE_PREFIX;
 
 /// Every read is checked against its name, and a bad piece is fetched again. A piece counts as held only
 /// once it is synced: after the organiser has gone, these may be the only copies there are.
 pub(crate) struct Cache {
     world: World,
-    originals: Option<Arc<dyn Disk>>,
-    held: Mutex<Held>,
+    /// Of its files' names.
+    prefix: &'static str,
+    held: Mutex<BTreeSet<Digest>>,
 }
 
-#[derive(Default)]
-struct Held {
-    cached: BTreeSet<Digest>,
-    original: BTreeSet<Digest>,
-}
-
-async fn listed(disk: &dyn Disk) -> BTreeSet<Digest> {
-    let names = disk.list(FILE_PREFIX).await.unwrap_or_default();
-    names.iter().filter_map(|name| Digest::from_file_name(name)).collect()
+pub(crate) async fn listed(disk: &dyn Disk, prefix: &str) -> BTreeSet<Digest> {
+    let names = disk.list(prefix).await.unwrap_or_default();
+    names.iter().filter_map(|name| Digest::from_name(name, prefix)).collect()
 }
 
 impl Cache {
-    pub fn new(world: World, originals: Option<Arc<dyn Disk>>) -> Self {
-        Self { world, originals, held: Mutex::default() }
+    pub fn new(world: World, prefix: &'static str) -> Self {
+        Self { world, prefix, held: Mutex::default() }
     }
 
+    fn name(&self, digest: Digest) -> String {
+        format!("{}{digest}", self.prefix)
+    }
+
+    /// Peers take this node's word for what it holds, and the last life may have ended between a write
+    /// and its sync. So each file is checked and synced before it counts.
     pub async fn scan(&self) {
-        let cached = listed(self.world.disk()).await;
-        let original = match &self.originals {
-            Some(originals) => listed(&**originals).await,
-            None => BTreeSet::new(),
-        };
-        *self.held.lock() = Held { cached, original };
+        for digest in listed(self.world.disk(), self.prefix).await {
+            if self.read_file(digest).await.is_some()
+                && self.world.disk().sync(&self.name(digest)).await.is_ok()
+            {
+                self.held.lock().insert(digest);
+            }
+        }
     }
 
     pub fn holds(&self, digest: Digest) -> bool {
-        let held = self.held.lock();
-        held.cached.contains(&digest) || held.original.contains(&digest)
+        self.held.lock().contains(&digest)
     }
 
-    pub fn has_cached(&self, digest: Digest) -> bool {
-        self.held.lock().cached.contains(&digest)
+    pub fn digests(&self) -> BTreeSet<Digest> {
+        self.held.lock().clone()
     }
 
-    pub fn cached_pieces(&self) -> usize {
-        self.held.lock().cached.len()
+    pub fn len(&self) -> usize {
+        self.held.lock().len()
     }
 
     pub async fn read(&self, digest: Digest) -> Option<Bytes> {
-        if !self.holds(digest) {
-            return None;
-        }
-        let disk = match &self.originals {
-            Some(originals) if !self.has_cached(digest) => &**originals,
-            _ => self.world.disk(),
-        };
-        let piece = disk.read(&digest.file_name()).await.ok()?.filter(|piece| Digest::of(piece) == digest);
+        if self.holds(digest) { self.read_file(digest).await } else { None }
+    }
+
+    async fn read_file(&self, digest: Digest) -> Option<Bytes> {
+        let file = self.world.disk().read(&self.name(digest)).await.ok()?;
+        let piece = file.filter(|piece| Digest::of(piece) == digest);
         if piece.is_none() {
-            self.held.lock().original.remove(&digest);
+            // Its name proves that it is damaged, and not merely of a format that this build can't read.
             self.remove(digest).await;
         }
         piece
@@ -74,13 +71,13 @@ impl Cache {
 
     /// Whether the piece is now on disk.
     pub async fn write(&self, digest: Digest, piece: Bytes) -> bool {
-        if self.has_cached(digest) {
+        if self.holds(digest) {
             return true;
         }
-        let (disk, name) = (self.world.disk(), digest.file_name());
+        let (disk, name) = (self.world.disk(), self.name(digest));
         let written = disk.write(&name, piece).await.is_ok() && disk.sync(&name).await.is_ok();
         if written {
-            self.held.lock().cached.insert(digest);
+            self.held.lock().insert(digest);
         } else {
             self.remove(digest).await;
         }
@@ -88,8 +85,8 @@ impl Cache {
     }
 
     pub async fn remove(&self, digest: Digest) {
-        self.held.lock().cached.remove(&digest);
+        self.held.lock().remove(&digest);
         // If it can't be removed, the next scan finds it again.
-        let _ = self.world.disk().remove(&digest.file_name()).await;
+        let _ = self.world.disk().remove(&self.name(digest)).await;
     }
 }

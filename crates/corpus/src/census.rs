@@ -1,4 +1,4 @@
-//! Which pieces a sample of other peers hold.
+//! Which replicated pieces a sample of other peers hold.
 
 use std::collections::BTreeMap;
 use std::time::Instant;
@@ -10,28 +10,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{CENSUS_LIFE, CENSUS_PEERS_MAX};
 
-/// One bit for each piece of the manifest.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Inventory(Vec<u8>);
-
-impl Inventory {
-    fn len(&self) -> u32 {
-        self.0.iter().map(|byte| byte.count_ones()).sum()
-    }
-
-    pub fn holds(&self, piece: usize) -> bool {
-        self.0.get(piece / 8).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
-    }
+/// What a peer has synced to its disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Inventory {
+    /// One bit for each piece of the manifest.
+    bits: Vec<u8>,
+    /// The peer reads the organiser's folder. It is about to leave, so it counts as no copy.
+    is_organiser: bool,
 }
 
-impl FromIterator<usize> for Inventory {
-    fn from_iter<I: IntoIterator<Item = usize>>(pieces: I) -> Self {
+impl Inventory {
+    pub fn new(pieces: impl IntoIterator<Item = usize>, is_organiser: bool) -> Self {
         let mut bits = Vec::new();
         for piece in pieces {
             bits.resize(bits.len().max(piece / 8 + 1), 0);
             bits[piece / 8] |= 1 << (piece % 8);
         }
-        Self(bits)
+        Self { bits, is_organiser }
+    }
+
+    fn len(&self) -> u32 {
+        self.bits.iter().map(|byte| byte.count_ones()).sum()
+    }
+
+    fn holds(&self, piece: usize) -> bool {
+        self.bits.get(piece / 8).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
     }
 }
 
@@ -41,10 +44,6 @@ pub(crate) struct Census(BTreeMap<PeerId, (Instant, Inventory)>);
 impl Census {
     pub fn note(&mut self, peer: PeerId, inventory: Inventory, now: Instant) {
         self.0.insert(peer, (now, inventory));
-        if self.0.len() > CENSUS_PEERS_MAX {
-            let oldest = self.0.iter().min_by_key(|(_, (asked, _))| *asked).map(|(&peer, _)| peer);
-            self.0.retain(|&peer, _| Some(peer) != oldest);
-        }
     }
 
     pub fn forget(&mut self, peer: PeerId) {
@@ -55,25 +54,43 @@ impl Census {
         self.0.retain(|peer, _| peers.contains(peer));
     }
 
-    pub fn expire(&mut self, now: Instant) {
+    /// Leaves a sample that changes all the time.
+    pub fn keep_newest(&mut self, now: Instant) {
         self.0.retain(|_, (asked, _)| now < *asked + CENSUS_LIFE);
+        self.keep_best(CENSUS_PEERS_MAX, |asked, _| asked);
+    }
+
+    /// Leaves those who can vouch for the most.
+    pub fn keep_richest(&mut self, count: usize) {
+        self.keep_best(count, |_, inventory| inventory.len());
+    }
+
+    fn keep_best<K: Ord>(&mut self, count: usize, rank: impl Fn(Instant, &Inventory) -> K) {
+        let mut peers = Vec::from_iter(std::mem::take(&mut self.0));
+        peers.sort_by_cached_key(|(_, (asked, inventory))| rank(*asked, inventory));
+        self.0.extend(peers.into_iter().rev().take(count));
     }
 
     pub fn asked_at(&self, peer: PeerId) -> Option<Instant> {
         self.0.get(&peer).map(|&(asked, _)| asked)
     }
 
+    /// All who could serve the piece.
     pub fn holders(&self, piece: usize) -> impl Iterator<Item = PeerId> {
         self.0.iter().filter(move |(_, (_, inventory))| inventory.holds(piece)).map(|(&peer, _)| peer)
     }
 
-    /// Any holder but the one who holds most, if there is another: that is the organiser, whom all would ask.
-    pub fn source(&self, piece: usize, rng: &mut Rng) -> Option<PeerId> {
-        let richest = self.holders(piece).max_by_key(|holder| self.0[holder].1.len());
-        self.holders(piece).filter(|&holder| Some(holder) != richest).choose(rng).or(richest)
+    /// The holders other than the organiser.
+    pub fn replicas(&self, piece: usize) -> impl Iterator<Item = PeerId> {
+        self.holders(piece).filter(|holder| !self.0[holder].1.is_organiser)
     }
 
-    pub fn copies(&self, piece: usize) -> u16 {
-        self.holders(piece).count() as u16
+    pub fn is_seen(&self, piece: usize) -> bool {
+        self.holders(piece).next().is_some()
+    }
+
+    /// The organiser only if there is nobody else, or all would ask it.
+    pub fn source(&self, piece: usize, rng: &mut Rng) -> Option<PeerId> {
+        self.replicas(piece).choose(rng).or_else(|| self.holders(piece).next())
     }
 }

@@ -8,15 +8,19 @@ pub const PASSAGE_TOKENS: usize = 8 << 10;
 
 /// Training starts with the first shard, and this one takes 0.2 s at 10 Mbps.
 pub const SHARD_BYTES_MIN: usize = 256 << 10;
-/// A shard, a slice of the tokenizer or the manifest: one reply, and under a second at 10 Mbps.
+/// A shard, an index or the manifest: one reply, and under a second at 10 Mbps.
 pub const PIECE_BYTES_MAX: usize = 1 << 20;
-/// Shards grow once there would be more than this; it keeps an inventory within one packet.
-pub const SHARDS_PREFERRED: usize = 8 << 10;
-/// What a manifest of one piece can name: about 32 GB.
+/// Passages are dealt among the shards of one volume, which `init` holds in memory. At 37 bytes of the
+/// manifest each, one piece lists over 3 TB of them.
+pub const VOLUME_BYTES: usize = 128 << 20;
+/// Each costs a trainer a working set.
+pub const SOURCES_MAX: usize = 16;
+/// The replicated pieces that a manifest of one piece can name: about 32 GB.
 pub const PIECES_MAX: usize = 32_000;
 
 /// As for an expert's checkpoints: three copies are all lost every few days in a swarm of thousands.
-pub const COPIES_WANTED: u16 = 4;
+/// The organiser's is not one of them.
+pub const COPIES_WANTED: usize = 4;
 /// The nodes nearest to a piece keep it whoever else does, or its copies would stay with those who came first.
 /// Eight of 24 are all among nine founders once in 80,000 times (journal/corpus-sharing.md).
 pub const NEAREST_KEEPERS: usize = 8;

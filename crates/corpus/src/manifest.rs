@@ -1,128 +1,197 @@
-//! A corpus cut into pieces that are named by their hashes, and the manifest that lists them.
+//! The list of a corpus's pieces. Its hash is in the run file, and vouches for every token.
+//!
+//! A corpus has sources, which are mixed by their shares. A source is a sequence of volumes, and each
+//! volume is dealt into shards. The manifest lists a replicated volume's shards itself, and the swarm keeps
+//! copies of them. For a mirrored volume it lists only an index of the shards, so that one piece can
+//! describe terabytes.
 
-use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
-use hivemesh_ids::PeerId;
+use hivemesh_format::{Format, Unreadable};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{PASSAGE_TOKENS, PIECE_BYTES_MAX, PIECES_MAX, SHARD_BYTES_MIN, SHARDS_PREFERRED};
+use crate::limits::{
+    PASSAGE_TOKENS, PIECE_BYTES_MAX, PIECES_MAX, SHARD_BYTES_MIN, SOURCES_MAX, VOLUME_BYTES,
+};
+use crate::{Digest, Piece};
 
-pub(crate) const FILE_PREFIX: &str = "text-";
+const FORMAT: Format<Manifest> = Format::new("manifest", 1);
+pub(crate) const INDEX: Format<Vec<Digest>> = Format::new("index", 1);
 
-/// The BLAKE3 hash of a piece. Hexadecimal in a run file.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Digest([u8; 32]);
-
-impl Digest {
-    pub fn of(bytes: &[u8]) -> Self {
-        Self(blake3::hash(bytes).into())
-    }
-
-    /// The piece's name in a node's folder, in the organiser's, and under a mirror's URL.
-    pub fn file_name(&self) -> String {
-        format!("{FILE_PREFIX}{self}")
-    }
-
-    /// Kademlia's measure. It orders peers differently for each piece, and alike on every node.
-    pub(crate) fn distance_to(&self, peer: PeerId) -> [u8; 32] {
-        std::array::from_fn(|index| self.0[index] ^ peer.0[index])
-    }
-
-    pub(crate) fn from_file_name(name: &str) -> Option<Self> {
-        hex::FromHex::from_hex(name.strip_prefix(FILE_PREFIX)?).ok().map(Self)
-    }
-}
-
-impl fmt::Display for Digest {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&hex::encode(self.0))
-    }
-}
-
-impl fmt::Debug for Digest {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, f)
-    }
-}
-
-impl Serialize for Digest {
-    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        if to.is_human_readable() { hex::serde::serialize(self.0, to) } else { self.0.serialize(to) }
-    }
-}
-
-impl<'de> Deserialize<'de> for Digest {
-    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        if from.is_human_readable() { hex::serde::deserialize(from) } else { <_>::deserialize(from) }
-            .map(Self)
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Shards hold tokens, not text, so volunteers need no tokenizer. Little-endian, this many bytes each.
     pub(crate) token_bytes: u8,
-    /// The size of the largest piece.
+    /// The size of the largest replicated piece.
     pub(crate) piece_bytes: u32,
-    /// How many of the pieces, from the first, are shards. The rest, end to end, are the tokenizer.
-    pub(crate) shards: u32,
+    /// The replicated pieces.
     pub(crate) pieces: Vec<Digest>,
+    /// The pieces that make up each [`Attachment`], end to end.
+    attachments: [Range<usize>; 3],
+    pub sources: Vec<Source>,
+}
+
+/// A file that travels with the corpus, and is not trained on.
+#[derive(Clone, Copy)]
+pub enum Attachment {
+    /// `tokenizer.json`; empty for one token a byte.
+    Tokenizer,
+    HeldOutText,
+    /// The same text as [`Token`](crate::Token)s, for nodes that score it and have no tokenizer.
+    HeldOutTokens,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Source {
+    pub name: String,
+    /// How often a training sequence comes from here, relative to the other sources.
+    pub weight: f64,
+    pub(crate) volumes: Vec<Volume>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Volume {
+    pub tokens: u32,
+    pub shards: Shards,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Shards {
+    /// A range of the manifest's pieces.
+    Replicated(Range<usize>),
+    /// The index that lists them.
+    Mirrored(Digest),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TooLarge {
+    #[error("the swarm can keep {} GB of tokens by itself; give less, or a mirror with --url", PIECES_MAX / 1000)]
+    ForTheSwarm,
+    #[error("a corpus may have about 3 TB of tokens, from {SOURCES_MAX} sources; give less")]
+    ForAnyRun,
 }
 
 impl Manifest {
-    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok().filter(|manifest: &Self| {
-            (1..=4).contains(&manifest.token_bytes)
-                && (1..=PIECE_BYTES_MAX).contains(&(manifest.piece_bytes as usize))
-                && manifest.pieces.len() <= PIECES_MAX
-                && manifest.shards as usize <= manifest.pieces.len()
+    pub fn new(token_bytes: usize) -> Self {
+        let (pieces, attachments, sources) = Default::default();
+        Self { token_bytes: token_bytes as u8, piece_bytes: 1, pieces, attachments, sources }
+    }
+
+    /// Deals up to [`VOLUME_BYTES`] of tokens into shards, and returns the pieces that are to be stored.
+    pub fn add_volume(&mut self, source: usize, tokens: &[u8], replicated: bool) -> Vec<Piece> {
+        let passage_bytes = PASSAGE_TOKENS * usize::from(self.token_bytes);
+        let shard_bytes = if tokens.len() < VOLUME_BYTES { SHARD_BYTES_MIN } else { PIECE_BYTES_MAX };
+        let count = tokens.len().div_ceil(shard_bytes);
+        let shards = (0..count)
+            .map(|shard| Vec::from_iter(tokens.chunks(passage_bytes).skip(shard).step_by(count)).concat());
+        let path = if replicated { Digest::file_name } else { Digest::nested_name };
+        let mut pieces: Vec<_> = shards.map(|shard| Piece::new(shard, path)).collect();
+        let shards = if replicated {
+            Shards::Replicated(self.list(&pieces))
+        } else {
+            pieces.push(Piece::new(INDEX.encode(&pieces.iter().map(|shard| shard.digest).collect()), path));
+            Shards::Mirrored(pieces[count].digest)
+        };
+        let tokens = (tokens.len() / usize::from(self.token_bytes)) as u32;
+        self.sources[source].volumes.push(Volume { tokens, shards });
+        pieces
+    }
+
+    /// Returns the pieces that are to be stored.
+    pub fn attach(&mut self, attachment: Attachment, file: &[u8]) -> Vec<Piece> {
+        let pieces: Vec<_> =
+            file.chunks(SHARD_BYTES_MIN).map(|slice| Piece::new(slice.into(), Digest::file_name)).collect();
+        self.attachments[attachment as usize] = self.list(&pieces);
+        pieces
+    }
+
+    fn list(&mut self, pieces: &[Piece]) -> Range<usize> {
+        self.piece_bytes =
+            pieces.iter().map(|piece| piece.bytes.len() as u32).fold(self.piece_bytes, u32::max);
+        self.pieces.extend(pieces.iter().map(|piece| piece.digest));
+        self.pieces.len() - pieces.len()..self.pieces.len()
+    }
+
+    /// The manifest as a piece, whose digest names the corpus.
+    pub fn encode(&self) -> Result<Piece, TooLarge> {
+        let file = FORMAT.encode(self);
+        if self.pieces.len() > PIECES_MAX {
+            Err(TooLarge::ForTheSwarm)
+        } else if file.len() > PIECE_BYTES_MAX || self.sources.len() > SOURCES_MAX {
+            Err(TooLarge::ForAnyRun)
+        } else {
+            Ok(Piece::new(file, Digest::file_name))
+        }
+    }
+
+    pub fn decode(file: &[u8]) -> Result<Self, Unreadable> {
+        let manifest = FORMAT.decode(file)?;
+        let is_listed = |range: &Range<usize>| manifest.pieces.get(range.clone()).is_some();
+        let is_sound = |source: &Source| source.weight.is_finite() && source.replicated().all(is_listed);
+        let is_sound = (1..=4).contains(&manifest.token_bytes)
+            && (1..=PIECE_BYTES_MAX).contains(&(manifest.piece_bytes as usize))
+            && manifest.pieces.len() <= PIECES_MAX
+            && manifest.attachments.iter().all(is_listed)
+            && manifest.sources.len() <= SOURCES_MAX
+            && manifest.sources.iter().all(is_sound);
+        if is_sound { Ok(manifest) } else { Err(Unreadable::Damaged) }
+    }
+
+    /// Joins an attachment's pieces, from wherever `fetch` finds them. `None` if one can't be had.
+    pub async fn attachment<F: Future<Output = Option<Bytes>>>(
+        &self,
+        attachment: Attachment,
+        fetch: impl Fn(Digest) -> F,
+    ) -> Option<Vec<u8>> {
+        let mut file = Vec::new();
+        for &digest in &self.pieces[self.attachments[attachment as usize].clone()] {
+            file.extend(fetch(digest).await.filter(|piece| Digest::of(piece) == digest)?);
+        }
+        Some(file)
+    }
+
+    /// The share of training sequences that come from a source.
+    pub fn share(&self, source: usize) -> f64 {
+        self.sources[source].weight / self.sources.iter().map(|source| source.weight).sum::<f64>()
+    }
+
+    /// Those that are in mirrored volumes, which the swarm doesn't undertake to keep.
+    pub fn mirrored_tokens(&self) -> u64 {
+        self.sources.iter().map(Source::mirrored_tokens).sum()
+    }
+}
+
+impl Source {
+    pub fn new(name: String, weight: f64) -> Self {
+        Self { name, weight, volumes: Vec::new() }
+    }
+
+    pub fn volumes(&self) -> usize {
+        self.volumes.len()
+    }
+
+    pub fn tokens(&self) -> u64 {
+        self.volumes.iter().map(|volume| u64::from(volume.tokens)).sum()
+    }
+
+    pub(crate) fn replicated(&self) -> impl Iterator<Item = &Range<usize>> {
+        self.volumes.iter().filter_map(|volume| match &volume.shards {
+            Shards::Replicated(shards) => Some(shards),
+            Shards::Mirrored(_) => None,
         })
     }
 
-    pub(crate) fn tokenizer(&self) -> &[Digest] {
-        &self.pieces[self.shards as usize..]
+    /// Each mirrored volume's index, and its number of tokens.
+    pub(crate) fn mirrored(&self) -> impl Iterator<Item = (Digest, u32)> {
+        self.volumes.iter().filter_map(|volume| match volume.shards {
+            Shards::Replicated(_) => None,
+            Shards::Mirrored(index) => Some((index, volume.tokens)),
+        })
     }
-}
 
-#[derive(Debug, thiserror::Error)]
-#[error("the corpus is over {} GB of tokens, the most that one run can share; give less", PIECES_MAX / 1000)]
-pub struct TooLarge;
-
-/// All that an organiser publishes.
-pub struct Cut {
-    /// What the run file says.
-    pub manifest: Digest,
-    /// Shards, tokenizer and manifest.
-    pub files: Vec<(Digest, Bytes)>,
-}
-
-impl Cut {
-    /// `tokens` are little-endian, `token_bytes` each. `tokenizer` is empty for one token a byte.
-    pub fn new(tokens: &[u8], token_bytes: u8, tokenizer: &[u8]) -> Result<Self, TooLarge> {
-        let passage_bytes = PASSAGE_TOKENS * usize::from(token_bytes);
-        let shard_bytes = (tokens.len() / SHARDS_PREFERRED).clamp(SHARD_BYTES_MIN, PIECE_BYTES_MAX);
-        let count = tokens.len().div_ceil(passage_bytes).div_ceil(shard_bytes / passage_bytes);
-        let mut pieces = vec![Vec::new(); count];
-        for (index, passage) in tokens.chunks(passage_bytes).enumerate() {
-            pieces[index % count].extend(passage);
-        }
-        pieces.extend(tokenizer.chunks(shard_bytes).map(Vec::from));
-        if pieces.len() > PIECES_MAX {
-            return Err(TooLarge);
-        }
-        let mut files: Vec<_> =
-            pieces.into_iter().map(|piece| (Digest::of(&piece), Bytes::from(piece))).collect();
-        let manifest = Manifest {
-            token_bytes,
-            piece_bytes: files.iter().map(|(_, piece)| piece.len() as u32).max().unwrap_or(1),
-            shards: count as u32,
-            pieces: files.iter().map(|&(digest, _)| digest).collect(),
-        };
-        let encoded = postcard::to_stdvec(&manifest).expect("a manifest is plain data");
-        let manifest = Digest::of(&encoded);
-        files.push((manifest, encoded.into()));
-        Ok(Self { manifest, files })
+    pub(crate) fn mirrored_tokens(&self) -> u64 {
+        self.mirrored().map(|(_, tokens)| u64::from(tokens)).sum()
     }
 }
 
@@ -132,27 +201,44 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn shards_hold_every_token_once_and_each_samples_the_whole_corpus() {
-        let tokens: Vec<u8> = (0..1_000_003).map(|at| (at / 100_000) as u8).collect();
-        let cut = Cut::new(&tokens, 1, b"{}").unwrap();
-        let manifest = Manifest::decode(&cut.files.last().unwrap().1).unwrap();
-        assert_eq!((manifest.shards, manifest.tokenizer()), (4, &[Digest::of(b"{}")][..]));
+    fn manifest(token_bytes: usize) -> Manifest {
+        Manifest { sources: vec![Source::new("text".into(), 1.0)], ..Manifest::new(token_bytes) }
+    }
 
-        let shards = || cut.files[..4].iter().map(|(_, shard)| shard);
-        assert!(shards().all(|shard| (0..10).all(|tenth| shard.contains(&tenth))));
-        let mut all: Vec<u8> = shards().flatten().copied().collect();
+    #[test]
+    fn shards_hold_every_token_once_and_each_samples_the_whole_volume() {
+        let tokens: Vec<u8> = (0..1_000_003).map(|at| (at / 100_000) as u8).collect();
+        let shards = manifest(1).add_volume(0, &tokens, true);
+        assert_eq!(shards.len(), 4);
+        assert!(shards.iter().all(|shard| (0..10).all(|tenth| shard.bytes.contains(&tenth))));
+        let mut all: Vec<u8> = shards.into_iter().flat_map(|shard| shard.bytes).collect();
         all.sort_unstable();
         assert_eq!(all, tokens);
+    }
+
+    #[test]
+    fn one_piece_describes_three_terabytes_and_no_more_than_fit() {
+        let volume = Volume { tokens: VOLUME_BYTES as u32 / 2, shards: Shards::Mirrored(Digest::of(b"")) };
+        let mut manifest = manifest(2);
+        manifest.pieces = vec![Digest::of(b""); 2048];
+        manifest.sources[0].volumes = vec![volume.clone(); 3_000_000_000_000 / VOLUME_BYTES];
+        assert_eq!(Manifest::decode(&manifest.encode().unwrap().bytes).as_ref(), Ok(&manifest));
+        manifest.sources[0].volumes = vec![volume; 4_000_000_000_000 / VOLUME_BYTES];
+        assert_eq!(manifest.encode().err(), Some(TooLarge::ForAnyRun));
     }
 
     proptest! {
         #[test]
         fn a_damaged_manifest_is_refused_or_still_safe_to_use(at: prop::sample::Index, byte: u8) {
-            let mut bytes = Cut::new(&[0; 100], 2, b"{}").unwrap().files.pop().unwrap().1.to_vec();
-            bytes[at.index(8)] = byte;
-            if let Some(manifest) = Manifest::decode(&bytes) {
-                prop_assert!(manifest.token_bytes > 0 && manifest.tokenizer().len() <= 2);
+            let mut manifest = manifest(2);
+            manifest.add_volume(0, &[0; 100], true);
+            manifest.attach(Attachment::Tokenizer, b"{}");
+            let mut bytes = manifest.encode().unwrap().bytes.to_vec();
+            *at.get_mut(&mut bytes) = byte;
+            if let Ok(manifest) = Manifest::decode(&bytes) {
+                let ranges = manifest.sources.iter().flat_map(Source::replicated).chain(&manifest.attachments);
+                prop_assert!(ranges.cloned().flatten().all(|piece| piece < manifest.pieces.len()));
+                prop_assert!(manifest.token_bytes > 0);
             }
         }
     }

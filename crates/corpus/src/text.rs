@@ -7,6 +7,9 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use flate2::read::MultiGzDecoder;
 
+use crate::Digest;
+use crate::piece::FILE_PREFIX;
+
 const HELD_OUT_PERCENT: usize = 2;
 /// Its held-out 2% is then a few of `tiny`'s contexts.
 const TEXT_BYTES_MIN: usize = 10_000;
@@ -28,6 +31,10 @@ pub enum TextError {
     Empty(PathBuf),
     #[error("{0} holds only {1} bytes of text; give at least {TEXT_BYTES_MIN}")]
     TooShort(PathBuf, usize),
+    #[error("{0} is not text; give a text file in UTF-8, gzipped or not, or a folder of them")]
+    NotText(PathBuf),
+    #[error("{0} holds a run's tokens, not text; give the text that it was made from")]
+    Tokens(PathBuf),
 }
 
 impl Text {
@@ -66,14 +73,27 @@ fn append(path: &Path, text: &mut Vec<u8>) -> Result<(), TextError> {
         entries.sort_by_key(fs::DirEntry::file_name);
         return entries.iter().try_for_each(|entry| append(&entry.path(), text));
     }
-    let bytes = fs::read(path).map_err(unreadable)?;
+    if path.file_name().and_then(|name| Digest::from_name(name.to_str()?, FILE_PREFIX)).is_some() {
+        return Err(TextError::Tokens(path.into()));
+    }
+    let (bytes, start) = (fs::read(path).map_err(unreadable)?, text.len());
     if bytes.starts_with(&GZIP_MAGIC) {
         let unpacked = MultiGzDecoder::new(&bytes[..]).read_to_end(text);
         unpacked.map_err(|error| TextError::Damaged(path.into(), error))?;
     } else {
         text.extend(bytes);
     }
-    Ok(())
+    if looks_like_text(&text[start..]) { Ok(()) } else { Err(TextError::NotText(path.into())) }
+}
+
+/// Real text has the odd control character or byte of another encoding. Compressed or random bytes are
+/// about half such, and Latin-1 French a few percent.
+pub fn looks_like_text(bytes: &[u8]) -> bool {
+    let is_control = |byte: &u8| byte.is_ascii_control() && !byte.is_ascii_whitespace();
+    let odd = bytes
+        .utf8_chunks()
+        .map(|chunk| chunk.invalid().len() + chunk.valid().bytes().filter(is_control).count());
+    odd.sum::<usize>() <= bytes.len() / 10
 }
 
 #[cfg(test)]
@@ -108,5 +128,7 @@ mod tests {
         assert!(matches!(Text::load(&file, None), Err(TextError::TooShort(_, 5))));
         fs::write(&file, &gzip(&[b'a'; 20_000])[..30]).unwrap();
         assert!(matches!(Text::load(&file, None), Err(TextError::Damaged(..))));
+        fs::write(&file, gzip(&Vec::from_iter((0..=255).cycle().take(20_000)))).unwrap();
+        assert!(matches!(Text::load(&file, None), Err(TextError::NotText(_))));
     }
 }

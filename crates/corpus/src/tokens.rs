@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use hivemesh_format::Format;
 use serde::{Deserialize, Serialize};
 
 /// Little-endian numbers of one width, end to end.
@@ -49,6 +50,8 @@ pub struct Token {
 }
 
 impl Token {
+    pub const FORMAT: Format<Vec<Self>> = Format::new("tokens", 1);
+
     /// One token a byte.
     pub fn of_bytes(text: &[u8]) -> Vec<Self> {
         text.iter().map(|&byte| Self { id: byte.into(), bytes: 1 }).collect()

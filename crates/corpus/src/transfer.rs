@@ -10,25 +10,26 @@ use hivemesh_net::{Class, Net, Purpose, Rpc};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
+use crate::Digest;
 use crate::census::Inventory;
 use crate::limits::{FETCH_TIMEOUT, PIECE_BYTES_MAX, PIECES_MAX, RETRY_EVERY};
-use crate::{Digest, Manifest};
 
 /// A place outside the swarm that has the corpus, such as the run file's URLs.
 #[async_trait]
 pub trait Mirror: Send + Sync + 'static {
-    async fn fetch(&self, file_name: &str) -> Option<Bytes>;
+    async fn fetch(&self, path: &str) -> Option<Bytes>;
 }
 
+/// Of this manifest's pieces. There is no inventory if the peer uses another.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct AskInventory;
+pub(crate) struct AskInventory(pub Digest);
 
 impl Rpc for AskInventory {
-    type Reply = Inventory;
+    type Reply = Option<Inventory>;
     const METHOD: u8 = 80;
     const CLASS: Class = Class::Call;
     const PURPOSE: Purpose = Purpose::Saves;
-    const BYTES_MAX: usize = 8;
+    const BYTES_MAX: usize = 32;
     const REPLY_BYTES_MAX: usize = PIECES_MAX / 8 + 8;
 }
 
@@ -44,6 +45,27 @@ impl Rpc for AskPiece {
     const REPLY_BYTES_MAX: usize = PIECE_BYTES_MAX + 8;
 }
 
+/// Asks for the name of any mirrored shard of a source that the peer has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskOffer {
+    pub source: u8,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub index: Digest,
+    pub shard: Digest,
+}
+
+impl Rpc for AskOffer {
+    type Reply = Option<Offer>;
+    const METHOD: u8 = 82;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 8;
+    const REPLY_BYTES_MAX: usize = 72;
+}
+
 pub(crate) async fn from_peer(net: &Net, peer: PeerId, digest: Digest) -> Option<Bytes> {
     let (world, request) = (net.world(), AskPiece(digest));
     let mut call = pin!(net.call(peer, &request, world.now() + FETCH_TIMEOUT));
@@ -57,49 +79,41 @@ pub(crate) async fn from_peer(net: &Net, peer: PeerId, digest: Digest) -> Option
     (Digest::of(&piece) == digest).then_some(piece)
 }
 
-pub(crate) async fn from_mirror(mirror: Option<&dyn Mirror>, digest: Digest) -> Option<Bytes> {
-    mirror?.fetch(&digest.file_name()).await.filter(|piece| Digest::of(piece) == digest)
+pub(crate) async fn from_mirror(
+    mirror: Option<&dyn Mirror>,
+    digest: Digest,
+    path: fn(&Digest) -> String,
+) -> Option<Bytes> {
+    mirror?.fetch(&path(&digest)).await.filter(|piece| Digest::of(piece) == digest)
 }
 
-/// For when no census says who holds the piece. Asks everybody in turn, again and again, until it comes.
-pub(crate) async fn from_anyone(net: &Net, dht: &Dht, mirror: Option<&dyn Mirror>, digest: Digest) -> Bytes {
-    loop {
-        if let Some(piece) = from_mirror(mirror, digest).await {
-            return piece;
-        }
-        let mut peers = dht.peers();
-        peers.shuffle(&mut net.world().rng());
-        peers.sort_by_key(|&peer| !net.is_connected(peer));
-        for peer in peers {
-            if let Some(piece) = from_peer(net, peer, digest).await {
-                return piece;
-            }
-        }
-        net.world().sleep(RETRY_EVERY).await;
-    }
-}
-
-/// The run's `tokenizer.json` from a mirror alone: empty if it has none, and `None` if the mirror lacks it.
-pub async fn read_tokenizer(mirror: &dyn Mirror, manifest: Digest) -> Option<Vec<u8>> {
-    let manifest = Manifest::decode(&from_mirror(Some(mirror), manifest).await?)?;
-    let mut tokenizer = Vec::new();
-    for &digest in manifest.tokenizer() {
-        tokenizer.extend(from_mirror(Some(mirror), digest).await?);
-    }
-    Some(tokenizer)
-}
-
-/// The run's `tokenizer.json`, or `None` if it has none. It never gives up, so give it a deadline.
-pub async fn fetch_tokenizer(
+/// For when no census says who holds a replicated piece. Asks the mirror, and then every peer in turn.
+pub(crate) async fn ask_around(
     net: &Net,
     dht: &Dht,
     mirror: Option<&dyn Mirror>,
-    manifest: Digest,
-) -> Option<Vec<u8>> {
-    let manifest = Manifest::decode(&from_anyone(net, dht, mirror, manifest).await)?;
-    let mut tokenizer = Vec::new();
-    for &digest in manifest.tokenizer() {
-        tokenizer.extend(from_anyone(net, dht, mirror, digest).await);
+    digest: Digest,
+) -> Option<Bytes> {
+    if let Some(piece) = from_mirror(mirror, digest, Digest::file_name).await {
+        return Some(piece);
     }
-    (!tokenizer.is_empty()).then_some(tokenizer)
+    let mut peers = dht.peers();
+    peers.shuffle(&mut net.world().rng());
+    peers.sort_by_key(|&peer| !net.is_connected(peer));
+    for peer in peers {
+        if let Some(piece) = from_peer(net, peer, digest).await {
+            return Some(piece);
+        }
+    }
+    None
+}
+
+/// A replicated piece, such as the manifest. It never gives up, so give it a deadline.
+pub async fn fetch_piece(net: &Net, dht: &Dht, mirror: Option<&dyn Mirror>, digest: Digest) -> Bytes {
+    loop {
+        if let Some(piece) = ask_around(net, dht, mirror, digest).await {
+            return piece;
+        }
+        net.world().sleep(RETRY_EVERY).await;
+    }
 }

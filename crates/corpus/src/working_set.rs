@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use hivemesh_world::Rng;
 use rand::Rng as _;
 
 use crate::limits::{FRESH_PER_DRAWN, PASSAGE_TOKENS, WORKING_SHARDS_MAX, WORKING_SHARDS_MIN};
+use crate::{Digest, Tokens};
 
 #[derive(Default)]
 pub(crate) struct WorkingSet {
@@ -16,24 +16,18 @@ pub(crate) struct WorkingSet {
 }
 
 struct Shard {
-    piece: usize,
-    token_bytes: usize,
-    bytes: Bytes,
+    digest: Digest,
+    tokens: Tokens,
 }
 
 impl Shard {
-    fn tokens(&self) -> usize {
-        self.bytes.len() / self.token_bytes
-    }
-
     /// A sequence stays within one passage if it fits, since the next passage is from elsewhere.
     fn draw(&self, rng: &mut Rng, length: usize) -> Option<impl Iterator<Item = u32>> {
-        let mut start = rng.random_range(0..=self.tokens().checked_sub(length)?);
+        let mut start = rng.random_range(0..=self.tokens.count().checked_sub(length)?);
         if let Some(last_start) = PASSAGE_TOKENS.checked_sub(length) {
             start -= (start % PASSAGE_TOKENS).saturating_sub(last_start);
         }
-        let tokens = self.bytes[start * self.token_bytes..].chunks_exact(self.token_bytes).take(length);
-        Some(tokens.map(|token| token.iter().rfold(0, |value, &byte| value << 8 | u32::from(byte))))
+        Some(self.tokens.ids(start..start + length))
     }
 }
 
@@ -42,18 +36,17 @@ impl WorkingSet {
         self.shards.len()
     }
 
-    pub fn holds(&self, piece: usize) -> bool {
-        self.shards.iter().any(|shard| shard.piece == piece)
+    pub fn holds(&self, digest: Digest) -> bool {
+        self.shards.iter().any(|shard| shard.digest == digest)
     }
 
     pub fn is_hungry(&self) -> bool {
         self.credit == 0 || self.shards.len() < WORKING_SHARDS_MIN
     }
 
-    pub fn admit(&mut self, piece: usize, token_bytes: usize, bytes: Bytes) {
-        let shard = Shard { piece, token_bytes, bytes };
-        self.credit += shard.tokens() as u64 / FRESH_PER_DRAWN;
-        self.shards.push_front(shard);
+    pub fn admit(&mut self, digest: Digest, tokens: Tokens) {
+        self.credit += tokens.count() as u64 / FRESH_PER_DRAWN;
+        self.shards.push_front(Shard { digest, tokens });
         self.shards.truncate(WORKING_SHARDS_MAX);
     }
 
@@ -80,8 +73,8 @@ mod tests {
         let (mut set, mut rng) = (WorkingSet::default(), Rng::seed_from_u64(1));
         assert_eq!(set.draw(&mut rng, 1, 10), None);
         let passages = (0..3 * PASSAGE_TOKENS - 7).map(|at| 1000 + (at / PASSAGE_TOKENS) as u16);
-        let shard: Bytes = passages.flat_map(u16::to_le_bytes).collect();
-        (0..WORKING_SHARDS_MIN).for_each(|piece| set.admit(piece, 2, shard.clone()));
+        let shard = Tokens::new(passages.flat_map(u16::to_le_bytes).collect(), 2);
+        (0..WORKING_SHARDS_MIN).for_each(|_| set.admit(Digest::of(b""), shard.clone()));
         assert!(!set.is_hungry());
 
         let tokens = set.draw(&mut rng, 200, 1025).unwrap();

@@ -8,7 +8,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use hivemesh_corpus::{Batches, Cut, Library, LibraryConfig, Mirror, fetch_tokenizer};
+use hivemesh_corpus::{
+    Attachment, Batches, Digest, Library, LibraryConfig, Manifest, Mirror, Source, fetch_piece,
+};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Testbed};
@@ -17,6 +19,12 @@ use rand::RngCore;
 const SHARDS: usize = 12;
 const PLENTY: u64 = 1 << 30;
 const TOKENIZER: &[u8] = b"{\"model\": {}}";
+
+struct Cut {
+    manifest: Digest,
+    /// Shards, tokenizer and manifest.
+    files: Vec<(Digest, Bytes)>,
+}
 
 /// Every byte is under 128, so that damage shows in what is drawn.
 fn corpus(bed: &Testbed) -> Cut {
@@ -27,7 +35,13 @@ fn corpus_of(bed: &Testbed, shards: usize) -> Cut {
     let mut text = vec![0; shards << 18];
     bed.rng().fill_bytes(&mut text);
     text.iter_mut().for_each(|byte| *byte &= 127);
-    Cut::new(&text, 1, TOKENIZER).unwrap()
+    let mut manifest = Manifest::new(1);
+    manifest.sources.push(Source::new("text".into(), 1.0));
+    let mut pieces = manifest.add_volume(0, &text, true);
+    pieces.extend(manifest.attach(Attachment::Tokenizer, TOKENIZER));
+    pieces.push(manifest.encode().unwrap());
+    let files: Vec<_> = pieces.into_iter().map(|piece| (piece.digest, piece.bytes)).collect();
+    Cut { manifest: files[files.len() - 1].0, files }
 }
 
 struct Member {
@@ -89,7 +103,10 @@ fn outlive_the_founder(seed: u64) {
             bed.sleep(Duration::from_secs(1)).await;
         }
         assert_eq!(late.library.status().in_memory, SHARDS);
-        let tokenizer = late.machine.run(fetch_tokenizer(&late.net, &late.dht, None, cut.manifest));
+        let fetch = async |digest| Some(fetch_piece(&late.net, &late.dht, None, digest).await);
+        let tokenizer = late.machine.run(async {
+            Manifest::decode(&fetch(cut.manifest).await?).ok()?.attachment(Attachment::Tokenizer, fetch).await
+        });
         assert_eq!(
             bed.within(Duration::from_secs(60), tokenizer).await.flatten().flatten().unwrap(),
             TOKENIZER
@@ -131,6 +148,85 @@ fn outlive_the_founders(seed: u64, notice: Duration, between_deaths: Duration) {
             let copies = join_all(reads).await;
             assert!(copies.into_iter().any(|copy| copy.unwrap().as_ref() == Some(piece)), "{name} is lost");
         }
+    });
+}
+
+/// The members with a synced copy of the rarest file. It cuts the power to find out.
+async fn fewest_copies(cut: &Cut, members: &[Member]) -> usize {
+    members.iter().for_each(|member| member.machine.power_loss());
+    let mut fewest = usize::MAX;
+    for (digest, piece) in &cut.files {
+        let name = digest.file_name();
+        let reads = members.iter().map(|member| hivemesh_world::Disk::read(member.machine.disk(), &name));
+        let copies =
+            join_all(reads).await.into_iter().filter(|copy| copy.as_ref().unwrap().as_ref() == Some(piece));
+        fewest = fewest.min(copies.count());
+    }
+    fewest
+}
+
+async fn until_safe_to_leave(bed: &Testbed, founder: &Member, limit: Duration) {
+    let wait = async {
+        while !founder.library.status().replication.is_some_and(|count| count.safe_to_leave) {
+            bed.sleep(Duration::from_millis(20)).await;
+        }
+    };
+    bed.within(limit, wait).await.expect("it never became safe to leave");
+}
+
+#[test]
+fn every_piece_is_synced_on_four_other_disks_at_the_moment_that_the_organiser_may_leave() {
+    for (seed, volunteers, room) in [(1, 4, PLENTY), (2, 12, PLENTY), (3, 30, PLENTY), (4, 12, 16 << 18)] {
+        hivemesh_testbed::run(seed, |bed| async move {
+            let cut = corpus_of(&bed, 30);
+            let first = founder(&bed, &cut).await;
+            let join = |_| member(&bed, bed.machine(), Some(&first.machine), config(&cut, room));
+            let members = join_all((0..volunteers).map(join)).await;
+            until_safe_to_leave(&bed, &first, Duration::from_secs(90)).await;
+            assert!(fewest_copies(&cut, &members).await >= 4, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_holder_who_has_died_or_has_a_damaged_disk_does_not_make_it_safe_to_leave() {
+    hivemesh_testbed::run(7, |bed| async move {
+        let cut = corpus(&bed);
+        let first = founder(&bed, &cut).await;
+        let join = |machine| member(&bed, machine, Some(&first.machine), config(&cut, PLENTY));
+        let mut members = join_all((0..3).map(|_| join(bed.machine()))).await;
+        bed.sleep(Duration::from_secs(60)).await;
+        let dead = members.remove(0).machine;
+        dead.kill();
+        members.push(join(bed.machine()).await);
+        for _ in 0..600 {
+            bed.sleep(Duration::from_millis(100)).await;
+            assert!(!first.library.status().replication.unwrap().safe_to_leave);
+        }
+        dead.disk().corrupt();
+        members.push(join(dead).await);
+        until_safe_to_leave(&bed, &first, Duration::from_secs(60)).await;
+        assert_eq!(fewest_copies(&cut, &members).await, 4);
+    });
+}
+
+#[test]
+fn four_copies_remain_when_every_member_has_been_replaced_twice() {
+    hivemesh_testbed::run(8, |bed| async move {
+        let (cut, room) = (corpus(&bed), 10 << 18);
+        let first = founder(&bed, &cut).await;
+        let join = |_| member(&bed, bed.machine(), Some(&first.machine), config(&cut, room));
+        let mut members = join_all((0..10).map(join)).await;
+        until_safe_to_leave(&bed, &first, Duration::from_secs(90)).await;
+        first.machine.kill();
+        for _ in 0..20 {
+            members.remove(0).machine.kill();
+            let newcomer = member(&bed, bed.machine(), Some(&members[4].machine), config(&cut, room)).await;
+            members.push(newcomer);
+            bed.sleep(Duration::from_secs(15)).await;
+        }
+        bed.sleep(Duration::from_secs(45)).await;
+        assert!(fewest_copies(&cut, &members).await >= 4);
     });
 }
 

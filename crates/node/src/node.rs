@@ -240,6 +240,10 @@ impl Node {
         &self.0.client
     }
 
+    pub fn library(&self) -> Option<&Library> {
+        self.0.library.as_deref()
+    }
+
     pub fn trainer(&self) -> Option<&Trainer> {
         self.0.trainer.as_ref()
     }

@@ -5,8 +5,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hivemesh_corpus::{Cut, Text, Tokens};
-use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
+use hivemesh_corpus::limits::VOLUME_BYTES;
+use hivemesh_corpus::{Attachment, Manifest, Piece, Source, Text, Token, Tokens};
+use hivemesh_dataset::{TOKENIZER_FILE, Tokenized, Tokenizer};
 use hivemesh_model::files::Export;
 use hivemesh_run::{Data, Invite, Organiser, RunFile};
 
@@ -121,7 +122,7 @@ fn draft(args: &Args, dir: &Path) -> Result<RunFile> {
 }
 
 /// Also fits the run to the corpus.
-fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Cut> {
+fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Vec<Piece>> {
     let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
     let json = tokenizer.json();
     let text = Text::load(data, args.held_out.as_deref())?;
@@ -130,20 +131,28 @@ fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Cut> {
         json.is_empty() || vocab != Tokenizer::Bytes.vocab(),
         "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
     );
-    let tokens = tokenizer.tokenize(&text)?.train;
+    let Tokenized { train: tokens, held_out } = tokenizer.tokenize(&text)?;
     ensure!(
         tokens.count() > run.model.context,
         "the corpus is shorter than the model's context; give more text"
     );
 
-    let cut = Cut::new(tokens.bytes(), Tokens::width_for(vocab) as u8, json)?;
+    let mut manifest = Manifest::new(Tokens::width_for(vocab));
+    manifest.sources.push(Source::new("text".into(), 1.0));
+    let mut pieces: Vec<_> =
+        tokens.bytes().chunks(VOLUME_BYTES).flat_map(|volume| manifest.add_volume(0, volume, true)).collect();
+    pieces.extend(manifest.attach(Attachment::Tokenizer, json));
+    pieces.extend(manifest.attach(Attachment::HeldOutText, &text.held_out));
+    pieces.extend(manifest.attach(Attachment::HeldOutTokens, &Token::FORMAT.encode(&held_out)));
+    let manifest = manifest.encode()?;
     if args.from.is_none()
         && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab"))
     {
         run.model.vocab = vocab;
     }
-    run.data = Some(Data { manifest: cut.manifest, vocab, urls: args.url.clone() });
-    Ok(cut)
+    run.data = Some(Data { manifest: manifest.digest, vocab, urls: args.url.clone() });
+    pieces.push(manifest);
+    Ok(pieces)
 }
 
 fn write(
@@ -151,14 +160,14 @@ fn write(
     run_text: &str,
     organiser: &Organiser,
     invite: &Invite,
-    corpus: Option<Cut>,
+    corpus: Option<Vec<Piece>>,
 ) -> Result<()> {
     let make = |folder: &Path| fs::create_dir_all(folder).map_err(|error| files::unwritable(folder, error));
     make(dir)?;
     if let Some(corpus) = corpus {
         make(&dir.join(CORPUS))?;
-        for (digest, piece) in corpus.files {
-            files::create(&dir.join(CORPUS).join(digest.file_name()), &piece)?;
+        for piece in corpus {
+            files::create(&dir.join(CORPUS).join(piece.path), &piece.bytes)?;
         }
     }
     files::create(&dir.join(RUN_FILE), run_text.as_bytes())?;

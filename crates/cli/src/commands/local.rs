@@ -100,8 +100,10 @@ pub fn leave(args: Args) -> Result<()> {
 
 pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()> {
     let control = Control::find(&args.home)?;
-    let limits = flags.applied_to(control.get::<Status>("status")?.limits)?;
-    let Status { limits, .. } = control.post("limits", &limits)?;
+    let mut limits = control.get::<Status>("status")?.limits;
+    if flags != LimitFlags::default() {
+        limits = control.post::<Status>("limits", &flags.applied_to(limits)?)?.limits;
+    }
     args.print(&limits, limits)
 }
 

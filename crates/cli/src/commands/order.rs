@@ -18,6 +18,8 @@ use crate::words;
 /// A guest knows only its first peer for a moment, and an order is safer with several.
 const TRIES: usize = 3;
 const TAKERS_WANTED: usize = 3;
+/// A lookup of several slow round trips.
+const MEMBER_SEARCH: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,7 +41,12 @@ enum What {
     /// Multiply the learning rate by this factor; 1 is the run's own
     Rate { scale: f32 },
     /// Shut a key out for good. `hivemesh members` lists the ids
-    Ban { peer: String },
+    Ban {
+        peer: String,
+        /// Even if the swarm knows no such member, as when it is offline or only a client
+        #[arg(long)]
+        force: bool,
+    },
     /// Stop waiting for these parts' holders, and go on from an older copy or from initial weights.
     /// With no part named, list those that wait
     GiveUp {
@@ -60,6 +67,7 @@ pub fn main(args: Args) -> Result<()> {
         .key
         .context("an order needs the organiser's key; give the folder that `init` made with --key")?;
     let folder = OrganiserFolder::open(&key)?;
+    let is_forced = matches!(args.what, What::Ban { force: true, .. });
     let order = match args.what {
         What::Pause => Order::Pause(true),
         What::Resume => Order::Pause(false),
@@ -70,7 +78,7 @@ pub fn main(args: Args) -> Result<()> {
             );
             Order::ScaleRate(scale)
         }
-        What::Ban { peer } => Order::Ban(
+        What::Ban { peer, .. } => Order::Ban(
             peer.parse::<PeerId>()
                 .ok()
                 .context("that is not a peer's whole id; `hivemesh members` lists them")?,
@@ -83,6 +91,15 @@ pub fn main(args: Args) -> Result<()> {
     let invite = invite(&folder, &args.target)?;
     guest::block_on(async {
         let guest = guest::connect(&invite).await?;
+        if let Order::Ban(peer) = order
+            && !is_forced
+        {
+            ensure!(
+                guest.dht.find_peer(peer, guest.net.world().now() + MEMBER_SEARCH).await,
+                "no member in touch has that id, and a ban is for good; check it against `hivemesh members`, \
+                 or add --force"
+            );
+        }
         let mut takers = guest.give(&folder.organiser, order).await;
         for _ in 1..TRIES {
             if takers < TAKERS_WANTED {

@@ -2,20 +2,23 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use hivemesh_corpus::{Text, read_text};
 use hivemesh_dataset::Tokenizer;
 use hivemesh_model::files::Export;
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 
+use super::export::HELD_OUT_FILE;
+
 #[derive(clap::Args)]
 pub struct EvalArgs {
     /// A folder that `export` wrote
     #[arg(default_value = "model")]
     model: PathBuf,
-    /// The run's corpus, of which the last 2% is scored
-    #[arg(long, required_unless_present = "held_out")]
+    /// A text corpus, of which the last 2% is scored [default: the text that the run held out]
+    #[arg(long)]
     data: Option<PathBuf>,
     /// Other text, all of which is scored
     #[arg(long)]
@@ -56,12 +59,29 @@ fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
     Ok((model, tokenizer))
 }
 
+/// And whether the export vouches that it was not trained on.
+fn text_to_score(args: &EvalArgs) -> Result<(Bytes, bool)> {
+    let held_out = std::fs::read(args.model.join(HELD_OUT_FILE)).ok().map(Bytes::from);
+    if let Some(path) = &args.held_out {
+        let text = read_text(path)?;
+        return Ok((text.clone(), Some(text) == held_out));
+    }
+    let Some(data) = &args.data else {
+        return Ok((held_out.context("this export has no held-out text; give some with --held-out")?, true));
+    };
+    let end = Text::load(data, None)?.held_out;
+    let Some(held_out) = held_out else { return Ok((end, false)) };
+    ensure!(
+        end.ends_with(&held_out),
+        "the end of {} is not the text that this run held out, and may have been trained on; leave out --data",
+        data.display()
+    );
+    Ok((held_out, true))
+}
+
 pub fn eval(args: EvalArgs) -> Result<()> {
     let (model, tokenizer) = load(&args.model)?;
-    let mut text = match (&args.held_out, &args.data) {
-        (Some(held_out), _) => read_text(held_out)?,
-        (None, data) => Text::load(data.as_deref().unwrap_or(Path::new("")), None)?.held_out,
-    };
+    let (mut text, is_held_out) = text_to_score(&args)?;
     text.truncate(args.bytes.unwrap_or(usize::MAX));
     let tokens = tokenizer.encode(&text)?;
     ensure!(tokens.len() > 1, "there is too little text to score; give at least two tokens");
@@ -71,11 +91,14 @@ pub fn eval(args: EvalArgs) -> Result<()> {
     if args.json {
         let (tokens, bytes) = (tokens.len(), text.len());
         let score = serde_json::json!({
-            "bits_per_byte": bits_per_byte, "bits_per_token": bits_per_token, "tokens": tokens, "bytes": bytes
+            "bits_per_byte": bits_per_byte, "bits_per_token": bits_per_token, "tokens": tokens, "bytes": bytes,
+            "held_out": is_held_out
         });
         println!("{score}");
     } else {
-        println!("{bits_per_byte:.4} bits per byte, on {} bytes of held-out text", text.len());
+        let what =
+            if is_held_out { "held-out text" } else { "the text given, which the model may have seen" };
+        println!("{bits_per_byte:.4} bits per byte, on {} bytes of {what}", text.len());
     }
     Ok(())
 }

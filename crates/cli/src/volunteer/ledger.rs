@@ -33,6 +33,8 @@ pub struct Totals {
 struct Ledger {
     totals: Totals,
     month: (i32, u8),
+    /// This month's traffic is more than `totals` says, and the volunteer has not set a limit since.
+    is_count_lost: bool,
     /// Unix time, and bits per token.
     curve: Vec<(f64, f32)>,
 }
@@ -53,19 +55,27 @@ fn unix_s(wall: OffsetDateTime) -> f64 {
     (wall - OffsetDateTime::UNIX_EPOCH).as_seconds_f64()
 }
 
+fn month_of(wall: OffsetDateTime) -> (i32, u8) {
+    (wall.year(), wall.month().into())
+}
+
 impl Books {
-    /// A damaged ledger costs some credit, and is no reason to keep a node out.
+    /// A ledger that can't be read is set aside, and what it said of this month's traffic is unknown.
     pub fn open(path: PathBuf) -> Self {
-        let ledger = files::read_json(&path).ok().flatten().unwrap_or_default();
+        let ledger = files::read_json(&path).map(Option::unwrap_or_default).unwrap_or_else(|_| {
+            // A copy, so that a crash before the next save finds the damage again.
+            let _ = std::fs::copy(&path, path.with_extension("json.unreadable"));
+            Ledger { month: month_of(OffsetDateTime::now_utc()), is_count_lost: true, ..Ledger::default() }
+        });
         Self { path, ledger, recent: VecDeque::new(), saved_at: Instant::now(), trouble: None }
     }
 
     /// `change` is what the node's meter counted in the `online` time since the last entry.
     pub fn enter(&mut self, wall: OffsetDateTime, online: Duration, change: &Readings, other_bytes: u64) {
-        let month = (wall.year(), wall.month().into());
+        let month = month_of(wall);
         let totals = &mut self.ledger.totals;
         if std::mem::replace(&mut self.ledger.month, month) != month {
-            totals.month_bytes = 0;
+            (totals.month_bytes, self.ledger.is_count_lost) = (0, false);
         }
         totals.tokens += change.total("tokens");
         totals.answers += change.total("visits_hosted");
@@ -116,9 +126,25 @@ impl Books {
         self.trouble = files::write_json(&self.path, &self.ledger).err().map(|error| error.to_string());
     }
 
-    /// Why the last save failed.
-    pub fn trouble(&self) -> Option<String> {
-        self.trouble.clone()
+    pub fn is_count_lost(&self) -> bool {
+        self.ledger.is_count_lost
+    }
+
+    /// The volunteer has seen the count, and chosen a limit to go with it.
+    pub fn accept_count(&mut self) {
+        self.ledger.is_count_lost = false;
+        self.save();
+    }
+
+    pub fn troubles(&self) -> Vec<String> {
+        let lost = self.is_count_lost().then(|| {
+            format!(
+                "{} could not be read, so this month's traffic is counted from zero again; \
+                 `hivemesh limits --monthly-gb N` says how much more the node may use",
+                self.path.display()
+            )
+        });
+        self.trouble.clone().into_iter().chain(lost).collect()
     }
 
     pub fn totals(&self) -> Totals {

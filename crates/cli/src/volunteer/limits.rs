@@ -65,7 +65,7 @@ impl fmt::Display for Limits {
     }
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default, PartialEq)]
 #[command(next_help_heading = "Limits (remembered; `none` lifts one)")]
 pub struct LimitFlags {
     /// Upload, in megabits a second
@@ -85,7 +85,7 @@ pub struct LimitFlags {
     monthly_gb: Option<Flag>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Flag(Option<f64>);
 
 impl FromStr for Flag {

@@ -67,6 +67,7 @@ impl State {
                 allowed_bytes.is_some_and(|bytes| self.books.totals().month_bytes as f64 >= bytes),
                 Rest::Traffic,
             ),
+            (allowed_bytes.is_some() && self.books.is_count_lost(), Rest::TrafficUnknown),
             (self.memory.diet() == Diet::Rest, Rest::Memory),
         ];
         reasons.into_iter().find_map(|(holds, reason)| holds.then_some(reason))
@@ -95,6 +96,7 @@ impl Volunteer {
     pub fn set_limits(&self, limits: Limits) -> Result<()> {
         limits.check()?;
         self.change_settings(|settings| settings.limits = limits);
+        self.state.lock().books.accept_count();
         Ok(())
     }
 
@@ -128,7 +130,7 @@ impl Volunteer {
             limits: state.settings.limits,
             totals: state.books.totals(),
             memory_bytes: memory::used_bytes(),
-            troubles: state.books.trouble().into_iter().collect(),
+            troubles: state.books.troubles(),
             node: state.node.as_ref().map(Node::status),
             ..Status::default()
         };

@@ -5,6 +5,7 @@ use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use hivemesh_corpus::limits::COPIES_WANTED;
 use hivemesh_node::{Node, NodeConfig};
 use hivemesh_portmap::Router;
 use hivemesh_world::{Readings, Socket};
@@ -77,9 +78,10 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     };
     if founds {
         plan.folder.iter().try_for_each(OrganiserFolder::note_founded)?;
-        let until = match node.run().import {
-            Some(_) => "`hivemesh status` has stopped warning of imported parts",
-            None => "a few volunteers have joined",
+        let until = match (&node.run().data, &node.run().import) {
+            (Some(_), _) => "`hivemesh status` says that it is safe for you to leave",
+            (None, Some(_)) => "`hivemesh status` has stopped warning of imported parts",
+            (None, None) => "a few volunteers have joined",
         };
         println!("Founded the run. It no longer needs this machine once {until}.");
     }
@@ -108,7 +110,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     // Nobody would take anything from a node that is turned away, and asking takes a minute.
     let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
     if !node.status().banned && !is_turned_away {
-        let is_done = hand_over(life, node, plan.config.corpus_originals.is_some()).await;
+        let is_done = hand_over(life, node, plan.config.corpus_originals.is_some(), reason).await;
         volunteer.change_settings(|settings| settings.folder_needed = !is_done);
     }
     Ok(())
@@ -142,18 +144,12 @@ async fn notice_refusals(volunteer: &Volunteer, life: &Life, node: &Node) -> ! {
 }
 
 /// Returns whether others have taken over everything.
-async fn hand_over(life: &Life, node: Node, has_originals: bool) -> bool {
+async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -> bool {
     node.set_training(false);
-    let only_here = || node.status().corpus.map_or(0, |corpus| corpus.only_here);
-    let began = Instant::now();
-    while has_originals && only_here() > 0 && node.status().peers > 0 && began.elapsed() < CORPUS_PATIENCE {
-        sleep(TICK).await;
-    }
-    let keeps_text = has_originals && only_here() > 0;
+    let keeps_text = has_originals && !hand_over_text(life, &node, reason).await;
     if keeps_text {
         eprintln!(
-            "{} pieces of the corpus may be on this machine alone, and wait for its return.",
-            only_here()
+            "Not all of the corpus is on {COPIES_WANTED} other disks. Keep its folder, and join again."
         );
     }
     let leave = life::within(&life.world, async move { node.leave().await });
@@ -164,6 +160,24 @@ async fn hand_over(life: &Life, node: Node, has_originals: bool) -> bool {
     // For the goodbyes to get out.
     sleep(TICK).await;
     is_released && !keeps_text
+}
+
+/// Waits for the organiser's text to be copied, and returns whether it is safe. One who leaves waits for as
+/// long as copies are being made; one who only rests has other uses for the machine, and will be back.
+async fn hand_over_text(life: &Life, node: &Node, reason: Rest) -> bool {
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    loop {
+        let node = node.clone();
+        let confirm = async move { node.library()?.confirm_replication().await };
+        let Some(count) = life::within(&life.world, confirm).await.flatten() else { return false };
+        if count.copies_awaited < fewest && reason == Rest::Leaving {
+            (fewest, since) = (count.copies_awaited, Instant::now());
+        }
+        if count.copies_awaited == 0 || since.elapsed() > CORPUS_PATIENCE {
+            return count.safe_to_leave;
+        }
+        sleep(4 * TICK).await;
+    }
 }
 
 async fn keep_books(volunteer: &Volunteer, life: &Life) -> ! {

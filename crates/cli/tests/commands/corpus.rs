@@ -61,3 +61,49 @@ fn status_and_doctor_warn_of_text_that_nobody_has() {
     let doctor = desk.output("doctor --dir volunteer");
     assert!(!doctor.status.success() && String::from_utf8(doctor.stdout).unwrap().contains(warning));
 }
+
+fn is_safe_to_leave(status: &Value) -> bool {
+    status["node"]["corpus"]["replication"]["safe_to_leave"] == true
+}
+
+fn pieces_in(folder: PathBuf) -> Vec<String> {
+    let names = fs::read_dir(folder).unwrap().map(|file| file.unwrap().file_name().into_string().unwrap());
+    names.filter(|name| name.starts_with("text-")).collect()
+}
+
+#[test]
+fn it_is_safe_for_the_organiser_to_leave_only_once_four_other_disks_have_every_piece() {
+    let desk = Desk::new();
+    let invite = desk.init("--data text");
+    let founder = desk.join("founder", "--key run");
+    let join = |name| desk.join(name, &format!("{invite} --port 0 --host-only"));
+    let first = ["a", "b", "c"].map(join);
+    let pieces = pieces_in(desk.path("run/corpus"));
+    let has_all = |name| pieces.iter().all(|piece| desk.path(name).join("store").join(piece).exists());
+    until("three have everything", || ["a", "b", "c"].into_iter().all(has_all));
+    founder.until("it has counted their copies", |status| status["node"]["corpus"]["only_here"] == 0);
+    assert!(!is_safe_to_leave(&founder.json("status")));
+    assert_eq!(founder.json("leave")["handed_over"], false);
+    assert!(founder.log().contains("Not all of the corpus"));
+
+    let founder = desk.join("founder", "--key run");
+    let _fourth = join("d");
+    founder.until("it may leave", is_safe_to_leave);
+    drop((founder, first));
+    assert!(has_all("d"));
+}
+
+#[test]
+fn eval_calls_held_out_only_what_the_run_held_out() {
+    let desk = Desk::new();
+    fs::write(desk.path("other"), "the owl saw the owl\n".repeat(600)).unwrap();
+    let invite = desk.init("--data text --held-out other");
+    let founder = desk.join("founder", "--key run");
+    let _others = ["a", "b"].map(|name| desk.join(name, &format!("{invite} --port 0 --host-only")));
+    until("it is exported", || desk.output(&format!("export model --dir {}", founder.name)).status.success());
+
+    desk.refuses("eval model --data text", "not the text that this run held out");
+    assert!(desk.run("eval model").contains("on 12000 bytes of held-out text"));
+    assert!(!desk.run("eval model --held-out text --bytes 100").contains("held-out"));
+    desk.refuses("eval model --held-out run/corpus", "holds a run's tokens");
+}

@@ -79,3 +79,24 @@ fn a_wrong_invite_run_port_or_folder_disturbs_nobody() {
     desk.join("nobody", &format!("{invite} --port 0"))
         .until("it is in", |status| status["node"]["peers"] == 1);
 }
+
+#[test]
+fn bytes_that_are_not_text_are_refused() {
+    let desk = Desk::new();
+    let noise: Vec<u8> = std::iter::repeat_with(rand::random).take(100_000).collect();
+    for (name, magic) in [("noise", &b"\xff\x01"[..]), ("a.zst", b"\x28\xb5\x2f\xfd"), ("a.parquet", b"PAR1")]
+    {
+        fs::write(desk.path(name), [magic, &noise].concat()).unwrap();
+        desk.refuses(&format!("init run --data {name}"), name);
+    }
+    assert!(!desk.path("run").exists());
+}
+
+#[test]
+fn only_a_member_is_banned_unless_the_organiser_insists() {
+    let desk = Desk::new();
+    desk.init("");
+    let _founder = desk.join("founder", "--key run");
+    desk.refuses(&format!("order --key run ban {}", "7".repeat(64)), "no member");
+    desk.run(&format!("order --key run ban --force {}", "7".repeat(64)));
+}

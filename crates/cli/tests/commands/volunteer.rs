@@ -74,3 +74,24 @@ fn the_doctor_does_not_blame_the_firewall_where_no_node_has_run() {
     let report = String::from_utf8(Desk::new().output("doctor").stdout).unwrap();
     assert!(report.contains("hivemesh join") && !report.contains("firewall"), "{report}");
 }
+
+#[test]
+fn a_node_with_a_monthly_limit_rests_when_its_count_is_lost_until_it_is_given_the_limit_again() {
+    let desk = Desk::new();
+    desk.init("");
+    drop(desk.join("founder", "--key run --monthly-gb 50"));
+    fs::write(desk.path("founder/ledger.json"), "{\"totals\": {\"month_by").unwrap();
+    for _life in 0..2 {
+        let node = desk.start("founder", "--key run");
+        node.until("it has decided", |status| status["state"] != "joining");
+        let status = node.json("status");
+        assert!(
+            status["state"] == "resting" && status["troubles"].to_string().contains("ledger.json"),
+            "{status}"
+        );
+    }
+    let node = desk.start("founder", "--key run");
+    node.until("it rests", |status| status["state"] == "resting");
+    node.json("limits --monthly-gb 20");
+    node.until("it works again", |status| status["state"] == "hosting");
+}

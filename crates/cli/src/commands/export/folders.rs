@@ -4,9 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use async_trait::async_trait;
 use bytes::Bytes;
-use hivemesh_corpus::{Mirror, read_tokenizer};
+use hivemesh_corpus::Digest;
 use hivemesh_custody::{Found, OfflineArchive};
 use hivemesh_ids::PartId;
 use hivemesh_node::stored_charter;
@@ -15,7 +14,7 @@ use hivemesh_world::Disk;
 use hivemesh_world::real::Folder;
 use tokio::sync::Mutex;
 
-use super::source::{Fetched, Source, tokenized};
+use super::source::{Fetched, Source};
 use crate::home::Home;
 use crate::words;
 
@@ -106,19 +105,11 @@ impl Source for Folders {
         self.archive.fetch(part).await.map(kind).context("it is in none of the folders")
     }
 
-    async fn tokenizer(&self) -> Result<Option<Vec<u8>>> {
-        let Some(data) = tokenized(&self.run) else { return Ok(None) };
-        let lacking =
-            "these folders lack the run's tokenizer; give more, or add --partial and copy it in yourself";
-        Ok(Some(read_tokenizer(self, data.manifest).await.context(lacking)?))
-    }
-}
-
-#[async_trait]
-impl Mirror for Folders {
-    async fn fetch(&self, file_name: &str) -> Option<Bytes> {
+    async fn piece(&self, digest: Digest) -> Option<Bytes> {
         for disk in &self.disks {
-            if let Ok(Some(piece)) = disk.read(file_name).await {
+            if let Ok(Some(piece)) = disk.read(&digest.file_name()).await
+                && Digest::of(&piece) == digest
+            {
                 return Some(piece);
             }
         }

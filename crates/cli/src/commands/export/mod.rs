@@ -1,13 +1,13 @@
 //! `hivemesh export`: gathers each part's last save into one folder.
 
+mod attachments;
 mod folders;
 mod source;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use hivemesh_dataset::TOKENIZER_FILE;
 use hivemesh_ids::PartId;
 use hivemesh_model::files::{FileError, Precision, Storage, Writer, is_free_for_export};
 use indicatif::ProgressBar;
@@ -15,7 +15,9 @@ use serde::Serialize;
 
 use crate::guest::{self, Target};
 use crate::limits::EXPORT_PARTS_AT_ONCE;
-use crate::{files, words};
+use crate::words;
+use attachments::Attachments;
+pub use attachments::HELD_OUT_FILE;
 use folders::Folders;
 use source::{Fetched, Source};
 
@@ -97,17 +99,17 @@ async fn export(source: &impl Source, args: &Args) -> Result<Outcome> {
     // Even after a failure, so that the next attempt needn't fetch these parts again.
     writer.sync()?;
     fetched?;
-    // Before the weights are in place, since without it they would be taken for a model of bytes.
-    let tokenizer = source.tokenizer().await;
-    let tokenizer = tokenizer.or_else(|error| match args.partial {
-        true => {
-            eprintln!("Warning: {error}");
-            Ok(None)
-        }
-        false => Err(error),
-    })?;
+    // Before the weights are in place, since without a tokenizer they would be taken for a model of bytes.
+    let attachments = Attachments::fetch(source).await;
+    if attachments.lacks_tokenizer {
+        ensure!(
+            args.partial,
+            "the run's tokenizer can't be had; run this again later or with more folders, or add --partial"
+        );
+        eprintln!("Warning: the run's tokenizer can't be had; copy it in yourself.");
+    }
     outcome.saved = writer.finish()?.len() - outcome.older.len();
-    save_tokenizer(tokenizer, &args.out)?;
+    attachments.save(&args.out)?;
     Ok(outcome)
 }
 
@@ -148,17 +150,6 @@ async fn fetch_into(
     }
     progress.finish_and_clear();
     Ok(())
-}
-
-fn save_tokenizer(tokenizer: Option<Vec<u8>>, out: &Path) -> Result<()> {
-    let path = out.join(TOKENIZER_FILE);
-    match tokenizer {
-        Some(json) => std::fs::write(&path, json),
-        // One from an earlier export would be taken for this model's.
-        None if path.exists() => std::fs::remove_file(&path),
-        None => Ok(()),
-    }
-    .map_err(|error| files::unwritable(&path, error))
 }
 
 impl Outcome {

@@ -1,14 +1,14 @@
 //! Where an export's parts come from.
 
-use anyhow::{Context, Result};
-use hivemesh_corpus::fetch_tokenizer;
+use anyhow::Result;
+use bytes::Bytes;
+use hivemesh_corpus::{Digest, fetch_piece};
 use hivemesh_custody::PartState;
-use hivemesh_dataset::Tokenizer;
 use hivemesh_ids::PartId;
 use hivemesh_node::Guest;
-use hivemesh_run::{Data, Invite, RunFile};
+use hivemesh_run::{Invite, RunFile};
 
-use crate::limits::{EXPORT_TRIES, TOKENIZER_TIMEOUT};
+use crate::limits::{EXPORT_TRIES, PIECE_TIMEOUT};
 use crate::mirror;
 
 pub enum Fetched {
@@ -26,13 +26,8 @@ pub trait Source {
 
     async fn fetch(&self, part: PartId) -> Result<Fetched>;
 
-    /// `None` for a run that has none.
-    async fn tokenizer(&self) -> Result<Option<Vec<u8>>>;
-}
-
-/// The run's corpus, if it came with a tokenizer.
-pub fn tokenized(run: &RunFile) -> Option<&Data> {
-    run.data.as_ref().filter(|data| data.vocab != Tokenizer::Bytes.vocab())
+    /// A replicated piece of the corpus, checked against its name.
+    async fn piece(&self, digest: Digest) -> Option<Bytes>;
 }
 
 /// The last saves of a running swarm.
@@ -60,11 +55,9 @@ impl Source for Swarm<'_> {
         Ok(fetched?.map_or(Fetched::NeverSaved, Fetched::Saved))
     }
 
-    async fn tokenizer(&self) -> Result<Option<Vec<u8>>> {
-        let Some(data) = tokenized(self.run()) else { return Ok(None) };
-        let mirror = mirror::on_the_web(&data.urls);
-        let fetch = fetch_tokenizer(&self.guest.net, &self.guest.dht, Some(&*mirror), data.manifest);
-        let fetched = tokio::time::timeout(TOKENIZER_TIMEOUT, fetch).await;
-        fetched.ok().context("no member has the run's tokenizer; run this again later to go on from here")
+    async fn piece(&self, digest: Digest) -> Option<Bytes> {
+        let mirror = mirror::on_the_web(&self.run().data.as_ref()?.urls);
+        let fetch = fetch_piece(&self.guest.net, &self.guest.dht, Some(&*mirror), digest);
+        tokio::time::timeout(PIECE_TIMEOUT, fetch).await.ok()
     }
 }

@@ -1,0 +1,98 @@
+//! Brings shards into memory, and mixes the sources' sequences by their weights.
+
+use bytes::Bytes;
+use hivemesh_world::Rng;
+use rand::Rng as _;
+use rand::distr::weighted::WeightedIndex;
+use rand::seq::IteratorRandom;
+
+use super::{Corpus, Shelves};
+use crate::limits::RETRY_EVERY;
+use crate::working_set::WorkingSet;
+use crate::{Digest, Manifest, Tokens};
+
+/// A working set for each source.
+#[derive(Default)]
+pub(super) struct Mixture {
+    sets: Vec<WorkingSet>,
+    /// Since the node started.
+    pub tokens_drawn: u64,
+}
+
+impl Mixture {
+    pub fn shards(&self) -> usize {
+        self.sets.iter().map(WorkingSet::len).sum()
+    }
+
+    fn set(&mut self, source: usize) -> &mut WorkingSet {
+        self.sets.resize_with(self.sets.len().max(source + 1), WorkingSet::default);
+        &mut self.sets[source]
+    }
+
+    /// A source of which nothing has come yet is left out.
+    pub fn draw(
+        &mut self,
+        manifest: &Manifest,
+        rng: &mut Rng,
+        sequences: usize,
+        length: usize,
+    ) -> Option<Vec<u32>> {
+        let sets = self.sets.iter().zip(&manifest.sources);
+        let weights = sets.map(|(set, source)| if set.len() > 0 { source.weight } else { 0.0 });
+        let sources = WeightedIndex::new(weights).ok()?;
+        let mut tokens = Vec::with_capacity(sequences * length);
+        for _ in 0..sequences {
+            tokens.extend(self.sets[rng.sample(&sources)].draw(rng, 1, length)?);
+        }
+        self.tokens_drawn += tokens.len() as u64;
+        Some(tokens)
+    }
+}
+
+impl Shelves {
+    pub(super) async fn feed(&self, corpus: &Corpus) {
+        loop {
+            let mut has_fed = false;
+            for source in 0..corpus.manifest.sources.len() {
+                let is_hungry = self.mixture.lock().set(source).is_hungry();
+                if is_hungry && let Some((digest, bytes)) = self.next_shard(corpus, source).await {
+                    let tokens = Tokens::new(bytes, corpus.manifest.token_bytes.into());
+                    self.mixture.lock().set(source).admit(digest, tokens);
+                    has_fed = true;
+                }
+            }
+            if !has_fed {
+                self.net.world().sleep(RETRY_EVERY).await;
+            }
+        }
+    }
+
+    /// Any of the source's shards is as likely as another, as long as they can all be had.
+    async fn next_shard(&self, corpus: &Corpus, source: usize) -> Option<(Digest, Bytes)> {
+        let listed = &corpus.manifest.sources[source];
+        let is_mirrored =
+            self.net.world().rng().random_range(0..listed.tokens().max(1)) < listed.mirrored_tokens();
+        if is_mirrored && let Some(shard) = self.next_mirrored(&corpus.manifest, source).await {
+            return Some(shard);
+        }
+        let piece = self.choose_replicated(corpus, source)?;
+        let (digest, bytes) = (corpus.manifest.pieces[piece], self.obtain(corpus, piece).await?);
+        if self.has_room(corpus) && !self.holds(digest) {
+            self.cache.write(digest, bytes.clone()).await;
+        }
+        Some((digest, bytes))
+    }
+
+    fn choose_replicated(&self, corpus: &Corpus, source: usize) -> Option<usize> {
+        let (census, pieces) = (corpus.census.lock(), &corpus.manifest.pieces);
+        let within_reach =
+            |&piece: &usize| self.mirror.is_some() || self.holds(pieces[piece]) || census.is_seen(piece);
+        let shards = corpus.manifest.sources[source].replicated().cloned().flatten();
+        let fresh = shards.filter(|&piece| !self.is_in_memory(source, pieces[piece]));
+        fresh.filter(within_reach).choose(&mut self.net.world().rng())
+    }
+
+    pub(super) fn is_in_memory(&self, source: usize, shard: Digest) -> bool {
+        self.mixture.lock().set(source).holds(shard)
+    }
+}

@@ -1,0 +1,44 @@
+//! The organiser's folder of pieces, which is only ever read.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hivemesh_world::Disk;
+use parking_lot::Mutex;
+
+use crate::Digest;
+use crate::cache::listed;
+use crate::piece::FILE_PREFIX;
+
+pub(crate) struct Originals {
+    disk: Arc<dyn Disk>,
+    /// Only the replicated pieces. The rest may be millions.
+    listed: Mutex<BTreeSet<Digest>>,
+}
+
+impl Originals {
+    pub fn new(disk: Arc<dyn Disk>) -> Self {
+        Self { disk, listed: Mutex::default() }
+    }
+
+    pub async fn scan(&self) {
+        let found = listed(&*self.disk, FILE_PREFIX).await;
+        *self.listed.lock() = found;
+    }
+
+    pub fn holds(&self, digest: Digest) -> bool {
+        self.listed.lock().contains(&digest)
+    }
+
+    pub async fn read(&self, digest: Digest) -> Option<Bytes> {
+        for name in [digest.file_name(), digest.nested_name()] {
+            if let Some(piece) = self.disk.read(&name).await.ok()?.filter(|piece| Digest::of(piece) == digest)
+            {
+                return Some(piece);
+            }
+        }
+        self.listed.lock().remove(&digest);
+        None
+    }
+}
