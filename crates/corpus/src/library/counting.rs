@@ -69,7 +69,7 @@ impl Shelves {
         census.keep_richest(WITNESSES_MAX);
     }
 
-    async fn ask(&self, corpus: &Corpus, peers: impl Iterator<Item = PeerId>) {
+    pub(super) async fn ask(&self, corpus: &Corpus, peers: impl Iterator<Item = PeerId>) {
         let world = self.net.world();
         let asks = peers.map(|peer| async move {
             match self.net.call(peer, &AskInventory(corpus.digest), world.now() + ASK_TIMEOUT).await {

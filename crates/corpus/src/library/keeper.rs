@@ -4,7 +4,9 @@ use futures::future::{join, join_all};
 
 use super::{Corpus, Shelves};
 use crate::Manifest;
-use crate::limits::{CENSUS_EVERY_URGENT, COPIES_AT_ONCE, COPIES_WANTED, NEAREST_KEEPERS, WRITE_RETRY};
+use crate::limits::{
+    CENSUS_EVERY_URGENT, CENSUS_PEERS_MAX, COPIES_AT_ONCE, COPIES_WANTED, NEAREST_KEEPERS, WRITE_RETRY,
+};
 
 impl Shelves {
     pub(super) async fn keep(&self, corpus: &Corpus) {
@@ -38,19 +40,15 @@ impl Shelves {
         if !has_room && !corpus.coming.lock().is_empty() {
             return None;
         }
-        let (copies, piece) = self.most_wanted(corpus, has_room)?;
-        // A full cache trades for it only a piece that stays the commoner of the two, or has enough.
-        let spare = match has_room {
-            true => None,
-            false => {
-                Some(self.most_spare(corpus).filter(|&(nearer, _)| nearer >= COPIES_WANTED.min(copies + 2))?)
-            }
-        };
+        let piece = self.most_wanted(corpus, has_room)?;
+        if !has_room {
+            self.spare_for(corpus, piece)?;
+        }
         corpus.coming.lock().insert(piece);
         let copy = async {
             let bytes = self.obtain(corpus, piece).await?;
-            if let Some((_, spare)) = spare {
-                self.cache.remove(pieces[spare]).await;
+            if !has_room {
+                self.make_room_for(corpus, piece).await?;
             }
             Some(self.cache.write(pieces[piece], bytes).await)
         };
@@ -62,8 +60,26 @@ impl Shelves {
         Some(())
     }
 
-    /// A piece that this node should copy, and how many copies it is seen to have besides the organiser's.
-    fn most_wanted(&self, corpus: &Corpus, has_room: bool) -> Option<(usize, usize)> {
+    async fn make_room_for(&self, corpus: &Corpus, wanted: usize) -> Option<()> {
+        // The organiser may be counting on this copy. So look again, in case the shortage has passed.
+        if self.spare_for(corpus, wanted)?.0 < COPIES_WANTED {
+            self.ask(corpus, self.dht.peers().into_iter()).await;
+        }
+        let (_, spare) = self.spare_for(corpus, wanted)?;
+        self.cache.remove(corpus.manifest.pieces[spare]).await;
+        Some(())
+    }
+
+    /// What a full cache may give up for a rare piece: one that keeps enough copies, or failing that one
+    /// that stays the commoner of the two. Only a census of everybody can tell the second.
+    fn spare_for(&self, corpus: &Corpus, wanted: usize) -> Option<(usize, usize)> {
+        let copies = corpus.census.lock().replicas(wanted).count();
+        let is_small_swarm = self.dht.peers().len() <= CENSUS_PEERS_MAX;
+        self.most_spare(corpus)
+            .filter(|&(nearer, _)| nearer >= COPIES_WANTED || is_small_swarm && nearer >= copies + 2)
+    }
+
+    fn most_wanted(&self, corpus: &Corpus, has_room: bool) -> Option<usize> {
         let (members, pieces) = (self.dht.members(), &corpus.manifest.pieces);
         let (census, coming) = (corpus.census.lock(), corpus.coming.lock());
         let distance = |piece: usize, peer| pieces[piece].distance_to(peer);
@@ -82,6 +98,7 @@ impl Shelves {
             .map(|piece| (census.replicas(piece).count(), piece))
             .filter(|&(copies, piece)| copies < COPIES_WANTED || has_room && is_ours(piece))
             .min_by_key(|&(copies, piece)| (urgency(copies, piece), distance(piece, self.net.id())))
+            .map(|(_, piece)| piece)
     }
 
     /// The cached piece that can best be spared, and how many of its holders are nearer to it than this node.
