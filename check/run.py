@@ -76,7 +76,7 @@ def found(nodes, options):
         "invite"
     ]
     # The founder keeps its command line whatever becomes of its disk, and must never found the run again.
-    nodes[0].flags += ["--key", run]
+    nodes[0].flags += ["--key", run, "--found"]
     nodes[0].start()
     for node in nodes[1:]:
         time.sleep(0.2)

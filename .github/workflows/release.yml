@@ -35,7 +35,7 @@ jobs:
         run: |
           hivemesh=target/release/hivemesh
           $hivemesh init smoke/run --data crates/model/src --address 127.0.0.1
-          $hivemesh join --key smoke/run &
+          $hivemesh join --key smoke/run --found &
           for _ in $(seq 60); do $hivemesh status | grep Training && break; sleep 1; done
           $hivemesh status | grep Training
           $hivemesh leave

@@ -88,7 +88,7 @@ class Bench:
         self.invite = json.loads(subprocess.check_output(init, cwd=self.folder))["invite"]
         self.hosts = {}
         for host in HOSTS:
-            way_in = ["--key", "run"] if host == HOSTS[0] else [self.invite]
+            way_in = ["--key", "run", "--found"] if host == HOSTS[0] else [self.invite]
             join = [binary, "join", *way_in, "--dir", host, "--no-port-mapping"]
             self.hosts[host] = self.start(host, *join, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 

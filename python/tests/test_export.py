@@ -46,7 +46,7 @@ def exported(binary, tmp_path_factory):
     address = f"127.0.0.1:{free_port()}"
     invite = run("init", "run", "--data", CORPUS, "--address", address, *settings)["invite"]
     with contextlib.ExitStack() as running:
-        running.enter_context(node("--key", "run", "--dir", "founder"))
+        running.enter_context(node("--key", "run", "--found", "--dir", "founder"))
         for name in ("second", "third"):
             running.enter_context(node(invite, "--dir", name, "--port", "0", "--host-only"))
         with hivemesh.connect(invite) as swarm:

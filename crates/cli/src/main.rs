@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods)]
 
 mod commands;
+mod compatibility;
 mod control;
 mod doctor;
 mod files;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use hivemesh_format::Format;
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_node::Founding;
 use hivemesh_run::{Invite, Organiser, RunFile};
 use serde::{Deserialize, Serialize};
@@ -88,23 +88,24 @@ impl OrganiserFolder {
         Ok(run)
     }
 
-    pub fn may_found(&self, node: PeerId) -> Result<bool> {
+    pub fn may_found(&self, invite: &Invite, node: PeerId) -> Result<bool> {
         let founding = read_key(&self.dir)?.founding;
-        Ok(founding == Progress::NotYet || founding == Progress::BegunBy(node.to_string()))
+        let is_unused = founding == Progress::NotYet || founding == Progress::BegunBy(node.to_string());
+        Ok(is_unused && invite.founding().is_none())
     }
 
     /// What `node` needs to found the run, if it now has the sole right to.
     ///
     /// The key's file says whether it has been used. But this may be a copy from before that, so the
-    /// invite's addresses are asked too.
+    /// invite's addresses are asked too. If they are all down it does found again, as a separate swarm.
     pub async fn founding(&self, invite: &Invite, node: PeerId) -> Result<Option<Founding>> {
-        if !self.may_found(node)? {
+        if !self.may_found(invite, node)? {
             return Ok(None);
         }
         let run = self.run_file()?;
         if let Ok(Ok(guest)) = tokio::time::timeout(FOUNDING_KNOCK, guest::connect(invite)).await {
             guest.net.close();
-            return self.note_founded().map(|()| None);
+            return Ok(None);
         }
         Ok(self.claim_founding(node)?.then(|| Founding { organiser: self.organiser.clone(), run }))
     }
@@ -118,8 +119,13 @@ impl OrganiserFolder {
         })
     }
 
-    pub fn note_founded(&self) -> Result<()> {
-        self.amend(|key| key.founding = Progress::Done)
+    /// From now on the key founds nothing, and the folder's invite leads to this founding alone.
+    pub fn note_founded(&self, founding: Option<FoundingId>) -> Result<()> {
+        if read_key(&self.dir)?.founding != Progress::Done {
+            self.amend(|key| key.founding = Progress::Done)?;
+        }
+        let Some(invite) = self.invite().filter(|invite| invite.founding().is_none()) else { return Ok(()) };
+        files::replace(&self.dir.join(INVITE), format!("{}\n", invite.or_founding(founding)).as_bytes())
     }
 
     /// A generation above `known`, which this key has never given out and never will again.

@@ -226,6 +226,7 @@ impl fmt::Display for Status {
             words::bytes(month_bytes)
         )?;
         if let Some(node) = &self.node {
+            writeln!(f, "founding  {}", node.founding)?;
             writeln!(f, "network   {}", reach_in_words(node.reachability))?;
             writeln!(
                 f,

@@ -10,7 +10,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Identity, Net, Rpc};
 use hivemesh_world::history::Event;
 
-use crate::config::{council_of, councils};
+use crate::config::council_of;
 use crate::directory::Directory;
 use crate::ledger::Copies;
 use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
@@ -42,6 +42,7 @@ pub enum ArchiveError {
 pub struct Archive {
     directory: Directory,
     parts: u32,
+    councils: u16,
     retriever: Arc<Retriever>,
     window: Arc<Window>,
 }
@@ -49,13 +50,14 @@ pub struct Archive {
 type Lines = BTreeMap<PartId, Whereabouts>;
 
 impl Archive {
-    pub fn new(net: Net, dht: Dht, parts: u32, organiser: PeerId) -> Self {
+    pub fn new(net: Net, dht: Dht, parts: u32, councils: u16, organiser: PeerId) -> Self {
         let directory = Directory::new(net, dht, organiser);
         Self {
             retriever: Arc::new(Retriever::new(directory.clone())),
             window: Arc::new(Window::new()),
             directory,
             parts,
+            councils,
         }
     }
 
@@ -106,7 +108,7 @@ impl Archive {
 
     /// Every part, in order.
     pub async fn survey(&self) -> Result<Vec<PartSurvey>, ArchiveError> {
-        let surveys = try_join_all((0..councils(self.parts)).map(|council| self.ask(council, None))).await?;
+        let surveys = try_join_all((0..self.councils).map(|council| self.ask(council, None))).await?;
         let lines: Lines = surveys.into_iter().flatten().collect();
         let survey = |(part, Whereabouts { owner, copies, salvaged })| PartSurvey {
             part,
@@ -119,7 +121,7 @@ impl Archive {
     /// Every part that waits for a holder, in order.
     pub async fn waiting(&self) -> Result<Vec<WaitingPart>, ArchiveError> {
         let ask = async |council| self.ask_leader(council, &ListWaiting { council }).await;
-        let lists = try_join_all((0..councils(self.parts)).map(ask)).await?;
+        let lists = try_join_all((0..self.councils).map(ask)).await?;
         let mut waiting: Vec<_> = lists.into_iter().flat_map(|(_, waiting)| waiting).collect();
         waiting.sort_by_key(|waiting| waiting.part);
         Ok(waiting)
@@ -140,7 +142,7 @@ impl Archive {
             let saves = waiting.into_iter().map(|waiting| (waiting.part, waiting.saved)).collect();
             self.ask_leader(council, &GiveUp::sign(organiser, council, generation, saves)).await
         };
-        let councils: BTreeSet<u16> = parts.iter().map(|&part| council_of(part, self.parts)).collect();
+        let councils: BTreeSet<u16> = parts.iter().map(|&part| council_of(part, self.councils)).collect();
         Ok(try_join_all(councils.into_iter().map(give_up)).await?.concat())
     }
 
@@ -148,7 +150,7 @@ impl Archive {
         if part.0 >= self.parts {
             return Err(ArchiveError::NoSuchPart(part));
         }
-        let mut lines = self.ask(council_of(part, self.parts), Some(part)).await?;
+        let mut lines = self.ask(council_of(part, self.councils), Some(part)).await?;
         lines.remove(&part).ok_or(ArchiveError::NoSuchPart(part))
     }
 

@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId};
 
-use crate::limits::{COPIES, COPIES_VITAL, COUNCILS_MAX, PARTS_PER_COUNCIL, VOTERS, VOTERS_OF_SEVERAL};
+use crate::limits::{COPIES, COPIES_VITAL, VOTERS, VOTERS_OF_SEVERAL};
 use crate::{Import, Warrant};
 
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {
     pub parts: u32,
+    /// From 1 to the number of parts.
+    pub councils: u16,
     /// Parts from this one on are trunk shards. Training can't do without them, so they get more copies.
     pub vital_from: u32,
     /// The largest checkpoint of an expert, and of a shard.
@@ -30,7 +32,12 @@ pub struct CustodyConfig {
 
 impl CustodyConfig {
     pub(crate) fn layout(&self) -> Layout {
-        Layout { parts: self.parts, vital_from: self.vital_from, expert_bytes: self.checkpoint_bytes.0 }
+        Layout {
+            parts: self.parts,
+            councils: self.councils,
+            vital_from: self.vital_from,
+            expert_bytes: self.checkpoint_bytes.0,
+        }
     }
 
     pub(crate) fn checkpoint_bytes_of(&self, part: PartId) -> usize {
@@ -40,20 +47,16 @@ impl CustodyConfig {
     }
 }
 
-/// How many councils a run of this many parts has. They are numbered from 0.
-pub fn councils(parts: u32) -> u16 {
-    (parts / PARTS_PER_COUNCIL).clamp(1, COUNCILS_MAX) as u16
-}
-
 /// The council that decides for `part`.
-pub fn council_of(part: PartId, parts: u32) -> u16 {
-    (part.0 % u32::from(councils(parts))) as u16
+pub fn council_of(part: PartId, councils: u16) -> u16 {
+    (part.0 % u32::from(councils)) as u16
 }
 
 /// How a run's parts are divided among its councils.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Layout {
     pub parts: u32,
+    pub councils: u16,
     pub vital_from: u32,
     /// Of a checkpoint.
     pub expert_bytes: usize,
@@ -61,11 +64,11 @@ pub(crate) struct Layout {
 
 impl Layout {
     pub fn councils(self) -> u16 {
-        councils(self.parts)
+        self.councils
     }
 
     pub fn council_of(self, part: PartId) -> u16 {
-        council_of(part, self.parts)
+        council_of(part, self.councils)
     }
 
     pub fn parts_of(self, council: u16) -> impl Iterator<Item = PartId> {

@@ -35,7 +35,7 @@ mod wire;
 extern crate self as hivemesh_custody;
 
 pub use archive::{Archive, ArchiveError};
-pub use config::{CustodyConfig, council_of, councils};
+pub use config::{CustodyConfig, council_of};
 pub use custody::{Custody, RecoverError, StartError};
 pub use import::{IMPORTED, Import};
 pub use offline::{Found, OfflineArchive};

@@ -23,9 +23,6 @@ pub const PARTNERS: usize = COPIES_VITAL + 1;
 
 // Councils.
 
-/// A leader then commits about 100 saves a second, which costs it some 50 KB/s.
-pub const PARTS_PER_COUNCIL: u32 = 512;
-pub const COUNCILS_MAX: u32 = 32;
 /// If a tenth of a swarm crashes at once, a council of 9 loses its majority once in 1,100 times.
 pub const VOTERS: usize = 9;
 /// A run with several councils takes that chance several times; for 13 it is once in 10,000.

@@ -12,7 +12,7 @@ use hivemesh_world::Disk;
 
 use crate::PartState;
 use crate::checkpoint::Label;
-use crate::config::{council_of, councils};
+use crate::config::council_of;
 use crate::consensus::Image;
 use crate::ledger::{Ledger, Line};
 use crate::seat;
@@ -32,7 +32,7 @@ pub enum Found {
 
 pub struct OfflineArchive {
     disks: Vec<Arc<dyn Disk>>,
-    parts: u32,
+    councils: u16,
     /// For each intact copy, a disk and the file on it.
     copies: BTreeMap<PartId, BTreeMap<Label, (usize, Arc<str>)>>,
     logs: BTreeMap<u16, Log>,
@@ -47,8 +47,8 @@ struct Log {
 
 impl OfflineArchive {
     /// Reads every file once, and keeps only where each copy is.
-    pub async fn open(disks: Vec<Arc<dyn Disk>>, parts: u32) -> io::Result<Self> {
-        let mut archive = Self { disks, parts, copies: BTreeMap::new(), logs: BTreeMap::new() };
+    pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
+        let mut archive = Self { disks, councils, copies: BTreeMap::new(), logs: BTreeMap::new() };
         for (number, disk) in archive.disks.iter().enumerate() {
             for name in disk.list("").await?.into_iter().filter(|name| is_checkpoint_file(name)) {
                 let name = Arc::<str>::from(name);
@@ -60,7 +60,7 @@ impl OfflineArchive {
                 }
             }
         }
-        for council in 0..councils(parts) {
+        for council in 0..councils {
             let mut images = Vec::new();
             for disk in &archive.disks {
                 images.extend(seat::peek(&**disk, council).await?);
@@ -73,7 +73,7 @@ impl OfflineArchive {
     /// The councils of which too few voters' disks were given to be sure which saves were the last.
     pub fn unconfirmed_councils(&self) -> Vec<u16> {
         let is_confirmed = |council: &u16| self.logs.get(council).is_some_and(|log| log.is_complete);
-        (0..councils(self.parts)).filter(|council| !is_confirmed(council)).collect()
+        (0..self.councils).filter(|council| !is_confirmed(council)).collect()
     }
 
     pub fn find(&self, part: PartId) -> Found {
@@ -91,7 +91,7 @@ impl OfflineArchive {
 
     fn choose(&self, part: PartId) -> (Found, Option<Label>) {
         let held: Vec<Label> = self.copies.get(&part).into_iter().flat_map(BTreeMap::keys).copied().collect();
-        let known = self.logs.get(&council_of(part, self.parts)).and_then(|log| {
+        let known = self.logs.get(&council_of(part, self.councils)).and_then(|log| {
             let line = log.ledger.lines.get(&part).filter(|line| !line.in_census)?;
             Some((line, log.ledger.generation(), log.is_complete))
         });

@@ -194,21 +194,31 @@ impl ModelSpec {
         Packed::pack(&weights, weights.len(), Bits::Eight)
     }
 
-    /// Each matrix of the trunk, with the rows in each of its shards.
-    fn cuts(&self) -> impl Iterator<Item = (Weight, usize)> + '_ {
+    /// With the sizes of its shards written in, so that it is cut alike by builds whose defaults differ.
+    pub fn pinned(&self) -> Self {
+        let (usual, vocabulary) = self.shard_sizes();
+        Self { shard_params: Some(usual), vocabulary_shard_params: Some(vocabulary), ..self.clone() }
+    }
+
+    /// The most weights in a shard, and in one of the embedding or the head.
+    pub(crate) fn shard_sizes(&self) -> (usize, usize) {
         // Every trainer calls on every shard's owner. A larger grid means a larger swarm, so its
         // trunk is spread over more owners.
         let shards_wanted = (self.experts() as usize / 40).clamp(16, 128);
-        let params_each = (self.trunk_params() / shards_wanted).clamp(SHARD_PARAMS_MIN, SHARD_PARAMS_MAX);
+        let by_grid = || (self.trunk_params() / shards_wanted).clamp(SHARD_PARAMS_MIN, SHARD_PARAMS_MAX);
+        let usual = self.shard_params.unwrap_or_else(by_grid);
+        // Smaller shards are exchanged and saved more often, and these two matrices gain most by that.
+        let smaller = (self.vocab * self.width / VOCABULARY_SHARDS).max(VOCABULARY_SHARD_PARAMS_MIN);
+        (usual, self.vocabulary_shard_params.unwrap_or(usual.min(smaller)))
+    }
+
+    /// Each matrix of the trunk, with the rows in each of its shards.
+    fn cuts(&self) -> impl Iterator<Item = (Weight, usize)> + '_ {
+        let (usual, vocabulary) = self.shard_sizes();
         self.trunk_weights().into_iter().map(move |weight| {
-            let [rows, columns] = weight.shape(self);
-            // Smaller shards are exchanged and saved more often, and these two matrices gain most by that.
-            let params_each = match weight {
-                Weight::Embedding | Weight::Head => {
-                    params_each.min((rows * columns / VOCABULARY_SHARDS).max(VOCABULARY_SHARD_PARAMS_MIN))
-                }
-                _ => params_each,
-            };
+            let [_, columns] = weight.shape(self);
+            let params_each =
+                if matches!(weight, Weight::Embedding | Weight::Head) { vocabulary } else { usual };
             let rows_that_fit = (params_each / columns).max(1);
             (weight, 1 << rows_that_fit.ilog2())
         })

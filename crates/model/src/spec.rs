@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{AXES_MAX, CONTEXT_MAX, EXPERT_PARAMS_MAX, EXPERTS_MAX, SIDE_MAX, TRUNK_PARAMS_MAX};
+use crate::limits::{
+    AXES_MAX, CONTEXT_MAX, EXPERT_PARAMS_MAX, EXPERTS_MAX, SHARD_PARAMS_MIN, SIDE_MAX, TRUNK_PARAMS_MAX,
+};
 use crate::skew::Skew;
 
 /// Everything that two nodes must agree on to train one model. Call [`validate`](Self::validate)
@@ -34,6 +36,11 @@ pub struct ModelSpec {
     /// Replaces the trunk with this many plain parameters, zero at first, for trainers that bring a
     /// model of their own. Such a run has no `Trunk`, `Pass` or `Model`.
     pub dense_params: Option<usize>,
+    /// The most weights in a shard of the trunk, which is cut into runs of whole rows.
+    /// [`pinned`](Self::pinned) fills this and the next in if they are left out.
+    pub shard_params: Option<usize>,
+    /// The same for the embedding and the head.
+    pub vocabulary_shard_params: Option<usize>,
 }
 
 /// Why a [`ModelSpec`] can't be trained.
@@ -65,6 +72,8 @@ impl ModelSpec {
             seed: 0,
             skew: None,
             dense_params: None,
+            shard_params: None,
+            vocabulary_shard_params: None,
         }
     }
 
@@ -136,6 +145,11 @@ impl ModelSpec {
             return Err(SpecError::FirstAxisTooShort { axis: self.grid[0], layers: self.layers });
         }
         within("number of parameters in the trunk", self.trunk_params(), 0, TRUNK_PARAMS_MAX)?;
+        let (usual, vocabulary) = self.shard_sizes();
+        within("shard_params", usual, SHARD_PARAMS_MIN, EXPERT_PARAMS_MAX)?;
+        within("vocabulary_shard_params", vocabulary, SHARD_PARAMS_MIN, EXPERT_PARAMS_MAX)?;
+        // The DHT numbers shards in 16 bits.
+        within("number of shards", self.shards() as usize, 0, 1 << 16)?;
         match self.skew {
             Some(skew) if !skew.is_valid() => Err(SpecError::Skew),
             _ => Ok(()),

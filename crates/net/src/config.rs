@@ -1,10 +1,18 @@
-use crate::{Identity, limits};
+use std::num::NonZeroU64;
+
+use hivemesh_ids::FoundingId;
+
+use crate::{Identity, Versions, WIRE_VERSIONS, limits};
 
 #[derive(Clone)]
 pub struct NetConfig {
     pub identity: Identity,
     /// From the invite. A peer that can't prove that it knows this gets nothing.
     pub secret: [u8; 32],
+    /// Peers of any other founding are refused. `None` for a newcomer, which takes that of the first
+    /// member that it hears from.
+    pub founding: Option<FoundingId>,
+    pub versions: Versions,
     /// False for a pure client, which nobody dials: it needs no relay and is never one.
     pub listens: bool,
     /// Beyond this many, the connection that has been idle longest is closed.
@@ -12,7 +20,15 @@ pub struct NetConfig {
 }
 
 impl NetConfig {
+    /// For a network whose members all know that they are of one founding.
     pub fn new(identity: Identity, secret: [u8; 32]) -> Self {
-        Self { identity, secret, listens: true, connections_max: limits::CONNECTIONS }
+        Self {
+            identity,
+            secret,
+            founding: Some(FoundingId(NonZeroU64::MIN)),
+            versions: WIRE_VERSIONS,
+            listens: true,
+            connections_max: limits::CONNECTIONS,
+        }
     }
 }

@@ -37,7 +37,7 @@ impl Shared {
     fn serve(self: &Arc<Self>, request: Request) {
         let shared = self.clone();
         self.world.spawn(async move {
-            let reply = (request.handler)(request.ticket.from, request.body).await;
+            let reply = (request.handler)(request.ticket.from, request.version, request.body).await;
             shared.change(|engine| engine.reply(request.ticket, reply));
         });
     }

@@ -33,7 +33,17 @@ pub enum DialError {
     #[error("the node at that address belongs to a different run; ask a member for a fresh invite")]
     WrongRun,
     #[error(
-        "the node at that address speaks protocol {theirs} and this one {ours}; install the run's version"
+        "the node at that address is in a separate swarm, which the same key has founded a second time; \
+         ask a member of yours for a fresh invite"
+    )]
+    OtherFounding,
+    #[error(
+        "{} (it speaks protocol {theirs}, and this one {ours})",
+        if theirs > ours {
+            "this version of Hivemesh is too old for the node at that address; install the newest"
+        } else {
+            "the node at that address runs too old a version of Hivemesh; ask another member for an invite"
+        }
     )]
     WrongVersion { ours: u8, theirs: u8 },
     #[error("the organiser has banned this node, or the one at that address")]

@@ -20,8 +20,10 @@ mod wire;
 
 pub use config::NetConfig;
 pub use contact::{Contact, Reachability};
+pub use engine::Compatibility;
 pub use error::{CallError, DialError, StartError};
 pub use identity::{Identity, Signature, verify};
 pub use net::Net;
 pub use rpc::{Class, Purpose, Rpc};
-pub use wire::envelope::PROTOCOL_VERSION;
+pub use wire::envelope::Mismatch;
+pub use wire::version::{Versions, WIRE_VERSIONS};

@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_world::{Socket, Task, World};
 use parking_lot::Mutex;
 
 use crate::driver::{Shared, drive};
-use crate::engine::{Call, CallNumber, Engine, Handler};
+use crate::engine::{Call, CallNumber, Compatibility, Engine, Handler};
 use crate::rpc::Kind;
 use crate::{CallError, Class, Contact, DialError, Identity, NetConfig, Reachability, Rpc, StartError};
 
@@ -53,15 +53,23 @@ impl Net {
         reply_bytes: usize,
         deadline: Instant,
     ) -> Result<R::Reply, CallError> {
-        let body = postcard::to_stdvec(request).map_err(|_| CallError::Malformed)?;
-        let reply = self.exchange(peer, Kind::of::<R>(), body.into(), reply_bytes, deadline).await?;
-        postcard::from_bytes(&reply).map_err(|_| CallError::Malformed)
+        let version_now = || self.0.shared.engine().version_for(peer);
+        loop {
+            let version = version_now();
+            let body = request.encode(version).ok_or(CallError::Malformed)?;
+            match self.exchange(peer, Kind::of::<R>(), version, body.into(), reply_bytes, deadline).await {
+                // The handshake has settled on another version, so the request was never sent.
+                Err(CallError::Unserved) if version_now() != version => {}
+                reply => return R::decode_reply(&reply?, version).ok_or(CallError::Malformed),
+            }
+        }
     }
 
     async fn exchange(
         &self,
         peer: PeerId,
         kind: Kind,
+        version: u8,
         body: Bytes,
         reply_bytes: usize,
         deadline: Instant,
@@ -73,11 +81,11 @@ impl Net {
         let _pending = if peer == self.id() {
             let handler = self.0.shared.engine().handler(kind.method)?;
             self.world().spawn(async move {
-                let _ = caller.send(handler(peer, body).await.ok_or(CallError::Malformed));
+                let _ = caller.send(handler(peer, version, body).await.ok_or(CallError::Malformed));
             });
             None
         } else {
-            let call = Call::new(peer, kind, body, reply_bytes, deadline, caller);
+            let call = Call::new(peer, kind, version, body, reply_bytes, deadline, caller);
             Some(Pending(&self.0.shared, self.0.shared.change(|engine| engine.call(call))?))
         };
         self.world().before(deadline, reply).await.ok_or(CallError::Timeout)?.or(Err(CallError::Closed))?
@@ -90,9 +98,9 @@ impl Net {
         H: Fn(PeerId, R) -> F + Send + Sync + 'static,
         F: Future<Output = R::Reply> + Send + 'static,
     {
-        let handler: Handler = Arc::new(move |from, body| {
-            let reply = postcard::from_bytes(&body).ok().map(|request| handler(from, request));
-            async move { postcard::to_stdvec(&reply?.await).ok().map(Bytes::from) }.boxed()
+        let handler: Handler = Arc::new(move |from, version, body| {
+            let reply = R::decode(&body, version).map(|request| handler(from, request));
+            async move { R::encode_reply(&reply?.await, version).map(Bytes::from) }.boxed()
         });
         let replaced = self.0.shared.engine().serve(Kind::of::<R>(), handler);
         drop(replaced);
@@ -112,6 +120,15 @@ impl Net {
 
     pub fn id(&self) -> PeerId {
         self.0.identity.id()
+    }
+
+    /// `None` for a newcomer until it has heard from a member. It never changes after that.
+    pub fn founding(&self) -> Option<FoundingId> {
+        self.0.shared.engine().founding()
+    }
+
+    pub fn compatibility(&self) -> Compatibility {
+        self.0.shared.engine().compatibility()
     }
 
     pub fn identity(&self) -> &Identity {

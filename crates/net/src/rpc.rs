@@ -17,6 +17,25 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// A larger request is refused before any of it is kept.
     const BYTES_MAX: usize;
     const REPLY_BYTES_MAX: usize;
+
+    // A release that changes this call overrides these four, to go on speaking to the release before it.
+    // Each is given the version that the connection's two ends have agreed on.
+
+    fn encode(&self, _version: u8) -> Option<Vec<u8>> {
+        postcard::to_stdvec(self).ok()
+    }
+
+    fn decode(bytes: &[u8], _version: u8) -> Option<Self> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    fn encode_reply(reply: &Self::Reply, _version: u8) -> Option<Vec<u8>> {
+        postcard::to_stdvec(reply).ok()
+    }
+
+    fn decode_reply(bytes: &[u8], _version: u8) -> Option<Self::Reply> {
+        postcard::from_bytes(bytes).ok()
+    }
 }
 
 /// Who goes first when the link is full. None is starved.

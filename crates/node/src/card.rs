@@ -1,14 +1,20 @@
 //! What a member says of itself when another's web page asks. Nobody checks that it is true.
 
+use std::net::SocketAddr;
+
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Class, Net, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{ASK_TIMEOUT, CARD_NAME_CHARS_MAX, CARD_PARTS_MAX, CURVE_POINTS_MAX};
+use crate::limits::{ASK_TIMEOUT, CARD_NAME_CHARS_MAX, CARD_PARTS_MAX, CARD_TOO_OLD_MAX, CURVE_POINTS_MAX};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Card {
     pub name: String,
+    /// The newest version of the wire that it speaks.
+    pub protocol: u8,
+    /// Nodes that it has lately refused as too old. They can't connect, so this is how the organiser hears of them.
+    pub too_old: Vec<SocketAddr>,
     /// Over all of the node's lives in this run.
     pub tokens: u64,
     pub answers: u64,
@@ -38,7 +44,7 @@ impl Rpc for AskCard {
     const CLASS: Class = Class::Call;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 8;
-    const REPLY_BYTES_MAX: usize = 256 + CARD_PARTS_MAX * 9 + CURVE_POINTS_MAX * 8;
+    const REPLY_BYTES_MAX: usize = 256 + CARD_TOO_OLD_MAX * 20 + CARD_PARTS_MAX * 9 + CURVE_POINTS_MAX * 8;
 }
 
 impl Card {
@@ -54,6 +60,7 @@ impl Card {
         let sane = |number: f32| (0.0..1e12).contains(&number);
         self.name = self.name.chars().filter(|&c| !steers(c)).take(CARD_NAME_CHARS_MAX).collect();
         self.tokens_per_s = if sane(self.tokens_per_s) { self.tokens_per_s } else { 0.0 };
+        self.too_old.truncate(CARD_TOO_OLD_MAX);
         self.loads.retain(|&(_, load)| sane(load));
         self.loads.truncate(CARD_PARTS_MAX);
         self.curve.retain(|point| sane(point.age_s) && sane(point.bits_per_token));

@@ -25,6 +25,11 @@ pub enum JoinError {
         "nobody answered at the invite's addresses; check your connection, or ask a member for a fresh invite"
     )]
     NoAnswer,
+    #[error(
+        "this folder and the invite belong to separate swarms, which one key has founded; leave the invite \
+         out, or give the other swarm a folder of its own with --dir"
+    )]
+    OtherFounding,
     #[error(transparent)]
     Charter(#[from] CharterError),
     #[error(transparent)]
@@ -116,6 +121,9 @@ async fn knock(
         }
     };
     match futures::future::join(ask, dht.join(&[address], deadline)).await {
+        (Ok(welcome), Ok(_)) if Some(welcome.charter.founding()) != net.founding() => {
+            Err(JoinError::Refused(address, DialError::OtherFounding))
+        }
         (Ok(welcome), Ok(_)) => Ok((welcome.charter.open(organiser)?, welcome)),
         (Err(CallError::Banned), _) => Err(JoinError::Refused(address, DialError::Banned)),
         _ => Err(JoinError::NoAnswer),

@@ -32,7 +32,11 @@ pub async fn connect(
     invite: &Invite,
 ) -> Result<Guest, JoinError> {
     let deadline = world.now() + CONNECT_TIMEOUT;
-    let config = NetConfig { listens: false, ..NetConfig::new(identity, invite.net_secret()) };
+    let config = NetConfig {
+        listens: false,
+        founding: invite.founding(),
+        ..NetConfig::new(identity, invite.net_secret())
+    };
     let net = Net::start(world, socket, config)?;
     let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
     let entered = entry::enter(&net, &dht, invite.organiser(), invite.addresses(), Some(deadline)).await;
@@ -40,7 +44,8 @@ pub async fn connect(
     let bulletin = Bulletin::new(net.clone(), dht.clone(), invite.organiser());
     bulletin.post(welcome.orders);
     let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
-    let archive = Archive::new(net.clone(), dht.clone(), run.model.parts(), invite.organiser());
+    let archive =
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser());
     Ok(Guest { run, net, dht, client, archive, bulletin })
 }
 

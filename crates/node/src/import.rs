@@ -65,7 +65,9 @@ pub(crate) async fn open(
     };
     let file = disk.read(ImportList::FILE).await?.filter(|file| Digest::of(file) == digest);
     let list = file.and_then(|file| serde_json::from_slice::<ImportList>(&file).ok());
-    let list = list.filter(|list| list.model == run.model && list.parts.len() == run.model.parts() as usize);
+    let list = list.filter(|list| {
+        list.model.pinned() == run.model.pinned() && list.parts.len() == run.model.parts() as usize
+    });
     Ok(Some(Arc::new(ImportFolder { disk, list: list.ok_or(JoinError::Import)? })))
 }
 

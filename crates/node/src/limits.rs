@@ -39,4 +39,5 @@ pub const CORPUS_DISK_BYTES: u64 = 1 << 30;
 pub const CURVE_POINTS_MAX: usize = 240;
 /// A card lists the load of this many parts, which only a node of a very small swarm exceeds.
 pub const CARD_PARTS_MAX: usize = 4608;
+pub const CARD_TOO_OLD_MAX: usize = 16;
 pub const CARD_NAME_CHARS_MAX: usize = 32;

@@ -9,7 +9,7 @@ use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, Tenant, W
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_net::{DialError, Net, NetConfig, Reachability};
+use hivemesh_net::{Compatibility, DialError, Net, NetConfig, Reachability};
 use hivemesh_run::{Invite, OrderBook, RunFile};
 use hivemesh_train::{TrainStatus, Trainer};
 use hivemesh_world::{Socket, World};
@@ -44,6 +44,9 @@ struct Organs {
 pub struct NodeStatus {
     /// The other members that this node knows to be alive.
     pub peers: usize,
+    /// Equal on all nodes of one swarm, and different in any other that the same key has founded.
+    pub founding: String,
+    pub compatibility: Compatibility,
     pub reachability: Reachability,
     pub address: Option<SocketAddr>,
     pub uplink_bytes_per_s: u64,
@@ -62,19 +65,22 @@ impl Node {
     /// A newcomer waits here, for as long as it takes, until some member has given it the run file.
     /// A node that has been in the run starts at once, and looks for its peers meanwhile.
     pub async fn start(world: World, socket: Arc<dyn Socket>, config: NodeConfig) -> Result<Self, JoinError> {
+        let papers = Papers::own(&world, &config).await?;
+        let founding = papers.as_ref().map(Papers::founding).or(config.invite.founding());
         let net =
-            Net::start(world, socket, NetConfig::new(config.identity.clone(), config.invite.net_secret()))?;
-        Self::start_on(net.clone(), config).await.inspect_err(|_| net.close())
+            NetConfig { founding, ..NetConfig::new(config.identity.clone(), config.invite.net_secret()) };
+        let net = Net::start(world, socket, net)?;
+        Self::start_on(net.clone(), config, papers).await.inspect_err(|_| net.close())
     }
 
-    async fn start_on(net: Net, config: NodeConfig) -> Result<Self, JoinError> {
+    async fn start_on(net: Net, config: NodeConfig, own: Option<Papers>) -> Result<Self, JoinError> {
         let world = net.world();
         net.set_upload_limit(config.allowance.upload_bytes_per_s);
         let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
         let bulletin = Bulletin::new(net.clone(), dht.clone(), config.invite.organiser());
         bulletin.open().await;
         let remembered = address_book::recall(world).await;
-        let papers = Papers::obtain(&net, &dht, &bulletin, &config, &remembered).await?;
+        let papers = Papers::obtain(own, &net, &dht, &bulletin, &config, &remembered).await?;
         let run = papers.run.clone();
 
         let spec = Arc::new(run.model.clone());
@@ -96,7 +102,7 @@ impl Node {
         world.spawn(address_book::keep(net.clone(), dht.clone(), remembered));
         let node = Self(Arc::new(Organs {
             run,
-            invite: config.invite,
+            invite: config.invite.or_founding(net.founding()),
             net,
             dht,
             bulletin,
@@ -172,6 +178,8 @@ impl Node {
         let Organs { net, dht, bulletin, host, custody, library, trainer, .. } = &*self.0;
         NodeStatus {
             peers: dht.peers().len(),
+            founding: net.founding().map(|founding| founding.to_string()).unwrap_or_default(),
+            compatibility: net.compatibility(),
             reachability: net.reachability(),
             address: net.contact().address(),
             uplink_bytes_per_s: net.uplink_bytes_per_s(),
@@ -207,9 +215,15 @@ impl Node {
     }
 
     pub fn card(&self) -> Card {
-        let host = &self.0.host;
+        let (host, compatibility) = (&self.0.host, self.0.net.compatibility());
         let loads = host.status().parts.iter().map(|held| (held.part, host.load(held.part))).collect();
-        Card { loads, ..self.0.card.lock().clone() }.tidied()
+        Card {
+            loads,
+            protocol: compatibility.versions.newest,
+            too_old: compatibility.too_old().collect(),
+            ..self.0.card.lock().clone()
+        }
+        .tidied()
     }
 
     pub async fn card_of(&self, peer: PeerId, with_curve: bool) -> Option<Card> {
@@ -250,7 +264,7 @@ impl Node {
 
     pub fn archive(&self) -> Archive {
         let Organs { net, dht, run, invite, .. } = &*self.0;
-        Archive::new(net.clone(), dht.clone(), run.model.parts(), invite.organiser())
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
     }
 }
 
@@ -276,6 +290,7 @@ fn custody_config(
     let largest_shard = shards.iter().map(|&(_, bytes)| bytes).max().unwrap_or_default();
     CustodyConfig {
         parts: spec.parts(),
+        councils: run.councils(),
         vital_from: spec.experts(),
         checkpoint_bytes: (spec.checkpoint_bytes(PartId(0)), largest_shard),
         smaller_shards: Arc::new(shards.into_iter().filter(|&(_, bytes)| bytes < largest_shard).collect()),

@@ -5,9 +5,12 @@ use std::sync::Arc;
 
 use hivemesh_custody::Warrant;
 use hivemesh_dht::Dht;
+use hivemesh_ids::FoundingId;
 use hivemesh_net::Net;
 use hivemesh_run::{Charter, OrderBook, RunFile};
 use hivemesh_world::Disk;
+use hivemesh_world::World;
+use rand::Rng as _;
 
 use crate::bulletin::Bulletin;
 use crate::entry::{self, AskWelcome, Welcome};
@@ -31,37 +34,58 @@ pub(crate) struct Papers {
 }
 
 impl Papers {
+    /// Those that take no peer to get: from the disk, or else by founding the run.
+    pub async fn own(world: &World, config: &NodeConfig) -> Result<Option<Self>, JoinError> {
+        let (organiser, invited_to) = (config.invite.organiser(), config.invite.founding());
+        let open = |file: &[u8]| {
+            let charter = FILE.format.decode(file).ok()?;
+            Some(Self { run: charter.open(organiser).ok()?, warrant: None, charter, on_disk: true })
+        };
+        if let Some(papers) = world.disk().load_with(FILE.name, open).await? {
+            let is_another = invited_to.is_some_and(|founding| founding != papers.founding());
+            return if is_another { Err(JoinError::OtherFounding) } else { Ok(Some(papers)) };
+        }
+        // An invite that names a founding shows that there has been one.
+        let Some(founding) = config.founding.as_ref().filter(|_| invited_to.is_none()) else {
+            return Ok(None);
+        };
+        // The founder reads the run file as everyone else will, from what was signed.
+        let charter = founding.organiser.charter(&founding.run, FoundingId(world.rng().random()));
+        let warrant = Some(Warrant::founding(founding.organiser.identity()));
+        Ok(Some(Self { run: charter.open(organiser)?, warrant, charter, on_disk: false }))
+    }
+
+    /// Starts looking for peers. A node without papers of its `own` waits for a member to give it them.
     pub async fn obtain(
+        own: Option<Self>,
         net: &Net,
         dht: &Dht,
         bulletin: &Bulletin,
         config: &NodeConfig,
         remembered: &[SocketAddr],
     ) -> Result<Self, JoinError> {
-        let (world, organiser) = (net.world(), config.invite.organiser());
+        let world = net.world();
         let mut doors = config.invite.addresses().to_vec();
         doors.extend(remembered.iter().filter(|known| !config.invite.addresses().contains(known)));
 
-        if let Some(charter) = FILE.read(world).await
-            && let Ok(run) = charter.open(organiser)
-        {
+        let Some(papers) = own else {
+            let (run, welcome) = entry::enter(net, dht, config.invite.organiser(), &doors, None).await?;
+            bulletin.post(welcome.orders);
+            return Ok(Self { run, warrant: None, charter: welcome.charter, on_disk: false });
+        };
+        if papers.on_disk {
             let (dht, deadline) = (dht.clone(), world.now() + KNOCK_TIMEOUT);
             world.spawn(async move {
                 if let Err(error) = dht.join(&doors, deadline).await {
                     tracing::debug!("no peer yet ({error}); the DHT goes on trying");
                 }
             });
-            return Ok(Self { run, warrant: None, charter, on_disk: true });
         }
-        if let Some(founding) = &config.founding {
-            // The founder reads the run file as everyone else will, from what was signed.
-            let charter = founding.organiser.charter(&founding.run);
-            let warrant = Some(Warrant::founding(founding.organiser.identity()));
-            return Ok(Self { run: charter.open(organiser)?, warrant, charter, on_disk: false });
-        }
-        let (run, welcome) = entry::enter(net, dht, organiser, &doors, None).await?;
-        bulletin.post(welcome.orders);
-        Ok(Self { run, warrant: None, charter: welcome.charter, on_disk: false })
+        Ok(papers)
+    }
+
+    pub fn founding(&self) -> FoundingId {
+        self.charter.founding()
     }
 
     /// Call it once custody has started. A founder that dies before then has let nobody in and founds

@@ -1,6 +1,6 @@
 //! The run file as it travels: signed, so that a newcomer can take it from any peer.
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_net::{Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +12,7 @@ const DOMAIN: &str = "hivemesh charter";
 pub struct Charter {
     /// JSON, which names its fields: a build that doesn't know one says so, and doesn't misread the rest.
     run: String,
+    founding: FoundingId,
     signature: Signature,
 }
 
@@ -24,13 +25,18 @@ pub enum CharterError {
 }
 
 impl Charter {
-    pub(crate) fn sign(organiser: &Identity, run: &RunFile) -> Self {
-        let run = serde_json::to_string(run).expect("a run file's keys are all strings");
-        Self { signature: organiser.sign(DOMAIN, run.as_bytes()), run }
+    pub(crate) fn sign(organiser: &Identity, run: &RunFile, founding: FoundingId) -> Self {
+        let run = serde_json::to_string(&run.pinned()).expect("a run file's keys are all strings");
+        Self { signature: organiser.sign(DOMAIN, &signed_bytes(&run, founding)), run, founding }
+    }
+
+    /// Trust it only once [`Charter::open`] has succeeded.
+    pub fn founding(&self) -> FoundingId {
+        self.founding
     }
 
     pub fn open(&self, organiser: PeerId) -> Result<RunFile, CharterError> {
-        if !verify(organiser, DOMAIN, self.run.as_bytes(), &self.signature) {
+        if !verify(organiser, DOMAIN, &signed_bytes(&self.run, self.founding), &self.signature) {
             return Err(CharterError::Forged);
         }
         self.open_unverified()
@@ -45,6 +51,10 @@ impl Charter {
     }
 }
 
+fn signed_bytes(run: &str, founding: FoundingId) -> Vec<u8> {
+    [&founding.0.get().to_le_bytes(), run.as_bytes()].concat()
+}
+
 #[cfg(test)]
 mod tests {
     use hivemesh_model::ModelSpec;
@@ -56,9 +66,12 @@ mod tests {
     fn only_the_organisers_own_run_file_opens() {
         let (organiser, member) = (Organiser::from_seed([1; 32]), Organiser::from_seed([2; 32]));
         let run = RunFile::new("loom", ModelSpec::tiny());
-        let mut charter = organiser.charter(&run);
-        assert_eq!(charter.open(organiser.id()).unwrap(), run);
-        assert!(matches!(member.charter(&run).open(organiser.id()), Err(CharterError::Forged)));
+        let [founding, other] = [1, 2].map(|id| FoundingId(id.try_into().unwrap()));
+        let mut charter = organiser.charter(&run, founding);
+        assert_eq!(charter.open(organiser.id()).unwrap(), run.pinned());
+        let relabelled = Charter { founding: other, ..charter.clone() };
+        assert!(matches!(relabelled.open(organiser.id()), Err(CharterError::Forged)));
+        assert!(matches!(member.charter(&run, founding).open(organiser.id()), Err(CharterError::Forged)));
         charter.run = charter.run.replace("loom", "doom");
         assert!(matches!(charter.open(organiser.id()), Err(CharterError::Forged)));
     }

@@ -3,10 +3,14 @@
 use std::time::Duration;
 
 use hivemesh_corpus::Digest;
+use hivemesh_format::Format;
 use hivemesh_model::ModelSpec;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{CHARTER_BYTES_MAX, NAME_CHARS_MAX};
+use crate::limits::{CHARTER_BYTES_MAX, COUNCILS_MAX, NAME_CHARS_MAX, PARTS_PER_COUNCIL};
+
+/// The `format` key of `run.toml`. A file that was written by hand may leave it out.
+pub const RUN_FILE_FORMAT: Format<RunFile> = Format::new("run file", 1);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -17,6 +21,8 @@ pub struct RunFile {
     /// Names the weights that the run starts from, if they are not its seed's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub import: Option<Digest>,
+    /// Among how many councils the parts are divided. Signing fills it in if it is left out.
+    pub councils: Option<u16>,
     pub model: ModelSpec,
     /// Without a corpus, nodes only host, for trainers that bring their own data.
     pub data: Option<Data>,
@@ -38,13 +44,18 @@ pub struct Data {
 #[error("{0}")]
 pub struct RunFileError(pub String);
 
+/// How many councils a run of this many parts has if its file does not say.
+pub fn default_councils(parts: u32) -> u16 {
+    (parts / PARTS_PER_COUNCIL).clamp(1, COUNCILS_MAX) as u16
+}
+
 fn mistake(words: impl ToString) -> RunFileError {
     RunFileError(words.to_string().split_whitespace().collect::<Vec<_>>().join(" "))
 }
 
 impl RunFile {
     pub fn new(name: impl Into<String>, model: ModelSpec) -> Self {
-        Self { name: name.into(), train_s: None, import: None, model, data: None }
+        Self { name: name.into(), train_s: None, councils: None, import: None, model, data: None }
     }
 
     /// Reads the form that organisers edit, in which `[model]` is a preset and what differs from it.
@@ -53,6 +64,10 @@ impl RunFile {
             let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or_default();
             mistake(format!("line {}: {}", before.matches('\n').count() + 1, error.message()))
         })?;
+        if let Some(tag) = file.remove("format") {
+            let version = RUN_FILE_FORMAT.version_of(tag.as_str().unwrap_or_default());
+            version.map_err(|why| mistake(format!("its format is {tag}, so {why}")))?;
+        }
         if let Some(toml::Value::Table(model)) = file.get_mut("model") {
             let preset = model.remove("preset").and_then(|name| ModelSpec::preset(name.as_str()?));
             let mut preset = preset.ok_or(mistake("[model] needs preset = \"tiny\" or preset = \"loom\""))?;
@@ -89,7 +104,22 @@ impl RunFile {
         if urls.map(String::len).sum::<usize>() > CHARTER_BYTES_MAX / 4 {
             return Err(mistake("[data] has too many URLs; keep a few"));
         }
-        self.model.validate().map_err(|error| mistake(format!("[model]: {error}")))
+        self.model.validate().map_err(|error| mistake(format!("[model]: {error}")))?;
+        let most = self.model.parts().min(COUNCILS_MAX);
+        if !(1..=most).contains(&self.councils().into()) {
+            return Err(mistake(format!("councils must be between 1 and {most}, or left out")));
+        }
+        Ok(())
+    }
+
+    /// The councils are numbered from 0.
+    pub fn councils(&self) -> u16 {
+        self.councils.unwrap_or_else(|| default_councils(self.model.parts()))
+    }
+
+    /// With this build's choices written in, so that a later build's defaults can't change the layout.
+    pub fn pinned(&self) -> Self {
+        Self { councils: Some(self.councils()), model: self.model.pinned(), ..self.clone() }
     }
 
     pub fn planned(&self) -> Option<Duration> {
@@ -118,6 +148,9 @@ mod tests {
             (GOOD.replace("train_s", "train"), "`train`"),
             (GOOD.replace("tiny", "huge"), "preset"),
             (GOOD.replace("loom", ""), "name"),
+            (format!("format = 'hivemesh run file 999'\n{GOOD}"), "newer version"),
+            (format!("councils = 0\n{GOOD}"), "councils"),
+            (format!("{GOOD}shard_params = 0"), "shard_params"),
             (format!("{GOOD}widht = 3"), "widht"),
             (format!("{GOOD}width = 'wide'"), "width"),
             (format!("{GOOD}layers = 0"), "layers"),

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC;
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{FoundingId, PeerId};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::INVITE_ADDRESSES_MAX;
@@ -18,6 +18,7 @@ const CHECKSUM_BYTES: usize = 4;
 pub struct Invite {
     organiser: PeerId,
     secret: [u8; 16],
+    founding: Option<FoundingId>,
     addresses: Vec<SocketAddr>,
 }
 
@@ -33,7 +34,7 @@ pub enum InviteError {
 
 impl Invite {
     pub(crate) fn new(organiser: PeerId, secret: [u8; 16]) -> Self {
-        Self { organiser, secret, addresses: Vec::new() }
+        Self { organiser, secret, founding: None, addresses: Vec::new() }
     }
 
     /// The run's identity, and the key that signs its charter and orders.
@@ -46,13 +47,23 @@ impl Invite {
         blake3::derive_key("hivemesh net secret", &[&self.organiser.0[..], &self.secret].concat())
     }
 
+    /// `None` in an invite that was made before the run was founded, which leads to whichever founding answers.
+    pub fn founding(&self) -> Option<FoundingId> {
+        self.founding
+    }
+
+    /// This invite, to `founding` alone, unless it already names one.
+    pub fn or_founding(&self, founding: Option<FoundingId>) -> Self {
+        Self { founding: self.founding.or(founding), ..self.clone() }
+    }
+
     pub fn addresses(&self) -> &[SocketAddr] {
         &self.addresses
     }
 
     /// An invite to the same run, through the first few distinct `addresses`.
     pub fn with_addresses(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
-        let mut invite = Self::new(self.organiser, self.secret);
+        let mut invite = Self::new(self.organiser, self.secret).or_founding(self.founding);
         for address in addresses {
             if invite.addresses.len() < INVITE_ADDRESSES_MAX && !invite.addresses.contains(&address) {
                 invite.addresses.push(address);

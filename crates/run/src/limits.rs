@@ -14,3 +14,7 @@ pub const ORDERS_MAX: usize = 4096;
 
 /// A typing mistake in the learning rate shouldn't be able to destroy a month's training. A guess.
 pub const RATE_SCALE_MAX: f32 = 10.0;
+
+/// A leader then commits about 100 saves a second, which costs it some 50 KB/s.
+pub const PARTS_PER_COUNCIL: u32 = 512;
+pub const COUNCILS_MAX: u32 = 32;

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_net::Identity;
 use hivemesh_world::Rng;
 
@@ -39,8 +39,8 @@ impl Organiser {
         Invite::new(self.id(), std::array::from_fn(|index| derived[index])).with_addresses(addresses)
     }
 
-    pub fn charter(&self, run: &RunFile) -> Charter {
-        Charter::sign(&self.0, run)
+    pub fn charter(&self, run: &RunFile, founding: FoundingId) -> Charter {
+        Charter::sign(&self.0, run, founding)
     }
 
     /// Of two orders on one subject, the one with the higher `stamp` stands.

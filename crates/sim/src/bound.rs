@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hivemesh_custody::{Warrant, councils};
+use hivemesh_custody::Warrant;
 use hivemesh_links::Host;
 use hivemesh_weather::{DiskLeft, Member, Order};
 
@@ -46,7 +46,7 @@ impl Bound {
                     leader.settled && (caught_up || !leader.voters.contains(&swarm.id(host)))
                 })
             };
-            if !(0..councils(swarm.witness().setup().spec.parts())).all(made_up_for) {
+            if !(0..swarm.councils()).all(made_up_for) {
                 *last_lacking = now;
             }
             now - *last_lacking < WHOLE_FOR
@@ -58,7 +58,7 @@ impl Bound {
 /// left fewer than that, the design calls for the organiser's key. Returns whether it was used.
 pub async fn refound_hopeless_councils(swarm: &Swarm) -> bool {
     let mut refounded = false;
-    for council in 0..councils(swarm.witness().setup().spec.parts()) {
+    for council in 0..swarm.councils() {
         let is_hopeless = |member: &&Member| {
             swarm.seat(member.host, council).is_some_and(|seat| {
                 let hosts = || seat.voters.iter().map(|&id| swarm.host(id));

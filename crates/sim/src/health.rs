@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_client::Client;
-use hivemesh_custody::{SeatStatus, council_of, councils, read_checkpoint};
+use hivemesh_custody::{SeatStatus, council_of, read_checkpoint};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_links::Host;
 use hivemesh_node::NodeStatus;
@@ -14,6 +14,10 @@ use crate::Swarm;
 use crate::limits::{COPIES_MIN, FORMING_MAX, LOOK_EVERY};
 
 impl Swarm {
+    pub fn councils(&self) -> u16 {
+        hivemesh_run::default_councils(self.witness().setup().spec.parts())
+    }
+
     /// Starts whatever is there before time 0, and waits until every part runs and every caller knows where.
     pub async fn form(&self, director: &mut Director) -> Result<(), String> {
         let launched = self.bed().now();
@@ -55,7 +59,7 @@ impl Swarm {
         if let Some(life) = volunteers.find(|life| life.inbox.node.get().is_none()) {
             return Some(format!("{:?} has not joined", life.member.host));
         }
-        (0..councils(self.witness().setup().spec.parts())).find_map(|council| match self.leader(council) {
+        (0..self.councils()).find_map(|council| match self.leader(council) {
             None => Some(format!("council {council} has no leader")),
             Some((leader, seat)) => {
                 (!seat.settled).then(|| format!("council {council} isn't settled, says {leader:?}"))
@@ -199,7 +203,7 @@ impl Roles for Swarm {
 
     /// The leader first, since its death is the harder case.
     fn voters(&self) -> Vec<Host> {
-        let council = council_of(self.busiest_expert(), self.witness().setup().spec.parts());
+        let council = council_of(self.busiest_expert(), self.councils());
         let leader = self.leader(council);
         let any_seat = || self.plan().members.iter().find_map(|member| self.seat(member.host, council));
         let seat = leader.as_ref().map(|(_, seat)| seat.clone()).or_else(any_seat);

@@ -203,7 +203,7 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
         );
     }
     println!("Look over {dir}/{RUN_FILE}, and keep {dir}/{KEY} secret and backed up.\n");
-    println!("Found the run:\n\n    hivemesh join --key {dir}\n");
+    println!("Found the run:\n\n    hivemesh join --key {dir} --found\n");
     println!("Then give volunteers this line:\n\n    hivemesh join {invite}\n");
     let private =
         |address: &SocketAddr| matches!(address.ip(), IpAddr::V4(ip) if ip.is_private() || ip.is_loopback());

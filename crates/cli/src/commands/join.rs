@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use hivemesh_node::NodeConfig;
+use hivemesh_node::{JoinError, NodeConfig};
 use hivemesh_run::Invite;
 use hivemesh_world::real::Folder;
 
@@ -25,9 +25,12 @@ pub struct Args {
     name: Option<String>,
     #[command(flatten)]
     home: Home,
-    /// For the organiser: the folder that `init` made. The first join with it founds the run
+    /// For the organiser: the folder that `init` made
     #[arg(long, value_name = "DIR")]
     key: Option<PathBuf>,
+    /// Found the run, unless it is known to have been founded. Nothing else founds one
+    #[arg(long, requires = "key")]
+    found: bool,
     /// Host experts and keep saves, but don't train (remembered; =false undoes it)
     #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "true", value_name = "BOOL")]
     host_only: Option<bool>,
@@ -63,9 +66,15 @@ pub fn main(args: Args) -> Result<()> {
     let identity = args.home.identity()?;
     guest::block_on(async {
         let (listener, control) = page::listen(args.page_port).await?;
-        let may_found = folder.as_ref().map_or(Ok(false), |folder| folder.may_found(identity.id()))?;
+        let is_unfounded =
+            folder.as_ref().map_or(Ok(false), |folder| folder.may_found(&invite, identity.id()))?;
+        if is_unfounded && !args.found {
+            println!("This key has no record of founding its run, so this node only looks for members.");
+            println!("If the run is new, stop it and add --found.");
+        }
         // Nobody can find a founder anywhere but where the invite says.
-        let promised = invite.addresses().first().filter(|_| may_found).map(SocketAddr::port);
+        let promised =
+            invite.addresses().first().filter(|_| is_unfounded && args.found).map(SocketAddr::port);
         let port = args.port.or(promised).filter(|&port| port != 0);
         let wished = args.port.or(port).or(settings.port).unwrap_or(DEFAULT_PORT);
         let mut config = NodeConfig::new(identity.clone(), invite.clone());
@@ -79,6 +88,7 @@ pub fn main(args: Args) -> Result<()> {
             any_port_will_do: port.is_none(),
             map_port: !settings.no_port_mapping,
             folder,
+            found: args.found,
         };
 
         files::write_json(&args.home.control(), &control)?;
@@ -114,8 +124,13 @@ fn choose_invite(
         "{} holds the saves of another run; give this one a folder of its own with --dir",
         home.dir.display()
     );
+    let founding = settings.invite().and_then(|known| known.founding());
+    ensure!(
+        founding.zip(invite.founding()).is_none_or(|(own, other)| own == other),
+        JoinError::OtherFounding
+    );
     folder.map_or(Ok(()), |folder| folder.check(&invite))?;
-    Ok(invite)
+    Ok(invite.or_founding(founding))
 }
 
 fn subfolder(folder: Option<&OrganiserFolder>, name: &str) -> Result<Option<Arc<dyn hivemesh_world::Disk>>> {

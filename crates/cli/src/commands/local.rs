@@ -14,7 +14,7 @@ use crate::limits::TICK;
 use crate::page::Invites;
 use crate::status::{State, Status};
 use crate::volunteer::{LimitFlags, SwarmView};
-use crate::words;
+use crate::{compatibility, words};
 
 /// In a large swarm `members` prints what it has by then.
 const MEMBERS_PATIENCE: Duration = Duration::from_secs(8);
@@ -125,11 +125,16 @@ pub fn members(args: Args) -> Result<()> {
         sleep(TICK);
         view = control.get("swarm")?;
     }
-    let mut table = format!("{:<64}  {:>7} {:>8} {:>5}  name\n", "id", "tokens", "answers", "parts");
+    let mut table =
+        format!("{:<64}  {:>7} {:>8} {:>5}  protocol  name\n", "id", "tokens", "answers", "parts");
     for member in &view.members {
         let (tokens, answers) = (words::count(member.tokens as f64), words::count(member.answers as f64));
-        table += &format!("{}  {tokens:>7} {answers:>8} {:>5}  {}\n", member.id, member.parts, member.name);
+        table += &format!(
+            "{}  {tokens:>7} {answers:>8} {:>5}  {:>8}  {}\n",
+            member.id, member.parts, member.protocol, member.name
+        );
     }
+    table.extend(compatibility::too_old(&view.too_old).map(|words| format!("Warning: {words}\n")));
     if view.unheard > 0 {
         table += &format!("{} more have not answered yet.\n", view.unheard);
     }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Result;
-use hivemesh_run::RunFile;
+use hivemesh_run::{RUN_FILE_FORMAT, RunFile};
 
 const MODEL_KEYS: &[(&str, &str)] = &[
     ("vocab", "How many different tokens there are."),
@@ -19,13 +19,15 @@ const MODEL_KEYS: &[(&str, &str)] = &[
     ("rounds", "How often a forward pass waits for experts, from 1 to `layers`. Fewer is faster."),
     ("seed", "Gives the initial weights."),
     ("dense_params", "For PyTorch trainers: share this many parameters of their own, and no built-in trunk."),
+    ("shard_params", "The most weights in a shard of the trunk [default: chosen from the sizes above]."),
+    ("vocabulary_shard_params", "The same for the embedding and the head."),
 ];
 
 /// Every setting is written out, so that the file means the same if a preset changes.
 pub fn write(run: &RunFile, preset: &str) -> Result<String> {
-    let mut text = String::from(
-        "# A Hivemesh run. Edit it freely until the first `join` with the key, which signs it for good.\n\n",
-    );
+    let mut text =
+        String::from("# A Hivemesh run. Edit it freely until `join --found`, which signs it for good.\n\n");
+    writeln!(text, "format = {:?}\n", RUN_FILE_FORMAT.tag())?;
     writeln!(text, "# Shown to volunteers.\nname = {}\n", toml::Value::from(run.name.as_str()))?;
     writeln!(
         text,
@@ -35,6 +37,9 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         Some(seconds) => writeln!(text, "train_s = {seconds:?}")?,
         None => writeln!(text, "# train_s = 86400")?,
     }
+    let left_out = if run.councils.is_none() { "# " } else { "" };
+    writeln!(text, "\n# The Raft groups among which the parts are divided [default: one for 512 parts].")?;
+    writeln!(text, "{left_out}councils = {}", run.councils())?;
     if let Some(import) = run.import {
         writeln!(text, "\n# The run starts from the model in weights/. Leave this and [model] as they are.")?;
         writeln!(text, "import = \"{import}\"")?;

@@ -117,7 +117,7 @@ async fn invite(State(volunteer): Shared) -> Result<Json<Invites>, Refusal> {
 /// That of a council which is to be recovered. One that still answers is not to be.
 async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Result<Json<u32>, Refusal> {
     let node = volunteer.node()?;
-    let councils = hivemesh_custody::councils(node.run().model.parts());
+    let councils = node.run().councils();
     if council >= councils {
         return Err(anyhow!("this run's councils are numbered from 0 to {}", councils - 1).into());
     }

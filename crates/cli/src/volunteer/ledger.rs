@@ -163,8 +163,8 @@ impl Books {
             answers: totals.answers,
             online_s: totals.online_s as u64,
             tokens_per_s: totals.tokens_per_s as f32,
-            loads: Vec::new(),
             curve: curve.iter().map(point).collect(),
+            ..Card::default()
         }
     }
 }

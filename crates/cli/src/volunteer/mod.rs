@@ -31,6 +31,7 @@ use ledger::Books;
 use memory::{Diet, MemoryGuard};
 use swarm_view::Onlooker;
 
+use crate::compatibility;
 use crate::home::{Home, Settings};
 use crate::limits::MONTHLY_REST_SHARE;
 use crate::status::{Phase, Rest, Status};
@@ -139,6 +140,12 @@ impl Volunteer {
             status.abandoned = Abandoned::list(&node.run().model, &custody.abandoned);
         }
         status.explain(state.phase, state.refusal, state.memory.diet() != Diet::Full);
+        status
+            .troubles
+            .extend(status.node.iter().flat_map(|node| compatibility::troubles(&node.compatibility)));
+        if let Some(node) = state.node.as_ref().filter(|_| state.settings.organiser_folder.is_some()) {
+            status.troubles.extend(compatibility::too_old(&self.onlooker.too_old(node)));
+        }
         status
     }
 

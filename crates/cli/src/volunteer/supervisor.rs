@@ -27,6 +27,7 @@ pub struct Plan {
     pub any_port_will_do: bool,
     pub map_port: bool,
     pub folder: Option<OrganiserFolder>,
+    pub found: bool,
 }
 
 /// Returns when the volunteer has left.
@@ -60,10 +61,12 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: Plan) -> Result<()> {
 
 async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     let mut config = plan.config.clone();
+    let founding = volunteer.state.lock().settings.invite().and_then(|known| known.founding());
+    config.invite = config.invite.or_founding(founding);
     config.allowance = volunteer.state.lock().settings.limits.allowance(None);
     volunteer.state.lock().phase = Phase::Joining { since: Instant::now() };
     // Only now that the port is ours, so that a taken one doesn't tie the key to this folder.
-    if let Some(folder) = &plan.folder {
+    if let Some(folder) = plan.folder.as_ref().filter(|_| plan.found) {
         config.founding = folder.founding(&config.invite, volunteer.id).await?;
         if config.founding.is_none() && volunteer.state.lock().settings.invite().is_none() {
             println!("This key has founded its run already, so this node joins as any other does.");
@@ -76,8 +79,8 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
         started = start => started.context("the node's thread ended")??,
         _ = reason_to_rest(volunteer) => return Ok(()),
     };
+    plan.folder.iter().try_for_each(|folder| folder.note_founded(node.net().founding()))?;
     if founds {
-        plan.folder.iter().try_for_each(OrganiserFolder::note_founded)?;
         let until = match (&node.run().data, &node.run().import) {
             (Some(_), _) => "`hivemesh status` says that it is safe for you to leave",
             (None, Some(_)) => "`hivemesh status` has stopped warning of imported parts",
@@ -87,7 +90,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     }
     // Only now, so that an invite that leads nowhere doesn't tie the folder to its run.
     volunteer.change_settings(|settings| {
-        settings.invite = plan.config.invite.to_string();
+        settings.invite = plan.config.invite.or_founding(node.net().founding()).to_string();
         settings.port = Some(plan.address.port());
         settings.folder_needed = true;
     });

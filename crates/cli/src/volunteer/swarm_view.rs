@@ -1,6 +1,7 @@
 //! The whole swarm as the page shows it. It is gathered only while somebody is looking.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{CARDS_AT_ONCE, CARDS_EVERY, CARDS_KEPT_MAX, SURVEY_PARTS_PER_S, TICK, WATCHED_FOR};
 
+/// An older report may be of a node that has been upgraded since.
+const TOO_OLD_SHOWN_FOR: Duration = Duration::from_secs(120);
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct SwarmView {
     /// The greatest contributors first.
@@ -21,6 +25,8 @@ pub struct SwarmView {
     pub unheard: usize,
     /// Members whose figures are from the last time that somebody looked.
     pub outdated: usize,
+    /// Nodes that members have turned away for their version.
+    pub too_old: BTreeSet<SocketAddr>,
     pub tokens_per_s: f32,
     /// This node's training loss, and that of the member who has been in the run longest.
     pub own_curve: Vec<LossPoint>,
@@ -34,6 +40,8 @@ pub struct SwarmView {
 pub struct Member {
     pub id: String,
     pub name: String,
+    /// The newest version of the wire that it speaks.
+    pub protocol: u8,
     pub me: bool,
     pub online: bool,
     pub tokens: u64,
@@ -93,6 +101,13 @@ impl Seen {
         let owners = self.survey.iter().filter_map(|part| part.owner);
         let answering = self.asked.iter().filter(|(_, asked)| asked.answered).map(|(&peer, _)| peer);
         owners.chain(answering).chain(node.dht().peers()).filter(|&peer| peer != node.net().id()).collect()
+    }
+
+    fn too_old(&self, node: &Node) -> BTreeSet<SocketAddr> {
+        let fresh =
+            self.asked.values().filter(|asked| asked.answered && asked.at.elapsed() < TOO_OLD_SHOWN_FOR);
+        let reported = fresh.flat_map(|asked| &asked.card).flat_map(|card| card.too_old.iter().copied());
+        reported.chain(node.net().compatibility().too_old()).collect()
     }
 
     fn elder(&self) -> Option<PeerId> {
@@ -157,6 +172,11 @@ impl Onlooker {
         }
     }
 
+    /// Those that this node has turned away, and those that others told of when somebody last looked.
+    pub fn too_old(&self, node: &Node) -> BTreeSet<SocketAddr> {
+        self.0.lock().too_old(node)
+    }
+
     pub fn view(&self, node: Option<&Node>) -> SwarmView {
         let mut seen = self.0.lock();
         seen.watch(Instant::now());
@@ -178,6 +198,7 @@ impl Onlooker {
         let member = |&(peer, card, online): &(PeerId, &Card, bool)| Member {
             id: peer.to_string(),
             name: card.name.clone(),
+            protocol: card.protocol,
             me: peer == me,
             online,
             tokens: card.tokens,
@@ -203,6 +224,7 @@ impl Onlooker {
         SwarmView {
             unheard: seen.members(node).iter().filter(|peer| !seen.asked.contains_key(peer)).count(),
             outdated: seen.outdated(),
+            too_old: seen.too_old(node),
             tokens_per_s: members.iter().map(|member| member.tokens_per_s).sum(),
             members,
             own_curve: own.curve.clone(),

@@ -39,7 +39,7 @@ fn a_corpus_of_words_comes_from_a_url_and_its_tokenizer_goes_with_the_export() {
         desk.init(&format!("--data text --tokenizer words.json --url {}", web_server(desk.path("web"))));
     fs::rename(desk.path("run/corpus"), desk.path("web")).unwrap();
 
-    let founder = desk.join("founder", "--key run");
+    let founder = desk.join("founder", "--key run --found");
     let _others = ["a", "b"].map(|name| desk.join(name, &format!("{invite} --port 0 --host-only")));
     // Four bytes a word, so 0.5 is two bits a word; guessing among the seven would cost 2.8.
     until("the saved model has learned", || saved_bits_per_byte(&desk, &founder) < 0.5);
@@ -53,7 +53,7 @@ fn status_and_doctor_warn_of_text_that_nobody_has() {
     let invite = desk.init("--data text");
     let files = fs::read_dir(desk.path("run/corpus")).unwrap().map(|file| file.unwrap().path());
     fs::remove_file(files.max_by_key(|file| file.metadata().unwrap().len()).unwrap()).unwrap();
-    let _founder = desk.join("founder", "--key run");
+    let _founder = desk.join("founder", "--key run --found");
     let volunteer = desk.join("volunteer", &format!("{invite} --port 0"));
 
     let warning = "no member in touch has 1 of the";
@@ -75,7 +75,7 @@ fn pieces_in(folder: PathBuf) -> Vec<String> {
 fn it_is_safe_for_the_organiser_to_leave_only_once_four_other_disks_have_every_piece() {
     let desk = Desk::new();
     let invite = desk.init("--data text");
-    let founder = desk.join("founder", "--key run");
+    let founder = desk.join("founder", "--key run --found");
     let join = |name| desk.join(name, &format!("{invite} --port 0 --host-only"));
     let first = ["a", "b", "c"].map(join);
     let pieces = pieces_in(desk.path("run/corpus"));
@@ -86,7 +86,7 @@ fn it_is_safe_for_the_organiser_to_leave_only_once_four_other_disks_have_every_p
     assert_eq!(founder.json("leave")["handed_over"], false);
     assert!(founder.log().contains("Not all of the corpus"));
 
-    let founder = desk.join("founder", "--key run");
+    let founder = desk.join("founder", "--key run --found");
     let _fourth = join("d");
     founder.until("it may leave", is_safe_to_leave);
     drop((founder, first));
@@ -98,7 +98,7 @@ fn eval_calls_held_out_only_what_the_run_held_out() {
     let desk = Desk::new();
     fs::write(desk.path("other"), "the owl saw the owl\n".repeat(600)).unwrap();
     let invite = desk.init("--data text --held-out other");
-    let founder = desk.join("founder", "--key run");
+    let founder = desk.join("founder", "--key run --found");
     let _others = ["a", "b"].map(|name| desk.join(name, &format!("{invite} --port 0 --host-only")));
     until("it is exported", || desk.output(&format!("export model --dir {}", founder.name)).status.success());
 

@@ -117,7 +117,7 @@ impl Desk {
     /// A founder and `others` more.
     fn swarm(&self, others: usize) -> Vec<Node<'_>> {
         let invite = self.init("--data text");
-        let mut nodes = vec![self.join("founder", "--key run")];
+        let mut nodes = vec![self.join("founder", "--key run --found")];
         nodes.extend((0..others).map(|index| self.join(&format!("v{index}"), &format!("{invite} --port 0"))));
         nodes
     }

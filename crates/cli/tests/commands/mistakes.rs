@@ -27,14 +27,14 @@ fn a_bad_run_file_or_a_taken_port_does_not_use_up_the_founding() {
     desk.run(&format!("init run --address 127.0.0.1:{port} {SMALL_MODEL}"));
     let good = fs::read_to_string(desk.path("run/run.toml")).unwrap();
     fs::write(desk.path("run/run.toml"), good.replace("top_k = 2", "top_k = two")).unwrap();
-    desk.refuses("join --key run --dir a", "run.toml: line");
+    desk.refuses("join --key run --found --dir a", "run.toml: line");
     fs::write(desk.path("run/run.toml"), good.replace("\"run\"", "\"edited\"")).unwrap();
 
     let taken = UdpSocket::bind(("127.0.0.1", port)).unwrap();
-    desk.refuses("join --key run --dir b --bind 127.0.0.1", &format!("UDP port {port} is taken"));
-    assert_eq!(desk.output("join --key run --dir b --bind 127.0.0.1").stdout, b"");
+    desk.refuses("join --key run --found --dir b --bind 127.0.0.1", &format!("UDP port {port} is taken"));
+    assert_eq!(desk.output("join --key run --found --dir b --bind 127.0.0.1").stdout, b"");
     drop(taken);
-    assert_eq!(desk.join("c", "--key run").json("status")["run"], "edited");
+    assert_eq!(desk.join("c", "--key run --found").json("status")["run"], "edited");
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn an_export_replaces_only_an_earlier_export() {
 fn a_wrong_invite_run_port_or_folder_disturbs_nobody() {
     let desk = Desk::new();
     let invite = desk.init("");
-    let founder = desk.join("founder", "--key run");
+    let founder = desk.join("founder", "--key run --found");
     let (port, page) = (founder.json("status")["port"].clone(), founder.json("status")["page"].clone());
     let other = desk.json(&format!("init other --address 127.0.0.1:{port}"))["invite"].clone();
     let (other, page_port) = (other.as_str().unwrap(), page.as_str().unwrap().rsplit(':').next().unwrap());
@@ -96,7 +96,7 @@ fn bytes_that_are_not_text_are_refused() {
 fn only_a_member_is_banned_unless_the_organiser_insists() {
     let desk = Desk::new();
     desk.init("");
-    let _founder = desk.join("founder", "--key run");
+    let _founder = desk.join("founder", "--key run --found");
     desk.refuses(&format!("order --key run ban {}", "7".repeat(64)), "no member");
     desk.run(&format!("order --key run ban --force {}", "7".repeat(64)));
 }

@@ -49,18 +49,55 @@ fn neither_the_key_nor_an_old_copy_of_it_founds_a_second_run() {
     for name in ["organiser.key", "run.toml"] {
         fs::copy(desk.path("run").join(name), desk.path("backup").join(name)).unwrap();
     }
-    let founder = desk.join("founder", "--key run");
+    let founder = desk.join("founder", "--key run --found");
     assert!(founder.log().contains("Founded"));
-    let with_copy = desk.join("with-copy", &format!("{invite} --key backup --port 0"));
+    let with_copy = desk.join("with-copy", &format!("{invite} --key backup --found --port 0"));
     with_copy.until("it is with the founder", |status| status["node"]["peers"] == 1);
     assert!(!with_copy.log().contains("Founded"));
 
     drop((founder, with_copy));
     fs::remove_dir_all(desk.path("founder/store")).unwrap();
-    let wiped = desk.start("founder", "--key run");
+    let wiped = desk.start("founder", "--key run --found");
     wiped.until("it says that it waits", |status| {
         status["summary"].as_str().unwrap().contains("Nobody has answered")
     });
+}
+
+#[test]
+fn only_found_founds_and_a_second_founding_is_a_separate_swarm() {
+    let desk = Desk::new();
+    let invite = desk.init("");
+    fs::create_dir(desk.path("backup")).unwrap();
+    for name in ["organiser.key", "run.toml", "invite.txt"] {
+        fs::copy(desk.path("run").join(name), desk.path("backup").join(name)).unwrap();
+    }
+    let founder = desk.join("founder", "--key run --found");
+    let first = desk.join("first", &format!("{invite} --port 0"));
+    let founding = |node: &Node| node.json("status")["node"]["founding"].clone();
+    let original = founding(&first);
+    assert_eq!(founding(&founder), original);
+    drop((founder, first));
+
+    let restored = desk.start("restored", "--key backup");
+    restored
+        .until("it only looks for members", |status| status["summary"].to_string().contains("Nobody has"));
+    assert!(restored.log().contains("add --found"));
+    drop(restored);
+
+    let twin = desk.join("twin", "--key backup --found");
+    let second = desk.join("second", &format!("{invite} --port 0"));
+    assert!(founding(&twin) != original && founding(&second) == founding(&twin));
+    desk.refuses(&format!("join {} --dir first", twin.invite()), "separate swarms");
+    let first = desk.join("first", &invite);
+    first.until("it warns of the twin", |status| {
+        status["troubles"].to_string().contains("two separate swarms")
+    });
+    assert!(first.json("status")["node"]["peers"] == 0 && founding(&first) == original);
+    drop(first);
+
+    // Even a node that has lost its store knows which swarm it is in.
+    fs::remove_dir_all(desk.path("first/store")).unwrap();
+    desk.refuses(&format!("join {invite} --dir first --page-port 0"), "separate swarm");
 }
 
 #[test]
@@ -121,7 +158,7 @@ fn the_key_recovers_a_council_whose_majority_is_gone() {
 fn a_run_for_pytorch_needs_no_corpus_and_its_nodes_only_host() {
     let desk = Desk::new();
     let invite = desk.init("--set dense_params=5000 --set expert_hidden=24");
-    let _founder = desk.join("founder", "--key run");
+    let _founder = desk.join("founder", "--key run --found");
     let host = desk.join("host", &format!("{invite} --port 0"));
     host.until("it hosts", |status| status["state"] == "hosting" && parts(status) > 0);
 }

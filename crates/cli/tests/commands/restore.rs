@@ -43,7 +43,7 @@ fn a_run_whose_nodes_were_all_killed_is_exported_from_their_folders_and_begun_ag
 
     // Nobody trains, so what the new swarm saves is what it started from.
     let made = desk.json(&format!("init again --from last --data text --address 127.0.0.1:{}", free_port()));
-    let founder = desk.join("second-founder", "--key again --host-only");
+    let founder = desk.join("second-founder", "--key again --found --host-only");
     founder.until("it asks to be kept running", |status| status["troubles"].to_string().contains("imported"));
     let join = |name| desk.join(name, &format!("{} --port 0 --host-only", made["invite"].as_str().unwrap()));
     let hosts = ["h0", "h1", "h2", "h3"].map(join);
@@ -79,12 +79,12 @@ fn a_run_whose_nodes_were_all_killed_is_exported_from_their_folders_and_begun_ag
 fn a_run_is_founded_on_the_weights_that_init_imported_or_not_at_all() {
     let desk = Desk::new();
     desk.init("");
-    drop(desk.join("founder", "--key run"));
+    drop(desk.join("founder", "--key run --found"));
     desk.run("export model --from-folders founder");
     desk.refuses("init again --from text", "`hivemesh export` wrote");
     desk.run(&format!("init again --from model --address 127.0.0.1:{}", free_port()));
 
-    let found = "join --key again --dir second --bind 127.0.0.1 --page-port 0";
+    let found = "join --key again --found --dir second --bind 127.0.0.1 --page-port 0";
     let (run_file, part) = (desk.path("again/run.toml"), desk.path("again/weights/part-9"));
     let (run_text, checkpoint) = (fs::read_to_string(&run_file).unwrap(), fs::read(&part).unwrap());
     for edited in [run_text.replace("\nimport =", "\n# import ="), run_text.replace("seed = 0", "seed = 1")] {
@@ -95,6 +95,6 @@ fn a_run_is_founded_on_the_weights_that_init_imported_or_not_at_all() {
     fs::write(&part, &checkpoint[1..]).unwrap();
     desk.refuses(found, "part-9 is missing or damaged");
     fs::write(&part, checkpoint).unwrap();
-    desk.join("second", "--key again")
+    desk.join("second", "--key again --found")
         .until("it holds them", |status| status["node"]["custody"]["imports_held"].as_u64() > Some(9));
 }

@@ -79,10 +79,10 @@ fn the_doctor_does_not_blame_the_firewall_where_no_node_has_run() {
 fn a_node_with_a_monthly_limit_rests_when_its_count_is_lost_until_it_is_given_the_limit_again() {
     let desk = Desk::new();
     desk.init("");
-    drop(desk.join("founder", "--key run --monthly-gb 50"));
+    drop(desk.join("founder", "--key run --found --monthly-gb 50"));
     fs::write(desk.path("founder/ledger.json"), "{\"totals\": {\"month_by").unwrap();
     for _life in 0..2 {
-        let node = desk.start("founder", "--key run");
+        let node = desk.start("founder", "--key run --found");
         node.until("it has decided", |status| status["state"] != "joining");
         let status = node.json("status");
         assert!(
@@ -90,7 +90,7 @@ fn a_node_with_a_monthly_limit_rests_when_its_count_is_lost_until_it_is_given_th
             "{status}"
         );
     }
-    let node = desk.start("founder", "--key run");
+    let node = desk.start("founder", "--key run --found");
     node.until("it rests", |status| status["state"] == "resting");
     node.json("limits --monthly-gb 20");
     node.until("it works again", |status| status["state"] == "hosting");

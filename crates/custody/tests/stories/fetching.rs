@@ -39,7 +39,7 @@ async fn read_all(
     let dht = Dht::start(net.clone(), DhtConfig { keeps_records: false });
     let door = [swarm.machine(swarm.voters()[0]).address()];
     reader.run(dht.join(&door, world.now() + seconds(10))).await.unwrap().unwrap();
-    let (archive, began) = (Archive::new(net, dht, 8, swarm.config.organiser), swarm.bed.now());
+    let (archive, began) = (Archive::new(net, dht, 8, 1, swarm.config.organiser), swarm.bed.now());
     let read = async |part: PartId| {
         let saved = swarm.saved(part).unwrap();
         assert!(archive.fetch(part, EXPERT_BYTES).await?.unwrap().version >= saved);

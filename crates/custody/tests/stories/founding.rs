@@ -54,6 +54,7 @@ fn one_or_two_nodes_train_and_say_that_they_cannot_save() {
 fn a_few_nodes_share_several_councils() {
     run(3, async |bed| {
         let mut swarm = Swarm::new(bed, 1024 + 2);
+        swarm.config.councils = 2;
         swarm.grow(8).await;
         swarm.settle(60).await;
         assert_eq!(experts_each(&swarm), [128; 8]);

@@ -11,7 +11,7 @@ use crate::swarm::Swarm;
 
 async fn open(swarm: &Swarm, nodes: impl IntoIterator<Item = usize>) -> OfflineArchive {
     let disk = |node| Arc::new(swarm.machine(node).disk().clone()) as Arc<dyn Disk>;
-    OfflineArchive::open(nodes.into_iter().map(disk).collect(), swarm.config.parts).await.unwrap()
+    OfflineArchive::open(nodes.into_iter().map(disk).collect(), swarm.config.councils).await.unwrap()
 }
 
 #[test]

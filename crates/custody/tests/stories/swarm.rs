@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hivemesh_custody::{Archive, Custody, CustodyConfig, SeatStatus, Warrant, councils};
+use hivemesh_custody::{Archive, Custody, CustodyConfig, SeatStatus, Warrant};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -47,6 +47,7 @@ impl Swarm {
         let organiser = Identity::generate(&mut bed.rng());
         let config = CustodyConfig {
             parts,
+            councils: 1,
             vital_from: parts - 2,
             checkpoint_bytes: (2000, 2000),
             smaller_shards: Arc::default(),
@@ -111,7 +112,8 @@ impl Swarm {
             let (joining, deadline) = (dht.clone(), world.now() + seconds(10));
             world.spawn(async move { _ = joining.join(&addresses, deadline).await });
             let learner = Learner::start(world.clone(), config.clone(), training);
-            let archive = Archive::new(net.clone(), dht.clone(), config.parts, config.organiser);
+            let archive =
+                Archive::new(net.clone(), dht.clone(), config.parts, config.councils, config.organiser);
             Life {
                 custody: Custody::start(net.clone(), dht, config, learner.clone()).await.unwrap(),
                 learner,
@@ -281,7 +283,7 @@ impl Swarm {
                 seat.settled && seat.voters.iter().all(|&peer| up.contains(&swarm.index(peer)))
             };
             let owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
-            leaders.len() == usize::from(councils(swarm.config.parts))
+            leaders.len() == usize::from(swarm.config.councils)
                 && leaders.iter().all(|(_, seat)| is_whole(seat))
                 && served.len() == swarm.parts().count()
                 && owners.len() >= up.len().min(swarm.config.vital_from as usize)

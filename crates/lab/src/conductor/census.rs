@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_custody::councils;
 use hivemesh_ids::PeerId;
 use hivemesh_links::Host;
+use hivemesh_run::default_councils;
 
 use crate::talk::{Pulse, Punctuality};
 
@@ -54,7 +54,7 @@ impl Census {
     }
 
     pub fn is_formed(&self, parts: u32) -> bool {
-        self.voters.len() == usize::from(councils(parts))
+        self.voters.len() == usize::from(default_councils(parts))
             && self.parts_owned() == parts as usize
             && self.running().all(|(_, pulse)| pulse.settled)
     }

@@ -26,6 +26,8 @@ type Caller = oneshot::Sender<Result<Bytes, CallError>>;
 pub struct Call {
     peer: PeerId,
     kind: Kind,
+    /// That in which the body is encoded.
+    version: u8,
     body: Bytes,
     deadline: Instant,
     caller: Caller,
@@ -50,6 +52,7 @@ impl Call {
     pub fn new(
         peer: PeerId,
         kind: Kind,
+        version: u8,
         body: Bytes,
         reply_bytes: usize,
         deadline: Instant,
@@ -60,7 +63,17 @@ impl Call {
             Class::Control => 0,
             class => reply_bytes.min(limits::UNSCHEDULED_BYTES[class as usize]),
         };
-        Self { peer, kind, body, deadline, caller, unbooked_bytes, stage: Stage::Waiting, retried: false }
+        Self {
+            peer,
+            kind,
+            version,
+            body,
+            deadline,
+            caller,
+            unbooked_bytes,
+            stage: Stage::Waiting,
+            retried: false,
+        }
     }
 }
 
@@ -122,6 +135,10 @@ impl Engine {
             return None;
         };
         let connection = self.connections.get_mut(&chosen)?;
+        if call.version != connection.newest_version.min(self.config.versions.newest) {
+            self.finish_call(number, Err(CallError::Unserved));
+            return None;
+        }
         let trip = connection.round_trip.floor();
         let spare =
             (call.deadline - self.now).checked_sub(trip + self.link.up.delay(self.now, call.body.len()));

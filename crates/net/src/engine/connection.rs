@@ -22,6 +22,8 @@ pub struct Connection {
     pub handle: ConnectionHandle,
     /// Known once the handshake is done.
     pub peer: Option<PeerId>,
+    /// The newest that the peer speaks, as its handshake says.
+    pub newest_version: u8,
     /// Present while our own handshake is not.
     pub dial: Option<Box<Dial>>,
     /// Our first packets, kept for repeating until the handshake is done.
@@ -79,6 +81,7 @@ impl Connection {
             quic,
             handle,
             peer: None,
+            newest_version: 0,
             dial: None,
             flight: Vec::new(),
             hurried: false,

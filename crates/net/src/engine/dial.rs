@@ -12,7 +12,7 @@ use super::connection::{Connection, ConnectionNumber};
 use super::lifecycle::Ending;
 use crate::pace::Shaper;
 use crate::quic::ANYWHERE;
-use crate::wire::envelope::{PROTOCOL_VERSION, Route, Seal};
+use crate::wire::envelope::{Mismatch, Route, Seal};
 use crate::{CallError, DialError, limits};
 
 pub type Dialler = oneshot::Sender<Result<PeerId, DialError>>;
@@ -127,11 +127,18 @@ impl Engine {
     }
 
     /// A refusal is not authenticated, so it only ends a dial by address, whose caller wants to know why.
-    pub(super) fn refused(&mut self, version: u8, seal: Seal) {
+    pub(super) fn refused(&mut self, route: Route, mismatch: Mismatch, seal: Seal) {
+        let mut dials = self.connections.values().filter_map(|connection| connection.dial.as_deref());
+        if mismatch != Mismatch::Run && dials.any(|dial| dial.seal == Some(seal)) {
+            self.note_mismatch(route, mismatch);
+        }
         let quoted = |dial: &Dial| dial.seal == Some(seal) && matches!(dial.target, Target::Address(_));
-        let why = match version {
-            PROTOCOL_VERSION => DialError::WrongRun,
-            theirs => DialError::WrongVersion { ours: PROTOCOL_VERSION, theirs },
+        let why = match mismatch {
+            Mismatch::Run => DialError::WrongRun,
+            Mismatch::Founding => DialError::OtherFounding,
+            Mismatch::Version(theirs) => {
+                DialError::WrongVersion { ours: self.config.versions.newest, theirs }
+            }
         };
         for number in self.connections_where(|connection| connection.dial.as_deref().is_some_and(quoted)) {
             self.end(number, Ending::Refused(why));

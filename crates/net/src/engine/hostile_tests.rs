@@ -31,7 +31,7 @@ fn start(bed: &Testbed) -> (Arc<Shared>, Task) {
     let (world, socket) = bed.machine().boot();
     let config = NetConfig::new(Identity::generate(&mut world.rng()), [0; 32]);
     let mut engine = Engine::new(world.clone(), socket.clone(), config).unwrap();
-    engine.serve(KIND, Arc::new(|_, body| Box::pin(async { Some(body) })));
+    engine.serve(KIND, Arc::new(|_, _, body| Box::pin(async { Some(body) })));
     let shared = Arc::new(Shared { world, engine: Mutex::new(engine) });
     (shared.clone(), shared.world.spawn_owned(drive(shared.clone(), socket)))
 }
@@ -40,7 +40,15 @@ async fn echoes(bed: &Testbed, from: &Shared, to: &Shared, bytes: usize) -> bool
     let (contact, body) = (to.engine().contact().clone(), Bytes::from(vec![7; bytes]));
     let (caller, reply) = futures::channel::oneshot::channel();
     let limit = Duration::from_secs(3);
-    let call = super::Call::new(contact.id(), KIND, body.clone(), bytes, from.world.now() + limit, caller);
+    let call = super::Call::new(
+        contact.id(),
+        KIND,
+        crate::WIRE_VERSIONS.newest,
+        body.clone(),
+        bytes,
+        from.world.now() + limit,
+        caller,
+    );
     let Ok(number) = from.change(|engine| engine.learn(contact).then(|| engine.call(call)).unwrap()) else {
         return false;
     };

@@ -9,6 +9,7 @@ use quinn_proto::{ConnectionError, EndpointEvent, Incoming, VarInt};
 use super::Engine;
 use super::connection::{Connection, ConnectionNumber};
 use super::dial::Target;
+use super::receive::Handshake;
 use super::serve::Service;
 use crate::wire::envelope::Route;
 use crate::wire::message::Farewell;
@@ -47,7 +48,7 @@ impl Engine {
         number
     }
 
-    pub(super) fn accept(&mut self, incoming: Incoming, route: Route, hurried: bool) {
+    pub(super) fn accept(&mut self, incoming: Incoming, route: Route, handshake: Handshake) {
         if self.dials.arrivals >= limits::ARRIVALS || !self.make_room() {
             return self.endpoint.ignore(incoming);
         }
@@ -55,7 +56,7 @@ impl Engine {
             return;
         };
         let mut connection = Connection::new(handle, quic, route, self.now);
-        connection.hurried = hurried;
+        (connection.hurried, connection.newest_version) = (handshake.hurried, handshake.newest_version);
         self.dials.arrivals += 1;
         let number = self.adopt(connection);
         // The seal has shown this to be a member, so the greeting can leave with the handshake.

@@ -3,6 +3,7 @@
 mod address;
 mod budget;
 mod calls;
+mod compatibility;
 mod connection;
 mod dial;
 mod exchange;
@@ -34,6 +35,7 @@ use quinn_proto::{ClientConfig, Endpoint};
 use rand::Rng as _;
 
 pub use calls::{Call, CallNumber};
+pub use compatibility::Compatibility;
 pub use serve::{Handler, Request};
 
 use crate::pace::{Queue, Shaper};
@@ -43,6 +45,7 @@ use crate::wire::parity::Recent;
 use crate::{NetConfig, StartError, limits};
 use address::OwnAddress;
 use budget::Budget;
+use compatibility::Mismatches;
 use connection::{Connection, ConnectionNumber};
 use dial::Dials;
 use exchange::{Exchange, Key};
@@ -81,6 +84,7 @@ pub struct Engine {
     dials: Dials,
     peers: BTreeMap<PeerId, Peer>,
     banned: BTreeSet<PeerId>,
+    mismatches: Mismatches,
 
     calls: BTreeMap<CallNumber, Call>,
     services: BTreeMap<u8, Service>,
@@ -130,6 +134,7 @@ impl Engine {
             dials: Dials::new(now),
             peers: BTreeMap::new(),
             banned: BTreeSet::new(),
+            mismatches: Vec::new(),
             calls: BTreeMap::new(),
             services: BTreeMap::new(),
             exchanges: BTreeMap::new(),

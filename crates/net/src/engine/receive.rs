@@ -12,11 +12,18 @@ use super::tails::Tails;
 use crate::contact::Detour;
 use crate::pace::Place;
 use crate::quic::{self, ANYWHERE};
-use crate::wire::envelope::{PROTOCOL_VERSION, Packet, Route, Unreadable};
+use crate::wire::envelope::{Mismatch, Packet, Route, Seal, Unreadable};
 use crate::{Purpose, limits};
 
 /// QUIC pads a first packet to this. Answering nothing smaller keeps us from amplifying.
 const FIRST_PACKET_BYTES: usize = 1200;
+
+/// What the envelope of a handshake packet adds to it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Handshake {
+    pub hurried: bool,
+    pub newest_version: u8,
+}
 
 impl Engine {
     pub fn receive(&mut self, from: SocketAddr, bytes: &[u8]) {
@@ -48,26 +55,34 @@ impl Engine {
         match packet {
             Ok(Packet::Quic(quic)) => {
                 self.recent.remember(quic);
-                return self.receive_quic(route, quic, false);
+                return self.receive_quic(route, quic, None);
             }
-            Ok(Packet::Handshake { hurried, quic }) => return self.receive_quic(route, quic, hurried),
+            Ok(Packet::Handshake { sender, hurried, quic }) => match self.admit_sender(sender) {
+                Ok(true) => {
+                    let handshake = Handshake { hurried, newest_version: sender.versions.newest };
+                    return self.receive_quic(route, quic, Some(handshake));
+                }
+                Ok(false) => {}
+                Err(why) => {
+                    self.note_mismatch(route, why);
+                    let ours = Mismatch::Version(self.config.versions.newest);
+                    let seal = self.link.envelope.handshake_seal(sender, quic);
+                    self.turn_away(route, bytes, if why == Mismatch::Founding { why } else { ours }, seal);
+                }
+            },
             Ok(Packet::Parity(parity)) => {
                 // Only what could have come bare, or parity would be a way round the seal.
                 let rebuilt = self.recent.rebuild(parity)?;
                 let Ok(Packet::Quic(quic)) = self.link.envelope.read(&rebuilt) else { return None };
-                return self.receive_quic(route, quic, false);
+                return self.receive_quic(route, quic, None);
             }
-            Ok(Packet::Refusal { version, seal }) => self.refused(version, seal),
+            Ok(Packet::Refusal { why, seal }) => self.refused(route, why, seal),
             Ok(Packet::Knock(nonce)) => self.knocked(nonce),
-            Err(Unreadable::Stranger(seal))
-                if bytes >= FIRST_PACKET_BYTES && self.has_room_for_strangers() =>
-            {
-                self.link.send(
-                    self.now,
-                    route,
-                    Packet::Refusal { version: PROTOCOL_VERSION, seal },
-                    Purpose::Dht,
-                );
+            Err(Unreadable::Stranger { version, seal }) => {
+                // The first builds sealed their handshakes differently, so those may be of this run after all.
+                let ours = self.config.versions;
+                let why = if version < ours.oldest { Mismatch::Version(ours.newest) } else { Mismatch::Run };
+                self.turn_away(route, bytes, why, seal);
             }
             Ok(
                 Packet::KeepAlive | Packet::Seek { .. } | Packet::Forward { .. } | Packet::Forwarded { .. },
@@ -77,23 +92,35 @@ impl Engine {
         Some(Purpose::Relay)
     }
 
+    fn turn_away(&mut self, route: Route, received_bytes: usize, why: Mismatch, seal: Seal) {
+        if received_bytes >= FIRST_PACKET_BYTES && self.has_room_for_strangers() {
+            self.link.send(self.now, route, Packet::Refusal { why, seal }, Purpose::Dht);
+        }
+    }
+
     /// Answers to unauthenticated packets must not push members' traffic aside.
     fn has_room_for_strangers(&self) -> bool {
         self.link.up.wait(self.now) <= limits::QUEUE_PROBING
     }
 
-    fn receive_quic(&mut self, route: Route, packet: &[u8], hurried: bool) -> Option<Purpose> {
+    fn receive_quic(&mut self, route: Route, packet: &[u8], handshake: Option<Handshake>) -> Option<Purpose> {
         let mut answer = Vec::new();
         match self.endpoint.handle(self.now, ANYWHERE, None, None, BytesMut::from(packet), &mut answer)? {
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let number = *self.numbers.get(handle.0)?;
+                let connection = self.connections.get_mut(&number)?;
+                if let Some(handshake) = handshake.filter(|_| connection.peer.is_none()) {
+                    connection.newest_version = handshake.newest_version;
+                }
                 let purpose = self.deliver(number, route, event);
                 if packet.len() >= FIRST_PACKET_BYTES && quic::is_handshake(packet) {
                     self.answer_again(number, route);
                 }
                 return purpose;
             }
-            DatagramEvent::NewConnection(incoming) => self.accept(incoming, route, hurried),
+            DatagramEvent::NewConnection(incoming) => {
+                self.accept(incoming, route, handshake.unwrap_or_default())
+            }
             DatagramEvent::Response(_) if self.has_room_for_strangers() => {
                 self.link.send(self.now, route, Packet::Quic(&answer), Purpose::Dht);
             }

@@ -115,7 +115,8 @@ impl Engine {
             let sought = if let Target::Peer(id) = dial.target { Some(id) } else { None };
             for quic in &flight {
                 self.send_quic(number, quic);
-                sought.into_iter().for_each(|id| self.seek(id, Packet::Handshake { hurried, quic }));
+                let packet = Packet::Handshake { sender: self.as_sender(), hurried, quic };
+                sought.into_iter().for_each(|id| self.seek(id, packet));
             }
             sought.into_iter().for_each(|id| self.inquire_after(id));
             self.set_timer(number);

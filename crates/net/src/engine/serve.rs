@@ -16,8 +16,8 @@ use crate::rpc::Kind;
 use crate::wire::message::{Head, Refusal, Subject, encode};
 use crate::{CallError, Class, limits};
 
-/// Gives `None` if the request can't be read.
-pub type Handler = Arc<dyn Fn(PeerId, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+/// Takes the caller, the connection's version and the request. Gives `None` if the request can't be read.
+pub type Handler = Arc<dyn Fn(PeerId, u8, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
 pub struct Service {
     kind: Kind,
@@ -26,6 +26,7 @@ pub struct Service {
 
 pub struct Request {
     pub handler: Handler,
+    pub version: u8,
     pub body: Bytes,
     pub ticket: Ticket,
 }
@@ -92,9 +93,11 @@ impl Engine {
     pub(super) fn start_handler(&mut self, key: Key, body: Bytes) {
         let Some(exchange) = self.exchanges.get_mut(&key) else { return };
         let Some(service) = exchange.kind.and_then(|kind| self.services.get(&kind.method)) else { return };
+        let Some(connection) = self.connections.get(&key.0) else { return };
+        let version = connection.newest_version.min(self.config.versions.newest);
         let ticket =
             Ticket { from: exchange.peer, key, held_bytes: std::mem::take(&mut exchange.held_bytes) };
-        self.requests.push(Request { handler: service.handler.clone(), body, ticket });
+        self.requests.push(Request { handler: service.handler.clone(), version, body, ticket });
     }
 
     pub fn reply(&mut self, Ticket { from, key, held_bytes }: Ticket, body: Option<Bytes>) {

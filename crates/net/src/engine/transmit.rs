@@ -103,15 +103,16 @@ impl Engine {
     }
 
     pub(super) fn send_quic(&mut self, number: ConnectionNumber, quic: &[u8]) {
+        let sender = self.as_sender();
         let Some(connection) = self.connections.get_mut(&number) else { return };
         connection.spoke = self.now;
         let (route, purpose) = (connection.route, connection.purpose);
         if !is_handshake(quic) {
             return self.link.send(self.now, route, Packet::Quic(quic), purpose);
         }
-        let packet = Packet::Handshake { hurried: connection.hurried, quic };
+        let packet = Packet::Handshake { sender, hurried: connection.hurried, quic };
         if let Some(dial) = &mut connection.dial {
-            dial.seal.get_or_insert_with(|| self.link.envelope.seal(quic));
+            dial.seal.get_or_insert_with(|| self.link.envelope.handshake_seal(sender, quic));
         }
         for route in self.handshake_routes(number) {
             self.link.send(self.now, route, packet, purpose);

@@ -3,19 +3,19 @@
 //! Nearly all are bare QUIC. Handshakes are sealed with the run's secret: the seal covers each
 //! side's fresh key share, so it proves membership with no extra round trip, and a replay is useless
 //! to anyone but the holder of that share. Strangers are turned away before any costly cryptography.
+//! The seal also covers the sender's founding and the versions that it speaks.
 
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 
-use hivemesh_ids::PeerId;
-use serde::Serialize;
+use hivemesh_ids::{FoundingId, PeerId};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
+use crate::Versions;
 use crate::contact::Detour;
 
-/// Raised whenever nodes of the old and the new code could misunderstand each other.
-pub const PROTOCOL_VERSION: u8 = 3;
-
-// `HANDSHAKE` and `REFUSAL` must keep their first fields in every version.
+// `HANDSHAKE` and `REFUSAL` must keep their layout in every version, so that any two builds can tell why they differ.
 const HANDSHAKE: u8 = 1;
 const REFUSAL: u8 = 2;
 const PARITY: u8 = 3;
@@ -26,6 +26,47 @@ const KEEP_ALIVE: u8 = 7;
 const SEEK: u8 = 8;
 
 pub type Seal = [u8; 16];
+
+/// What a handshake says of its sender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sender {
+    pub versions: Versions,
+    pub founding: Option<FoundingId>,
+}
+
+/// Why two nodes can't connect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mismatch {
+    Run,
+    Founding,
+    /// They have no version in common. This is the other's newest.
+    Version(u8),
+}
+
+impl Mismatch {
+    fn to_byte(self) -> u8 {
+        match self {
+            Self::Run => 0,
+            Self::Founding => u8::MAX,
+            Self::Version(version) => version,
+        }
+    }
+
+    fn from_byte(byte: u8) -> Self {
+        match byte {
+            0 => Self::Run,
+            u8::MAX => Self::Founding,
+            version => Self::Version(version),
+        }
+    }
+}
+
+impl Sender {
+    fn founding_bytes(self) -> [u8; 8] {
+        self.founding.map_or(0, |founding| founding.0.get()).to_le_bytes()
+    }
+}
 
 /// Where a peer's packets come from and go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,12 +81,13 @@ pub enum Packet<'a> {
     Quic(&'a [u8]),
     /// QUIC's handshake. `hurried` says that a call is waiting for it.
     Handshake {
+        sender: Sender,
         hurried: bool,
         quic: &'a [u8],
     },
-    /// Answers the [`Unreadable::Stranger`] that had this seal.
+    /// Answers the handshake that had this seal.
     Refusal {
-        version: u8,
+        why: Mismatch,
         seal: Seal,
     },
     Parity(&'a [u8]),
@@ -70,8 +112,11 @@ pub enum Packet<'a> {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unreadable {
-    /// A handshake from another run or version.
-    Stranger(Seal),
+    /// A handshake that is not sealed with this run's secret.
+    Stranger {
+        version: u8,
+        seal: Seal,
+    },
     Noise,
 }
 
@@ -89,10 +134,12 @@ impl Envelope {
         let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
         match packet {
             Packet::Quic(quic) => put(&[quic]),
-            Packet::Handshake { hurried, quic } => {
-                put(&[&[HANDSHAKE, PROTOCOL_VERSION], &self.seal::<16>(quic), &[hurried.into()], quic]);
+            Packet::Handshake { sender, hurried, quic } => {
+                let Versions { oldest, newest } = sender.versions;
+                put(&[&[HANDSHAKE, newest], &self.handshake_seal(sender, quic), &[hurried.into(), oldest]]);
+                put(&[&sender.founding_bytes(), quic]);
             }
-            Packet::Refusal { version, seal } => put(&[&[REFUSAL, version], &seal]),
+            Packet::Refusal { why, seal } => put(&[&[REFUSAL, why.to_byte()], &seal]),
             Packet::Parity(parity) => put(&[&[PARITY], parity]),
             Packet::Forward { to, inner } => self.write_relayed(FORWARD, to, inner, out),
             Packet::Forwarded { from, inner } => self.write_relayed(FORWARDED, from, inner, out),
@@ -106,8 +153,8 @@ impl Envelope {
         let packet = match bytes {
             [0x40..0x80, ..] => Some(Packet::Quic(bytes)),
             [HANDSHAKE, version, rest @ ..] => return self.read_handshake(*version, rest),
-            [REFUSAL, version, seal @ ..] => {
-                seal.try_into().ok().map(|seal| Packet::Refusal { version: *version, seal })
+            [REFUSAL, why, seal @ ..] => {
+                seal.try_into().ok().map(|seal| Packet::Refusal { why: Mismatch::from_byte(*why), seal })
             }
             [PARITY, parity @ ..] => Some(Packet::Parity(parity)),
             [FORWARD, rest @ ..] => self.read_relayed(rest).map(|(to, inner)| Packet::Forward { to, inner }),
@@ -122,20 +169,28 @@ impl Envelope {
         packet.ok_or(Unreadable::Noise)
     }
 
-    pub fn seal<const BYTES: usize>(&self, bytes: &[u8]) -> [u8; BYTES] {
+    pub fn handshake_seal(&self, sender: Sender, quic: &[u8]) -> Seal {
+        let Versions { oldest, newest } = sender.versions;
+        self.seal(&[&[oldest, newest][..], &sender.founding_bytes(), quic].concat())
+    }
+
+    fn seal<const BYTES: usize>(&self, bytes: &[u8]) -> [u8; BYTES] {
         let hash = blake3::keyed_hash(&self.key, bytes);
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
-    fn read_handshake<'a>(&self, version: u8, rest: &'a [u8]) -> Result<Packet<'a>, Unreadable> {
-        let Some((&seal, [hurried, quic @ ..])) = rest.split_first_chunk() else {
+    fn read_handshake<'a>(&self, newest: u8, rest: &'a [u8]) -> Result<Packet<'a>, Unreadable> {
+        let Some((&seal, [hurried, oldest, rest @ ..])) = rest.split_first_chunk() else {
             return Err(Unreadable::Noise);
         };
+        let (&founding, quic) = rest.split_first_chunk().ok_or(Unreadable::Noise)?;
+        let founding = NonZeroU64::new(u64::from_le_bytes(founding)).map(FoundingId);
+        let sender = Sender { versions: Versions { oldest: *oldest, newest }, founding };
         // Compared as one number, in constant time.
-        if version != PROTOCOL_VERSION || u128::from_le_bytes(seal) != u128::from_le_bytes(self.seal(quic)) {
-            return Err(Unreadable::Stranger(seal));
+        if u128::from_le_bytes(seal) != u128::from_le_bytes(self.handshake_seal(sender, quic)) {
+            return Err(Unreadable::Stranger { version: newest, seal });
         }
-        Ok(Packet::Handshake { hurried: *hurried != 0, quic })
+        Ok(Packet::Handshake { sender, hurried: *hurried != 0, quic })
     }
 
     fn write_relayed(&self, tag: u8, far: impl Serialize, inner: &[u8], out: &mut Vec<u8>) {
@@ -164,6 +219,9 @@ mod tests {
 
     use super::*;
 
+    const SENDER: Sender =
+        Sender { versions: crate::WIRE_VERSIONS, founding: Some(FoundingId(NonZeroU64::MAX)) };
+
     fn written(envelope: &Envelope, packet: Packet<'_>) -> Vec<u8> {
         let mut bytes = Vec::new();
         envelope.write(packet, &mut bytes);
@@ -175,8 +233,9 @@ mod tests {
         fn packets_read_back(inner: Vec<u8>, ip: std::net::IpAddr, port: u16, seal: Seal, nonce: [u8; 8]) {
             let (envelope, address, inner) = (Envelope::new(&[1; 32]), (ip, port).into(), &inner[..]);
             for packet in [
-                Packet::Handshake { hurried: true, quic: inner },
-                Packet::Refusal { version: 9, seal },
+                Packet::Handshake { sender: SENDER, hurried: true, quic: inner },
+                Packet::Refusal { why: Mismatch::Version(9), seal },
+                Packet::Refusal { why: Mismatch::Founding, seal },
                 Packet::Parity(inner),
                 Packet::Forward { to: address, inner },
                 Packet::Forwarded { from: address, inner },
@@ -191,8 +250,8 @@ mod tests {
             let (ours, theirs) = (Envelope::new(&[1; 32]), Envelope::new(&[2; 32]));
             let to = ([10, 0, 0, 1], 1).into();
             for bytes in [
-                [&[tag, PROTOCOL_VERSION], &rest[..]].concat(),
-                written(&theirs, Packet::Handshake { hurried: false, quic: &rest }),
+                [&[tag, SENDER.versions.newest], &rest[..]].concat(),
+                written(&theirs, Packet::Handshake { sender: SENDER, hurried: false, quic: &rest }),
                 written(&theirs, Packet::Forward { to, inner: &rest }),
             ] {
                 let sealed = matches!(

@@ -3,3 +3,4 @@
 pub mod envelope;
 pub mod message;
 pub mod parity;
+pub mod version;

@@ -1,6 +1,7 @@
 //! The network layer from outside, on virtual time but for `flood`.
 
 mod calls;
+mod compatibility;
 mod connections;
 mod flood;
 mod pacing;

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod allowance;
+mod foundings;
 mod joining;
 mod orders;
 

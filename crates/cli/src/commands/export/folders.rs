@@ -42,7 +42,7 @@ impl Folders {
             disks.push(disk);
         }
         let run = first.context("give at least one folder")?.1.open_unverified()?;
-        let archive = OfflineArchive::open(disks.clone(), run.model.parts()).await;
+        let archive = OfflineArchive::open(disks.clone(), run.councils()).await;
         let folders =
             Self { run, disks, archive: archive.context("can't read the folders")?, reading: Mutex::new(()) };
 

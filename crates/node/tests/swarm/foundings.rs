@@ -1,0 +1,76 @@
+//! One key, founded twice: the organiser has restored its folder from before the first founding.
+
+use std::collections::BTreeSet;
+
+use hivemesh_net::{DialError, Mismatch};
+use hivemesh_testbed::run;
+
+use super::*;
+
+fn ids(members: &[Member]) -> BTreeSet<hivemesh_ids::PeerId> {
+    members.iter().map(|member| member.node.net().id()).collect()
+}
+
+async fn saves(member: &Member) -> Vec<hivemesh_custody::Saved> {
+    let survey = member.machine.run(member.node.archive().survey()).await.unwrap().unwrap();
+    survey.into_iter().filter_map(|part| part.saved).collect()
+}
+
+async fn train(bed: &Testbed, member: &Member) {
+    member.node.set_training(true);
+    bed.sleep(seconds(20)).await;
+    member.node.set_training(false);
+    bed.sleep(seconds(40)).await;
+}
+
+#[test]
+fn two_foundings_with_one_key_one_invite_and_one_address_never_mix() {
+    run(7, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 6).await;
+        train(&bed, &swarm.members[1]).await;
+        let (before, fresh_invite) = (saves(&swarm.members[1]).await, swarm.members[1].node.fresh_invite());
+        assert!(!before.is_empty());
+
+        // The founder's machine founds again with an empty disk, and the old invite now leads there.
+        let mut twin = vec![swarm.members.remove(0)];
+        twin[0].machine.power_loss();
+        twin[0].machine.disk().wipe();
+        twin[0].restart().await;
+        for _ in 0..3 {
+            twin.push(Member::start(bed.machine(), swarm.config()).await);
+        }
+        // Restarting makes a member of the first swarm dial that address.
+        swarm.members[0].machine.power_loss();
+        swarm.members[0].restart().await;
+        bed.sleep(seconds(30)).await;
+        let met = (twin[0].machine.address(), Mismatch::Founding);
+        assert!(swarm.members[0].node.status().compatibility.mismatches.contains(&met));
+        train(&bed, &twin[1]).await;
+
+        for side in [&swarm.members, &twin] {
+            for member in side {
+                assert_eq!(member.node.net().founding(), side[0].node.net().founding());
+                assert!(member.node.net().peers().iter().all(|peer| ids(side).contains(peer)));
+            }
+            let saves = saves(&side[1]).await;
+            assert_eq!(saves.len(), before.len());
+            // The founder has been in both, and the first swarm may remember what it once held.
+            let mut holders = saves.iter().flat_map(|save| &save.holders);
+            assert!(holders.all(|holder| ids(side).contains(holder) || *holder == twin[0].node.net().id()));
+        }
+        let weights =
+            |saves: &[hivemesh_custody::Saved]| Vec::from_iter(saves.iter().map(|save| save.weights));
+        assert_eq!(weights(&saves(&swarm.members[1]).await), weights(&before));
+        assert_ne!(weights(&saves(&twin[1]).await), weights(&before));
+
+        let astray = fresh_invite.with_addresses([twin[0].machine.address()]);
+        let refusal = swarm.visit(Identity::generate(&mut bed.rng()), &astray).await.err();
+        assert!(matches!(refusal, Some(JoinError::Refused(_, DialError::OtherFounding))), "{refusal:?}");
+
+        let Member { machine, config, .. } = twin.remove(1);
+        machine.power_loss();
+        let (world, socket) = machine.boot();
+        let start = Node::start(world, socket, NodeConfig { invite: fresh_invite, ..config });
+        assert!(matches!(machine.run(start).await, Some(Err(JoinError::OtherFounding))));
+    });
+}
