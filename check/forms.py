@@ -116,19 +116,11 @@ class Strain(Plan):
     LENGTH_S = 290
     STORMERS = 8
     STORM_S = 30
-    #: As in the lab's `hot`. Calls that don't fit the downlink never arrive, so they can't be refused.
-    DOWNLINK_SHARE = 0.7
+    #: Together more than any home link carries.
+    STORMER_MBPS = 8
 
     def owner_is_stormed(self):
-        """The one whose uplink can answer least of what its downlink brings."""
-        table = self.links.control("links")["hosts"]
-        experts = len(record.read([self.options.out / "record"])["experts"][0]["names"])
-        owned = [(table[node.index], part) for node in self.nodes if node.status for part, *_ in node.status["parts"]]
-        link, part = min(
-            (pair for pair in owned if pair[1] < experts), key=lambda pair: pair[0]["up_mbps"] / pair[0]["down_mbps"]
-        )
-        mbps = self.DOWNLINK_SHARE * link["down_mbps"] / self.STORMERS
-        self.callers.storm(self.fresh_invite(), "--expert", part, "--mbps", mbps, "--seconds", self.STORM_S)
+        self.callers.storm(self.fresh_invite(), "--mbps", self.STORMER_MBPS, "--seconds", self.STORM_S)
 
     def owner_and_holder_are_corrupted(self):
         owner = self.owner()

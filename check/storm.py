@@ -1,4 +1,4 @@
-"""Calls one expert with large batches at a fixed rate, and never slows down."""
+"""Calls the first expert with large batches at a fixed rate, and never slows down."""
 
 import os
 import threading
@@ -17,14 +17,13 @@ ROWS = 128
 if __name__ == "__main__":
     parser = writer_arguments(__doc__, seconds=30)
     parser.add_argument("invite")
-    parser.add_argument("--mbps", type=float, default=4)
-    parser.add_argument("--expert", type=int, default=0, help="its place in the grid's order")
+    parser.add_argument("--mbps", type=float, default=8, help="under any home uplink, so that the owner is what fills")
     options = parser.parse_args()
     record = Record(options.out, "storm", options.host)
     record.note_stalls()
     swarm = hivemesh.connect(options.invite, bits=32)
     recorder, rows = Recorder(swarm, record, SimpleNamespace()), np.ones((ROWS, swarm.run.expert_width), np.float32)
-    part, end = recorder.experts[options.expert], time.time() + options.seconds
+    part, end = recorder.experts[0], time.time() + options.seconds
     while time.time() < end:
         call = ("forward", part, lambda: swarm.forward(part, rows), lambda _: {})
         threading.Thread(target=recorder.ask, args=call, kwargs={"storm": True}, daemon=True).start()

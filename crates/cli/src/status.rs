@@ -139,6 +139,9 @@ impl Status {
                 (State::Preparing, format!("Finding experts: {found} of {of}."))
             }
             Activity::WaitingForText => (State::Preparing, "Fetching text to train on.".into()),
+            Activity::WaitingForProcessor => {
+                (State::Preparing, "Waiting while other programs use the processor.".into())
+            }
             Activity::Training => match train.bits_per_token {
                 Some(bits) => (
                     State::Training,

@@ -51,12 +51,16 @@ impl Client {
             ((position, part, id), BackwardItem { part, version, ticket: number, gradient: payload })
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
-        let reply = match to {
-            Destination::Shards(_) => self.net().call(host, &Push(Backward { items }), deadline).await,
-            _ => self.net().call_expecting(host, &Backward { items }, bytes, deadline).await,
+        let reply = async {
+            match to {
+                Destination::Shards(_) => self.net().call(host, &Push(Backward { items }), deadline).await,
+                _ => self.net().call_expecting(host, &Backward { items }, bytes, deadline).await,
+            }
         };
+        let reply = self.world().unless_starved(deadline, reply).await;
+        let reply = reply.map_or(Err(CallError::Starved), |reply| Ok(reply?));
 
-        let mut reply = reply.map(|reply| reply.results.into_iter()).map_err(CallError::from);
+        let mut reply = reply.map(|reply| reply.results.into_iter());
         let finish = |(position, part, id)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
                 let Accepted { staleness, input_gradient } =

@@ -7,6 +7,10 @@ pub enum CallError {
     Busy,
     #[error("this machine's own link can't carry the call in time; send less at once")]
     Congested,
+    #[error(
+        "this machine is too short of processor to finish the call in time; a gradient is safe to send again"
+    )]
+    Starved,
     #[error("the part has moved more than 32 versions since the forward call; call forward again")]
     Stale,
     #[error("this ticket's gradient was already taken")]
@@ -35,6 +39,7 @@ impl CallError {
         match self {
             Self::Busy => "busy",
             Self::Congested => "congested",
+            Self::Starved => "starved",
             Self::Stale => "stale",
             Self::Duplicate => "duplicate",
             Self::Moved => "moved",

@@ -75,12 +75,18 @@ impl Client {
             |(position, Call { item, base, .. })| ((position, item.part, self.output_len(&item), base), item);
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Forward { first_number, items, ..self.greeting() };
-        let reply = match to {
-            Destination::Experts(host) | Destination::Shards(host) => {
-                self.exchange(host, request, bytes, deadline).await.map(|results| (host, false, results))
+        let reply = async {
+            match to {
+                Destination::Experts(host) | Destination::Shards(host) => {
+                    self.exchange(host, request, bytes, deadline).await.map(|results| (host, false, results))
+                }
+                // Boxed because it is rare, and would make every call's task several times as large.
+                Destination::Unknown(part) => {
+                    Box::pin(self.exchange_with_claimant(part, request, bytes, deadline)).await
+                }
             }
-            Destination::Unknown(part) => self.exchange_with_claimant(part, request, bytes, deadline).await,
         };
+        let reply = self.world().unless_starved(deadline, reply).await.unwrap_or(Err(CallError::Starved));
         let mut reply = reply.map(|(host, challenged, results)| (host, challenged, results.into_iter()));
 
         // One lock covers checking and recording, so the history's order is the order of the checks.
@@ -140,7 +146,7 @@ impl Client {
                 successor = self.successor(part, claim, deadline) => claim = successor,
             }
         };
-        if !matches!(results, Err(CallError::Congested)) {
+        if !matches!(results, Err(CallError::Congested | CallError::Busy)) {
             self.0.knowledge.lock().tried(part, claim, results.is_ok(), self.world().now());
         }
         Ok((claim.host, challenged, results?))
@@ -166,13 +172,16 @@ impl Client {
         deadline: Instant,
     ) -> Result<Vec<Result<Output, Refusal>>, CallError> {
         let deeds_wanted = request.deeds_wanted.len();
+        let sent = self.0.throttle.admit(host, reply_bytes, self.world().now()).ok_or(CallError::Busy)?;
         let reply = if request.items.first().is_some_and(|item| item.input.rows().is_none()) {
             self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
         } else {
             request.fair_rows = self.0.knowledge.lock().calling(host, self.world().now());
             self.net().call_expecting(host, &request, reply_bytes, deadline).await
         };
-        let ForwardReply { results, notice } = reply.map_err(CallError::from).inspect_err(|error| {
+        let reply = reply.map_err(CallError::from);
+        sent.ended(&reply, self.world().now(), || self.net().is_silent(host));
+        let ForwardReply { results, notice } = reply.inspect_err(|error| {
             if *error != CallError::Congested {
                 self.0.knowledge.lock().not_heard(host);
             }

@@ -15,6 +15,7 @@ mod message;
 mod pull;
 mod replies;
 mod rows;
+mod throttle;
 mod ticket;
 mod turnstile;
 mod valve;
@@ -52,6 +53,7 @@ struct Shared {
     dht: Dht,
     spec: Arc<ModelSpec>,
     knowledge: Mutex<Knowledge>,
+    throttle: throttle::Throttle,
     next_number: AtomicU64,
     watching: OnceLock<Task>,
     insisting: Semaphore,
@@ -65,6 +67,7 @@ impl Client {
         let shared = Shared {
             id: ClientId(net.world().rng().random()),
             knowledge: Mutex::new(Knowledge::new(spec.parts())),
+            throttle: Default::default(),
             next_number: AtomicU64::new(0),
             watching: OnceLock::new(),
             insisting: Semaphore::new(limits::INSISTING_MAX),

@@ -23,7 +23,7 @@ impl<T> Replies<T> {
         let (sender, receiver) = mpsc::channel(calls.max(1));
         for exchange in exchanges {
             let sender = sender.clone();
-            world.spawn(async move { drop(sender.try_send(exchange.await)) });
+            world.spawn_urgent(async move { drop(sender.try_send(exchange.await)) });
         }
         Self { receiver, calls }
     }

@@ -20,8 +20,8 @@ pub struct Forecast {
 pub struct Admission {
     /// Reply bytes lately granted to each caller.
     usage: BTreeMap<PeerId, f64>,
-    /// Usage above this is greedy; `None` until there has been some.
-    greedy_above: Option<f64>,
+    /// The median caller's usage; `None` until there has been some.
+    median: Option<f64>,
     /// The recent wait of messages, as a share of the longest that a forward call may have.
     pressure: f64,
 }
@@ -34,6 +34,10 @@ impl Admission {
         let used = self.usage.get(&caller).copied().unwrap_or(0.0);
         let wait_max = match op {
             Op::Forward if self.is_greedy(caller) => WAIT_MAX_GREEDY,
+            // Where most callers are storming, none of them is greedy, and the few others must still get in.
+            Op::Forward if self.median.is_some_and(|median| used * GREED_FACTOR < median) => {
+                WAIT_MAX_BACKWARD
+            }
             Op::Forward => WAIT_MAX_FORWARD,
             Op::Backward => WAIT_MAX_BACKWARD,
         };
@@ -54,7 +58,7 @@ impl Admission {
         });
         let mut usage: Vec<f64> = self.usage.values().copied().collect();
         usage.sort_by(f64::total_cmp);
-        self.greedy_above = usage.get(usage.len() / 2).map(|median| median * GREED_FACTOR);
+        self.median = usage.get(usage.len() / 2).copied();
     }
 
     /// Whether the caller takes more than its share while others are waiting.
@@ -63,7 +67,7 @@ impl Admission {
     }
 
     fn is_greedy(&self, caller: PeerId) -> bool {
-        self.usage.get(&caller).zip(self.greedy_above).is_some_and(|(&used, limit)| used > limit)
+        self.usage.get(&caller).zip(self.median).is_some_and(|(&used, median)| used > median * GREED_FACTOR)
     }
 
     /// From 0 to 1.

@@ -90,9 +90,9 @@ impl Processor {
         let world = self.world.clone();
         let timed = move || {
             let began = world.now();
-            (job(), world.since(began))
+            (world.timed(flops, job), world.since(began))
         };
-        let (result, took) = if self.time_for(flops) <= INLINE_JOB_MAX {
+        let ((result, spent), took) = if self.time_for(flops) <= INLINE_JOB_MAX {
             timed()
         } else {
             let _turn = self.turn.acquire().await;
@@ -104,7 +104,7 @@ impl Processor {
         let mut books = self.books.lock();
         books.recent_seconds += took.as_secs_f64();
         books.recent_flops += flops;
-        books.paid_at = books.paid_at.max(self.world.now()) + took.mul_f64(1.0 / books.share - 1.0);
+        books.paid_at = books.paid_at.max(self.world.now()) + spent.mul_f64(1.0 / books.share - 1.0);
         result
     }
 }

@@ -165,7 +165,7 @@ impl Host {
         let reply_bytes: usize = costs.iter().map(|cost| cost.reply_bytes).sum();
         let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
         let forecast = Forecast {
-            wait: self.processor.wait().max(self.net.backlog(Class::Call)),
+            wait: self.net.read_backlog() + self.processor.wait().max(self.net.backlog(Class::Call)),
             work: self.processor.time_for(flops) + sending,
             reply_bytes,
         };

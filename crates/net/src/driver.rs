@@ -69,16 +69,20 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             return Poll::Ready(ControlFlow::Break(()));
         }
         engine.tick_if_due();
-        let drained = (0..limits::PACKETS_PER_TURN).any(|_| match socket.poll_recv(context, &mut buffer) {
-            Poll::Ready(received) => {
-                // A long turn must not make its last packets seem to have come when it began.
-                engine.set_time(shared.world.now());
-                engine.tick_if_due();
-                received.into_iter().for_each(|(length, from)| engine.receive(from, &buffer[..length]));
-                false
+        let (began, mut packets) = (shared.world.now(), 0);
+        let drained = loop {
+            let Poll::Ready(received) = socket.poll_recv(context, &mut buffer) else { break true };
+            // A long turn must not make its last packets seem to have come when it began.
+            let now = shared.world.now();
+            engine.set_time(now);
+            engine.tick_if_due();
+            received.into_iter().for_each(|(length, from)| engine.receive(from, &buffer[..length]));
+            packets += 1;
+            if packets == limits::PACKETS_PER_TURN || now - began > limits::TURN_TIME {
+                break false;
             }
-            Poll::Pending => true,
-        });
+        };
+        engine.unread_since = engine.unread_since.or(Some(began)).filter(|_| !drained);
         full_turns = if drained { 0 } else { (full_turns + 1) % limits::TURNS_BEFORE_TIMERS };
         let due = if full_turns == 0 { engine.advance() } else { engine.send_due() };
         std::mem::swap(&mut requests, &mut engine.requests);

@@ -33,6 +33,8 @@ pub const PACKETS_PER_ACK: u8 = 16;
 /// Packets read before other tasks get a turn, and calls' deadlines with them: about a millisecond of work,
 /// which a starved thread can take 50 ms over (journal/a-starved-node.md).
 pub const PACKETS_PER_TURN: usize = 64;
+/// A turn ends sooner if its packets are dear, as a handshake's are.
+pub const TURN_TIME: Duration = ms(1);
 /// Full turns before the engine acts on its own timers. With one, a node that was short of processor
 /// repeated its questions while their answers lay unread (journal/the-roll-call.md).
 pub const TURNS_BEFORE_TIMERS: usize = 16;

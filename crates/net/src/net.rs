@@ -193,6 +193,12 @@ impl Net {
         self.0.shared.engine().backlog(class)
     }
 
+    /// How long packets have been arriving faster than this node reads them. None has waited longer.
+    pub fn read_backlog(&self) -> Duration {
+        let since = self.0.shared.engine.lock().unread_since;
+        since.map_or(Duration::ZERO, |since| self.world().since(since))
+    }
+
     /// What the link is known to carry, within the upload limit. It rises only under demand.
     pub fn uplink_bytes_per_s(&self) -> u64 {
         self.0.shared.engine().link_rates().0 as u64

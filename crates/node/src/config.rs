@@ -69,11 +69,11 @@ pub struct Allowance {
 }
 
 impl Allowance {
-    /// For hosting and for training. Hosting never needs more than a core.
+    /// For hosting's arithmetic, which never needs more than a core, and for the whole node.
     pub(crate) fn cores(&self, trains: bool) -> (f32, f32) {
         let cores = self.cpu_cores.unwrap_or(CPU_CORES);
         let hosting = if trains { cores / 2.0 } else { cores }.min(1.0);
-        (hosting, cores - hosting)
+        (hosting, cores)
     }
 
     pub(crate) fn corpus_disk_bytes(&self) -> u64 {

@@ -153,7 +153,7 @@ impl Node {
 
     pub fn set_allowance(&self, allowance: Allowance) {
         let Organs { net, host, custody, library, trainer, .. } = &*self.0;
-        let (hosting_cores, training_cores) = allowance.cores(trainer.is_some());
+        let (hosting_cores, cores) = allowance.cores(trainer.is_some());
         net.set_upload_limit(allowance.upload_bytes_per_s);
         host.set_cpu_share(hosting_cores);
         custody.set_disk_limit(allowance.saves_disk_bytes(library.is_some()));
@@ -162,7 +162,7 @@ impl Node {
             library.set_disk_limit(allowance.corpus_disk_bytes());
         }
         if let Some(trainer) = trainer {
-            trainer.set_cpu_share(training_cores);
+            trainer.set_cpu_share(cores);
         }
     }
 

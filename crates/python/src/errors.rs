@@ -23,7 +23,7 @@ pub fn raise(error: CallError) -> PyErr {
         CallError::Duplicate => Duplicate::new_err(words),
         CallError::Moved | CallError::Outdated => Moved::new_err(words),
         CallError::Expired => Expired::new_err(words),
-        CallError::Timeout => TimedOut::new_err(words),
+        CallError::Timeout | CallError::Starved => TimedOut::new_err(words),
         CallError::Unavailable => Unavailable::new_err(words),
         CallError::Invalid(_) => Invalid::new_err(words),
     }

@@ -108,6 +108,7 @@ impl Swarm {
                 .member(self.id(host), witness::Member { role: role(member.role), behind_nat, up_mbps });
         }
         self.note(host, Fault::Up);
+        self.machine(host).set_cpu_cap(stage.scenario.swarm.cores_per_node.filter(|_| member.is_node()));
         let scribe = stage.witness.scribe(self.id(host)).expect(IN_MEMORY);
         let (world, socket) = self.machine(host).boot_with(scribe.clone());
         let life = Arc::new(Life {

@@ -20,6 +20,7 @@ mod limits;
 mod links;
 mod machine;
 mod network;
+mod processor;
 mod scheduler;
 
 use std::future::poll_fn;
@@ -79,7 +80,7 @@ impl Testbed {
             network: Network::new(scheduler.clone(), Rng::from_rng(&mut rng)),
             origin,
             true_clock: Clock::new(scheduler.clone(), origin),
-            helpers: Process::new(scheduler.clone(), tracing::Span::none()),
+            helpers: Process::new(scheduler.clone(), Arc::default(), tracing::Span::none()),
             machines: Mutex::default(),
             rng: Mutex::new(rng),
             scheduler,

@@ -15,7 +15,7 @@ use rand::Rng as _;
 
 use crate::clock::Clock;
 use crate::disk::{Platter, SimDisk};
-use crate::limits::{COMPUTE, DISK_CACHED};
+use crate::limits::{COMPUTE, DISK_CACHED, FLOPS_PER_S};
 use crate::scheduler::Process;
 
 pub struct Life {
@@ -23,7 +23,8 @@ pub struct Life {
     pub clock: Arc<Clock>,
     pub disk: SimDisk,
     pub recorder: Arc<dyn Recorder>,
-    pub cpu_factor: Arc<Mutex<f64>>,
+    /// Jobs that are held back wait in line, or each would spend the same allowance.
+    pub job_turn: Arc<tokio::sync::Mutex<()>>,
     pub rng: Mutex<Rng>,
 }
 
@@ -81,8 +82,31 @@ impl Runtime for Life {
     }
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
-        let takes = self.rng.lock().random_range(COMPUTE).div_f64(*self.cpu_factor.lock());
-        self.after(takes, job);
+        let takes = self.rng.lock().random_range(COMPUTE).div_f64(self.process.processor.lock().factor);
+        let (scheduler, processor) = (self.process.scheduler.clone(), self.process.processor.clone());
+        let (clock, job_turn) = (self.clock.clone(), self.job_turn.clone());
+        let mut timer = clock.timer(clock.now() + takes);
+        self.process.spawn(Box::pin(async move {
+            poll_fn(|context| timer.poll(context)).await;
+            let _turn = job_turn.lock().await;
+            timer.reset(clock.now() + processor.lock().next_job().saturating_sub(scheduler.now()));
+            poll_fn(|context| timer.poll(context)).await;
+            job();
+            processor.lock().end_job(scheduler.now());
+        }));
+    }
+
+    fn process_time(&self) -> Duration {
+        self.process.processor.lock().spent
+    }
+
+    /// Only one thing runs at a time, so a thread's clock moves with the process's.
+    fn thread_time(&self) -> Duration {
+        self.process_time()
+    }
+
+    fn count_flops(&self, flops: f64) {
+        self.process.processor.lock().spend(Duration::from_secs_f64(flops / FLOPS_PER_S));
     }
 }
 

@@ -9,7 +9,15 @@ pub const POLLS_AT_ONE_INSTANT_MAX: u64 = 20_000_000;
 /// A test that waits this long waits for ever, and should fail rather than hang.
 pub const RUN_MAX: Duration = Duration::from_secs(12 * 3600);
 
-/// What one `World::compute` job takes.
+/// What a task's turn costs apart from its packets and arithmetic, and what those cost. They are roughly what
+/// a profile of the lab's nodes shows.
+pub const TURN: Duration = Duration::from_micros(8);
+pub const PACKET: Duration = Duration::from_micros(15);
+pub const FLOPS_PER_S: f64 = 8e9;
+/// How far a capped machine may run ahead of its share, as in the lab.
+pub const CPU_BURST: Duration = Duration::from_millis(100);
+
+/// How long a `World::compute` job takes to come back, apart from what it waits for the processor.
 pub const COMPUTE: Range<Duration> = Duration::from_micros(200)..Duration::from_millis(3);
 
 /// What a read or a write to the page cache takes.

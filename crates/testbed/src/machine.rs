@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Duration;
 
 use futures::channel::oneshot;
 use hivemesh_links::{Access, Host, Nat};
@@ -17,6 +18,7 @@ use crate::clock::Clock;
 use crate::disk::SimDisk;
 use crate::life::Life;
 use crate::network::{Inbox, Network, SimSocket};
+use crate::processor::Processor;
 use crate::scheduler::{Process, Scheduler};
 
 /// Cheap to clone.
@@ -29,7 +31,7 @@ struct Hardware {
     host: Host,
     clock: Arc<Clock>,
     disk: SimDisk,
-    cpu_factor: Arc<Mutex<f64>>,
+    processor: Arc<Mutex<Processor>>,
     rng: Mutex<Rng>,
     running: Mutex<Option<Arc<Process>>>,
 }
@@ -43,8 +45,8 @@ impl Machine {
     ) -> Self {
         let host = network.state.lock().add_port();
         let disk = SimDisk::new(Rng::from_rng(&mut rng));
-        let (cpu_factor, rng, running) = (Arc::new(Mutex::new(1.0)), Mutex::new(rng), Mutex::default());
-        Self(Arc::new(Hardware { scheduler, network, host, clock, disk, cpu_factor, rng, running }))
+        let (processor, rng, running) = (Arc::default(), Mutex::new(rng), Mutex::default());
+        Self(Arc::new(Hardware { scheduler, network, host, clock, disk, processor, rng, running }))
     }
 
     /// Machines are numbered from 0, in the order in which they were made.
@@ -63,8 +65,9 @@ impl Machine {
 
     pub fn boot_with(&self, recorder: Arc<dyn Recorder>) -> (World, Arc<dyn Socket>) {
         self.kill();
-        let Hardware { scheduler, network, host, clock, disk, cpu_factor, rng, running } = &*self.0;
-        let process = Process::new(scheduler.clone(), tracing::error_span!("machine", n = host.0));
+        let Hardware { scheduler, network, host, clock, disk, processor, rng, running } = &*self.0;
+        let process =
+            Process::new(scheduler.clone(), processor.clone(), tracing::error_span!("machine", n = host.0));
         *running.lock() = Some(process.clone());
         network.state.lock().ports[host.index()].inbox = Some(Inbox::default());
         let fork = || Rng::from_rng(&mut *rng.lock());
@@ -73,7 +76,7 @@ impl Machine {
             clock: clock.clone(),
             disk: disk.clone(),
             recorder,
-            cpu_factor: cpu_factor.clone(),
+            job_turn: Arc::default(),
             rng: Mutex::new(fork()),
         });
         let socket = SimSocket { network: network.clone(), host: *host, process };
@@ -141,7 +144,7 @@ impl Machine {
         self.process().map_or(0, |process| process.tasks())
     }
 
-    /// How often the life's tasks have been polled. A turn takes no time here, but does on a real processor.
+    /// How often the life's tasks have been polled.
     pub fn turns(&self) -> u64 {
         self.process().map_or(0, |process| process.turns())
     }
@@ -186,9 +189,19 @@ impl Machine {
         self.0.clock.set_error(offset_s, drift_ppm);
     }
 
-    /// At 0.1, every `World::compute` takes ten times as long.
+    /// At 0.1, every turn and every job takes ten times what it costs.
     pub fn set_cpu(&self, factor: f64) {
-        *self.0.cpu_factor.lock() = factor;
+        self.0.processor.lock().factor = factor;
+    }
+
+    /// Holds the machine to a share of one core, from outside.
+    pub fn set_cpu_cap(&self, cores: Option<f64>) {
+        self.0.processor.lock().cap_cores = cores;
+    }
+
+    /// What all its work has cost, in all its lives.
+    pub fn cpu_time(&self) -> Duration {
+        self.0.processor.lock().spent
     }
 
     pub fn disk(&self) -> &SimDisk {

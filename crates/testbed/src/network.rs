@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::Rng as _;
 
 use crate::Links;
-use crate::limits::{ASIDE_PORT, INBOX_PACKETS_MAX};
+use crate::limits::{ASIDE_PORT, INBOX_PACKETS_MAX, PACKET};
 use crate::scheduler::{Alarm, AlarmId, Process, Scheduler};
 
 pub struct Network {
@@ -100,6 +100,7 @@ impl SimSocket {
         if self.process.is_dead() || self.process.is_paused() {
             return;
         }
+        self.process.processor.lock().spend(PACKET);
         let State { internet, ports, .. } = &mut *self.network.state.lock();
         let own = &mut ports[self.host.index()];
         own.sent_bytes += (packet.len() + hivemesh_links::HEADER_BYTES) as u64;
@@ -135,6 +136,7 @@ impl Socket for SimSocket {
             inbox.reader = Some(context.waker().clone());
             return Poll::Pending;
         };
+        self.process.processor.lock().spend(PACKET);
         let length = packet.len().min(buffer.len());
         buffer[..length].copy_from_slice(&packet[..length]);
         Poll::Ready(Ok((length, from)))

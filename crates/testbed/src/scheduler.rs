@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tracing::Span;
 
-use crate::limits::{POLLS_AT_ONE_INSTANT_MAX, RUN_MAX};
+use crate::limits::{POLLS_AT_ONE_INSTANT_MAX, RUN_MAX, TURN};
+use crate::processor::Processor;
 
 /// When an alarm rings, and a serial number that keeps ties in the order in which they were set.
 pub type AlarmId = (Duration, u64);
@@ -57,7 +58,7 @@ impl Scheduler {
             }
             let next = self.ready.lock().pop_front();
             match next {
-                Some(task) => task.poll(),
+                Some(task) => task.take_turn(),
                 None if woken.0.load(Relaxed) => {}
                 None if self.ring_next_alarm() => polls = 0,
                 None => {}
@@ -101,6 +102,7 @@ impl Wake for Flag {
 /// Tasks that stop, go on and die together.
 pub struct Process {
     pub scheduler: Arc<Scheduler>,
+    pub processor: Arc<Mutex<Processor>>,
     /// Says in every log line whose it is.
     span: Span,
     state: Mutex<ProcessState>,
@@ -114,11 +116,13 @@ struct ProcessState {
     turns: u64,
     /// Woken while paused, and to be woken again on resuming.
     held: Vec<Waker>,
+    /// Tasks that are ready and wait for the processor. An alarm is set whenever there are any.
+    run_queue: VecDeque<Arc<Task>>,
 }
 
 impl Process {
-    pub fn new(scheduler: Arc<Scheduler>, span: Span) -> Arc<Self> {
-        Arc::new(Self { scheduler, span, state: Mutex::default() })
+    pub fn new(scheduler: Arc<Scheduler>, processor: Arc<Mutex<Processor>>, span: Span) -> Arc<Self> {
+        Arc::new(Self { scheduler, processor, span, state: Mutex::default() })
     }
 
     pub fn spawn(self: &Arc<Self>, work: BoxFuture<'static, ()>) {
@@ -134,6 +138,19 @@ impl Process {
         });
         state.tasks.insert(task.id, task.clone());
         task.wake();
+    }
+
+    /// Runs the waiting tasks in order, as fast as the processor allows.
+    fn work_off(self: Arc<Self>) {
+        while !self.state.lock().run_queue.is_empty() {
+            let next_turn = self.processor.lock().next_turn();
+            if next_turn > self.scheduler.now() {
+                self.scheduler.clone().set_alarm(next_turn, Alarm::Call(Box::new(move || self.work_off())));
+                return;
+            }
+            let next = self.state.lock().run_queue.pop_front();
+            next.into_iter().for_each(|task| task.poll(&self));
+        }
     }
 
     pub fn is_dead(&self) -> bool {
@@ -194,9 +211,18 @@ struct Task {
 }
 
 impl Task {
-    fn poll(self: Arc<Self>) {
-        self.queued.store(false, Relaxed);
+    fn take_turn(self: Arc<Self>) {
         let Some(process) = self.process.upgrade() else { return };
+        let mut state = process.state.lock();
+        state.run_queue.push_back(self);
+        if state.run_queue.len() == 1 {
+            drop(state);
+            process.work_off();
+        }
+    }
+
+    fn poll(self: Arc<Self>, process: &Process) {
+        self.queued.store(false, Relaxed);
         let waker = Waker::from(self.clone());
         if process.holds(&waker) {
             return;
@@ -205,11 +231,13 @@ impl Task {
         let _inside = process.span.enter();
         // Taken out while it runs, since a task may kill its own process.
         let Some(mut work) = self.work.lock().take() else { return };
+        process.processor.lock().spend(TURN);
         if work.as_mut().poll(&mut Context::from_waker(&waker)).is_pending() && !process.is_dead() {
             *self.work.lock() = Some(work);
         } else {
             process.state.lock().tasks.remove(&self.id);
         }
+        process.processor.lock().end_turn(process.scheduler.now());
     }
 }
 

@@ -187,7 +187,10 @@ impl Exchange {
             pushes.retain(|push| {
                 matches!(
                     results.next(),
-                    Some(Err(CallError::Busy | CallError::Congested | CallError::Timeout))
+                    Some(Err(CallError::Busy
+                        | CallError::Congested
+                        | CallError::Starved
+                        | CallError::Timeout))
                 ) && self.client.round_trip(push.ticket.part).is_some()
             });
             if pushes.is_empty() {

@@ -2,6 +2,7 @@
 //!
 //! It steps no weights itself. Every gradient goes to the owner of its part.
 
+mod budget;
 mod catch_up;
 mod copies;
 mod exchange;
@@ -25,6 +26,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
+use budget::Budget;
 use exchange::Exchange;
 use limits::*;
 use pace::{Means, Pace, Plan};
@@ -50,6 +52,8 @@ pub enum Activity {
         of: usize,
     },
     WaitingForText,
+    /// Other programs have taken it.
+    WaitingForProcessor,
     Training,
 }
 
@@ -108,9 +112,9 @@ impl Trainer {
         self.shared.resumed.notify_one();
     }
 
-    /// How many cores' worth of time training may use.
+    /// How many cores' worth of time the whole node may use. Training takes what the rest leaves.
     pub fn set_cpu_share(&self, cores: f32) {
-        *self.shared.cores.lock() = cores;
+        *self.shared.cores.lock() = cores.max(CORES_MIN);
     }
 
     /// While on, every gradient sent is NaN, infinite or enormous.
@@ -135,6 +139,7 @@ impl Shared {
         let _watching = world.spawn_owned(self.clone().keep_watching_link());
 
         let lanes = Arc::new(Semaphore::new(LANES_MAX));
+        let mut budget = Budget::new(world.now(), world.process_time());
         loop {
             let plan = self.plan();
             let Ok(lane) = lanes.clone().acquire_owned().await else {
@@ -147,6 +152,10 @@ impl Shared {
                 continue;
             }
 
+            self.wait_for_processor(&mut budget, plan.computing).await;
+            if !self.running.load(Ordering::Relaxed) {
+                continue;
+            }
             let asked = world.now();
             self.wait_for_link().await;
 
@@ -199,6 +208,21 @@ impl Shared {
                 return;
             }
             self.idle(Activity::WaitingForExperts { found, of }).await;
+        }
+    }
+
+    async fn wait_for_processor(&self, budget: &mut Budget, step_cost: Duration) {
+        let world = self.client.world();
+        loop {
+            while world.lag() > LAG_MAX {
+                self.idle(Activity::WaitingForProcessor).await;
+            }
+            let cores = f64::from(*self.cores.lock());
+            let wait = budget.wait(world.now(), world.process_time(), cores, step_cost);
+            if wait.is_zero() {
+                return;
+            }
+            world.sleep(wait.clamp(IDLE_POLL / 4, LINK_READ_EVERY)).await;
         }
     }
 

@@ -14,8 +14,10 @@ pub const ROUND_OVERRUN: f32 = 1.4;
 /// a small part of the round trip that the step waits for anyway.
 pub const ROUND_SENDING: Duration = Duration::from_millis(120);
 pub const STEP_COMPUTING: Duration = Duration::from_millis(150);
-/// A first step that computed for longer may have slept. If it didn't, the next few steps show that.
-pub const FIRST_COMPUTING_MAX: Duration = Duration::from_secs(20);
+/// No step begins while tasks wait this long for the processor: its calls would have to be given up early.
+pub const LAG_MAX: Duration = Duration::from_millis(300);
+/// Keeps a limit of zero from dividing.
+pub const CORES_MIN: f32 = 0.001;
 /// Half of this cost 0.13 bits in the first 20 s of `home` (journal/step-size.md).
 pub const STEP_TOKENS_MIN: usize = 512;
 pub const STEP_TOKENS_MAX: usize = 3072;

@@ -9,6 +9,7 @@ use crate::limits::*;
 /// What one finished step showed.
 pub struct Lesson {
     pub tokens: usize,
+    /// Processor time, which leaves out any wait for a processor.
     pub computing: Duration,
     pub failed_share: f32,
 }
@@ -17,7 +18,7 @@ pub struct Lesson {
 #[derive(Clone, Copy)]
 pub struct Means {
     pub link_bytes_per_s: f64,
-    /// How much of a processor training may use.
+    /// How much of a processor the node may use.
     pub cores: f32,
     pub hosts: usize,
 }
@@ -27,6 +28,8 @@ pub struct Plan {
     pub sequences: usize,
     /// The least time from this step's start to the next one's.
     pub spacing: Duration,
+    /// The processor time that its own arithmetic will take.
+    pub computing: Duration,
 }
 
 pub struct Pace {
@@ -62,7 +65,7 @@ impl Pace {
     pub fn plan(&self, Means { link_bytes_per_s, cores, hosts }: Means) -> Plan {
         let link = link_bytes_per_s * self.confidence;
         let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
-        let for_processor = STEP_COMPUTING.div_duration_f64(self.token_computing);
+        let for_processor = STEP_COMPUTING.mul_f32(cores.min(1.0)).div_duration_f64(self.token_computing);
         let forward_messages = self.experts.min(hosts * self.rounds);
         let for_messages = forward_messages * MESSAGE_BYTES_WANTED / self.token_bytes as usize;
         let least = STEP_TOKENS_MIN.max(for_messages);
@@ -74,7 +77,7 @@ impl Pace {
             Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link_bytes_per_s * LINK_SHARE));
         let at_worst = BACKED_OFF_SPACING.max(at_best);
         let sending = at_best.div_f64(self.confidence).min(at_worst);
-        let computing = (self.token_computing * tokens as u32).div_f32(cores.max(0.01));
+        let computing = self.token_computing * tokens as u32;
         let fullness = tokens as f64 / for_messages.max(1) as f64;
         let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
         let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / messages_per_s);
@@ -85,13 +88,17 @@ impl Pace {
         } else {
             self.round.unwrap_or(STAGGER_MIN / 2) * 2 * self.rounds as u32
         };
-        Plan { sequences, spacing: sending.max(computing).max(messaging).max(waiting) }
+        Plan {
+            sequences,
+            spacing: sending.max(computing.div_f32(cores)).max(messaging).max(waiting),
+            computing,
+        }
     }
 
     pub fn learn(&mut self, lesson: &Lesson) {
         let each = lesson.computing / lesson.tokens as u32;
         self.token_computing = match self.token_computing.is_zero() {
-            true => each.min(FIRST_COMPUTING_MAX / lesson.tokens as u32),
+            true => each,
             false => blend(self.token_computing, each),
         };
         let (used, readings) = std::mem::take(&mut self.link_used);
@@ -164,13 +171,6 @@ mod tests {
         let plan = pace.plan(means(50.0, 0.5));
         assert_eq!(plan.sequences, slow.sequences);
         assert!(plan.spacing >= Duration::from_millis(1990));
-    }
-
-    #[test]
-    fn a_machine_that_slept_through_its_first_step_does_not_rest_as_long_again() {
-        let mut pace = Pace::new(&ModelSpec::tiny(), Bits::Eight, None);
-        pace.learn(&Lesson { tokens: 512, computing: Duration::from_secs(8 * 3600), failed_share: 0.0 });
-        assert!(pace.plan(means(20.0, 1.0)).spacing < Duration::from_secs(60));
     }
 
     #[test]

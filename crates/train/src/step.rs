@@ -14,13 +14,16 @@ use crate::round;
 /// A pass, and the account of what it has cost.
 struct Step<'a> {
     trainer: &'a Arc<Shared>,
+    /// About what each of its jobs has to do.
+    job_flops: f64,
     computing: Duration,
     failed_share: f32,
 }
 
 pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<Exchange>, batch: Batch) {
     let (world, tokens, rounds) = (trainer.client.world(), batch.tokens(), trainer.client.spec().rounds);
-    let mut step = Step { trainer, computing: Duration::ZERO, failed_share: 0.0 };
+    let job_flops = 6.0 * (trainer.client.spec().trunk_params() * tokens) as f64 / (4 * rounds + 1) as f64;
+    let mut step = Step { trainer, job_flops, computing: Duration::ZERO, failed_share: 0.0 };
     let usual_round = || trainer.pace.lock().round();
     let mut pass = exchange.begin(batch);
     let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
@@ -155,9 +158,9 @@ impl Step<'_> {
 
     async fn compute<T: Send + 'static>(&mut self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let world = self.trainer.client.world();
-        let began = world.now();
-        let result = world.compute(job).await;
-        self.computing += world.since(began);
+        let (timer, flops) = (world.clone(), self.job_flops);
+        let (result, spent) = world.compute(move || timer.timed(flops, job)).await;
+        self.computing += spent;
         result
     }
 }

@@ -3,6 +3,7 @@
 //! Node code reaches them only through [`World`] and [`Socket`], so the same code runs on a real
 //! machine, behind shaped links, and on virtual time from a seed.
 
+mod deadlines;
 mod disk;
 pub mod history;
 mod meter;
@@ -11,7 +12,10 @@ mod runtime;
 mod socket;
 mod task;
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::channel::oneshot;
@@ -24,6 +28,7 @@ pub use runtime::{Runtime, Timer};
 pub use socket::{PACKET_BYTES_MAX, Socket};
 pub use task::Task;
 
+use deadlines::{Deadlines, Entry};
 use history::{Event, Recorder};
 
 /// A generator whose stream is the same on every platform.
@@ -39,6 +44,7 @@ struct Handles {
     recorder: Arc<dyn Recorder>,
     rng: Mutex<Rng>,
     meter: Meter,
+    deadlines: Mutex<Deadlines>,
 }
 
 impl World {
@@ -48,7 +54,8 @@ impl World {
         recorder: Arc<dyn Recorder>,
         rng: Rng,
     ) -> Self {
-        Self(Arc::new(Handles { runtime, disk, recorder, rng: Mutex::new(rng), meter: Meter::default() }))
+        let (meter, deadlines) = Default::default();
+        Self(Arc::new(Handles { runtime, disk, recorder, rng: Mutex::new(rng), meter, deadlines }))
     }
 
     /// This node's monotonic clock. It may drift, and may stand still while the machine sleeps.
@@ -71,7 +78,7 @@ impl World {
 
     pub fn sleep_until(&self, due: Instant) -> impl Future<Output = ()> + Send + use<> {
         let mut timer = self.timer(due);
-        std::future::poll_fn(move |context| timer.poll(context))
+        poll_fn(move |context| timer.poll(context))
     }
 
     pub fn sleep(&self, duration: Duration) -> impl Future<Output = ()> + Send + use<> {
@@ -85,11 +92,47 @@ impl World {
 
     /// The result of `work`, or `None` if `deadline` comes first.
     pub async fn before<T>(&self, deadline: Instant, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            result = work => Some(result),
-            () = self.sleep_until(deadline) => None,
+        let (mut work, mut timer) = (pin!(work), None);
+        poll_fn(|context| match work.as_mut().poll(context) {
+            Poll::Ready(result) => Poll::Ready(Some(result)),
+            // A busy runtime rings its timers late.
+            Poll::Pending if self.now() >= deadline => Poll::Ready(None),
+            Poll::Pending => timer.get_or_insert_with(|| self.timer(deadline)).poll(context).map(|()| None),
+        })
+        .await
+    }
+
+    /// The result of `work`, or `None` if the node is so short of processor that it must give up now to be
+    /// sure of returning soon after `deadline`. `work` must end by that time itself, and is not begun if it is
+    /// already too late. Call it from a task of [`Self::spawn_urgent`].
+    pub async fn unless_starved<T>(&self, deadline: Instant, work: impl Future<Output = T>) -> Option<T> {
+        struct Waiting<'a>(&'a World, Entry);
+        impl Drop for Waiting<'_> {
+            fn drop(&mut self) {
+                self.0.0.deadlines.lock().remove(self.1);
+            }
         }
+        let now = self.now();
+        if self.0.deadlines.lock().give_up_at(deadline, now) <= now {
+            return None;
+        }
+        let (mut work, mut waiting) = (pin!(work), None);
+        poll_fn(|context| {
+            if let Poll::Ready(result) = work.as_mut().poll(context) {
+                return Poll::Ready(Some(result));
+            }
+            let mut deadlines = self.0.deadlines.lock();
+            let Waiting(_, entry) = waiting
+                .get_or_insert_with(|| Waiting(self, deadlines.add(deadline, context.waker().clone())));
+            if deadlines.renew(*entry, context.waker()) { Poll::Pending } else { Poll::Ready(None) }
+        })
+        .await
+    }
+
+    /// The longest that a new task has lately waited for its first turn, or zero if none has waited long.
+    pub fn lag(&self) -> Duration {
+        let now = self.now();
+        self.0.deadlines.lock().lag(now)
     }
 
     /// The result of `work`, or `None` if it takes longer than `limit`.
@@ -99,7 +142,29 @@ impl World {
 
     /// Runs `work` until it ends or the node does.
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        self.0.runtime.spawn(Box::pin(work));
+        self.spawn_task(work, false);
+    }
+
+    /// The same for a short task with a promised deadline, which never steps back for another.
+    pub fn spawn_urgent(&self, work: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_task(work, true);
+    }
+
+    fn spawn_task(&self, work: impl Future<Output = ()> + Send + 'static, is_urgent: bool) {
+        let (world, mut spawned, mut stepped_back) = (self.clone(), Some(self.now()), false);
+        let mut work = Box::pin(work);
+        self.0.runtime.spawn(Box::pin(poll_fn(move |context| {
+            let (now, mut deadlines) = (world.now(), world.0.deadlines.lock());
+            spawned.take().into_iter().for_each(|spawned| deadlines.note_lag(spawned, now));
+            // Going to the back of the queue once puts this task behind those that are overdue.
+            stepped_back = deadlines.wake_overdue(now) && !is_urgent && !stepped_back;
+            drop(deadlines);
+            if stepped_back {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            work.as_mut().poll(context)
+        })));
     }
 
     /// Runs `work` until it ends, the node does, or the returned handle is dropped.
@@ -118,6 +183,20 @@ impl World {
             // The job is dropped only when the node is going down, and this task with it.
             Err(oneshot::Canceled) => std::future::pending().await,
         }
+    }
+
+    /// Processor time that the node has used for everything, the network included.
+    pub fn process_time(&self) -> Duration {
+        self.0.runtime.process_time()
+    }
+
+    /// Runs arithmetic of about `flops` operations on the calling thread, and says how much processor time it
+    /// took. Time in which the thread was throttled or pushed aside is not in that.
+    pub fn timed<T>(&self, flops: f64, job: impl FnOnce() -> T) -> (T, Duration) {
+        let began = self.0.runtime.thread_time();
+        let result = job();
+        self.0.runtime.count_flops(flops);
+        (result, self.0.runtime.thread_time().saturating_sub(began))
     }
 
     pub fn disk(&self) -> &dyn Disk {

@@ -1,5 +1,5 @@
 use std::task::{Context, Poll};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
 
@@ -12,6 +12,11 @@ pub trait Runtime: Send + Sync + 'static {
     fn spawn(&self, work: BoxFuture<'static, ()>);
     /// Runs `job` soon, where it can't delay the tasks given to [`Runtime::spawn`].
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
+    /// Processor time that the whole process has used, and that the calling thread has.
+    fn process_time(&self) -> Duration;
+    fn thread_time(&self) -> Duration;
+    /// Tells a simulated processor of arithmetic that has just been done. A real one knows.
+    fn count_flops(&self, _flops: f64) {}
 }
 
 /// A timer that can be moved without a new allocation, as QUIC does for nearly every packet.

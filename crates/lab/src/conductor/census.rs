@@ -30,7 +30,8 @@ pub struct Process {
     /// Paused or not.
     pub running: bool,
     pub ever_started: bool,
-    pub ever_paused: bool,
+    /// Paused or slowed on purpose.
+    pub ever_held_up: bool,
     /// The latest of this life.
     pub pulse: Pulse,
 }

@@ -101,7 +101,10 @@ impl Keeper {
             }
             Order::Pause { freeze_clock, .. } => self.pause(freeze_clock).await?,
             Order::Resume(_) => self.resume()?,
-            Order::Set(_, condition) => self.tell(&Command::Set(condition)),
+            Order::Set(_, condition) => {
+                self.stage.census.lock().process(self.host).ever_held_up |= condition.cpu_factor < 1.0;
+                self.tell(&Command::Set(condition));
+            }
             Order::Storm(_, storm) => self.tell(&Command::Storm(storm)),
             Order::CopyDisk(_, copy) => {
                 let copy = self.stage.folder.disk_copy(host, copy);
@@ -191,7 +194,7 @@ impl Keeper {
     async fn pause(&mut self, freeze_clock: bool) -> io::Result<()> {
         let Some(ready) = self.life.as_ref().map(|life| life.ready.clone()) else { return Ok(()) };
         self.note(Fault::Paused);
-        self.stage.census.lock().process(self.host).ever_paused = true;
+        self.stage.census.lock().process(self.host).ever_held_up = true;
         self.tell(&Command::Pause { freeze_clock });
         let _or_go_ahead = timeout(PAUSE_NOTICE_MAX, ready.notified()).await;
         self.set_stopped(true)

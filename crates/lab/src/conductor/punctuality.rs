@@ -7,12 +7,12 @@ use crate::os;
 /// Why this machine's share of the run can't be trusted, if it can't.
 pub fn fell_behind(stage: &Stage) -> Option<String> {
     let census = stage.census.lock();
-    // A paused process is meant to lose packets.
+    // A paused or slowed process is meant to lose packets.
     let counts = |&(port, _): &(u16, u64)| {
         let process = port
             .checked_sub(stage.switchboard.first_port)
             .and_then(|host| census.processes.get(usize::from(host)));
-        process.is_some_and(|process| process.running && !process.ever_paused)
+        process.is_some_and(|process| process.running && !process.ever_held_up)
     };
     let overrun: u64 = os::udp_overruns().into_iter().filter(counts).map(|(_, packets)| packets).sum();
     let late_share = census.punctuality.late_share();

@@ -95,6 +95,14 @@ impl Runtime for LabRuntime {
         let processor = self.processor.clone();
         self.real.compute(Box::new(move || processor.run_job(job)));
     }
+
+    fn process_time(&self) -> Duration {
+        self.real.process_time()
+    }
+
+    fn thread_time(&self) -> Duration {
+        self.real.thread_time()
+    }
 }
 
 struct DialTimer {

@@ -125,7 +125,7 @@ impl ShapedSocket {
             }
         }
         let elapsed = now.saturating_sub(std::mem::replace(&mut link.drained, now));
-        link.lateness.note_interval(elapsed);
+        link.lateness.note_interval(elapsed, now);
         // The rest of the shortest delay is left for the real network, and for clocks that disagree.
         let in_time = (link.internet.least_delay() * 3 / 4).min(DRAIN_GAP_MAX);
         let in_room = elapsed * DRAIN_PACKETS / count.max(1);

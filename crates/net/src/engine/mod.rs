@@ -60,6 +60,8 @@ pub struct Engine {
     /// Complete requests, for the driver to start outside the lock.
     pub requests: Vec<Request>,
     pub driver: Option<Waker>,
+    /// Since when the socket has had packets waiting, if the driver has fallen behind.
+    pub unread_since: Option<Instant>,
 
     world: World,
     config: NetConfig,
@@ -118,6 +120,7 @@ impl Engine {
         Ok(Self {
             requests: Vec::new(),
             driver: None,
+            unread_since: None,
             now,
             closed: false,
             serial: 0,

@@ -5,5 +5,6 @@ mod calls;
 mod gradients;
 mod harness;
 mod overload;
+mod starvation;
 mod training;
 mod trunk;

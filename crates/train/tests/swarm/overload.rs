@@ -60,6 +60,34 @@ fn a_storm_is_refused_while_modest_callers_are_served() {
     });
 }
 
+/// What the downlink drops can't be refused by the host, so the callers' own clients have to refuse it.
+#[test]
+fn a_storm_that_overflows_the_downlink_is_refused_too() {
+    for (seed, up_mbps, down_mbps) in [(1, 12.0, 46.0), (2, 40.0, 12.0), (3, 10.0, 10.0)] {
+        hivemesh_testbed::run(seed, |bed| async move {
+            let swarm = Swarm::start(&bed, small_spec(), 3, 12).await;
+            swarm.members[0].machine.set_mbps(up_mbps, down_mbps);
+            let (stormers, modest) = swarm.members[3..].split_at(8);
+
+            // Eight callers at 8 Mbps each, for 30 s.
+            let (stormed, served) = (Outcomes::default(), Outcomes::default());
+            for tick in 0..900 {
+                stormers.iter().for_each(|caller| stormed.call(caller, 1024));
+                if tick % 10 == 0 {
+                    modest.iter().for_each(|caller| served.call(caller, 16));
+                }
+                bed.sleep(seconds(1) / 30).await;
+            }
+            bed.sleep(CALL_DEADLINE).await;
+
+            let report = format!("seed {seed}: storm {:?}, modest {:?}", stormed.0.lock(), served.0.lock());
+            assert!(served.share("ok") > 0.9, "{report}");
+            assert!(stormed.share("ok") > 0.5 * up_mbps.min(down_mbps) / 64.0, "{report}");
+            assert!(stormed.share("busy") > 0.8 * (1.0 - stormed.share("ok")), "{report}");
+        });
+    }
+}
+
 #[test]
 fn batches_that_wait_for_their_own_link_go_one_at_a_time_and_none_is_lost() {
     hivemesh_testbed::run(1, |bed| async move {

@@ -11,7 +11,7 @@ use hivemesh_train::{Activity, TrainConfig, Trainer};
 
 use crate::harness::*;
 
-const TEXT: &str = include_str!("../../../../LICENSE");
+pub const TEXT: &str = include_str!("../../../../LICENSE");
 const HOSTS: usize = 6;
 
 pub fn start_trainer(member: &Member) -> Trainer {

@@ -1,7 +1,8 @@
 use std::pin::Pin;
 use std::task::{Context, Poll};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
+use cpu_time::{ProcessTime, ThreadTime};
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::time::Sleep;
@@ -37,6 +38,14 @@ impl Runtime for TokioRuntime {
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
         self.0.spawn_blocking(job);
+    }
+
+    fn process_time(&self) -> Duration {
+        ProcessTime::now().as_duration()
+    }
+
+    fn thread_time(&self) -> Duration {
+        ThreadTime::now().as_duration()
     }
 }
 

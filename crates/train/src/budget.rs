@@ -1,0 +1,38 @@
+//! Keeps the whole node within its share of the processor, by giving training only what the rest leaves.
+//!
+//! It is a token bucket over the processor time that the system says the process has used. So hosting, saves and
+//! the network count, and time in which the node was throttled or pushed aside doesn't.
+
+use std::time::{Duration, Instant};
+
+/// The rest of the cap is left for bursts, which a cap that the system enforces would otherwise stall.
+const CAP_SHARE_USED: f64 = 0.9;
+/// A step's work comes in bursts, so the bucket holds what a step's wait for the network leaves unused.
+const SAVED_MAX: Duration = Duration::from_secs(2);
+/// Training's arithmetic always gets this much of the cap, or a swarm whose upkeep filled its caps would never learn.
+const TRAINING_SHARE_MIN: f64 = 0.04;
+
+pub struct Budget {
+    spent: Duration,
+    /// When all that has been spent will have been paid for.
+    paid_at: Instant,
+    last_step: Instant,
+}
+
+impl Budget {
+    pub fn new(now: Instant, spent: Duration) -> Self {
+        Self { spent, paid_at: now, last_step: now }
+    }
+
+    /// How long a step whose own arithmetic takes `step_cost` must wait. If it needn't, it counts as begun.
+    pub fn wait(&mut self, now: Instant, spent: Duration, cores: f64, step_cost: Duration) -> Duration {
+        let owed = spent.saturating_sub(std::mem::replace(&mut self.spent, spent));
+        let latest = self.last_step + step_cost.div_f64(cores * TRAINING_SHARE_MIN);
+        let earliest = now.checked_sub(SAVED_MAX).unwrap_or(now);
+        self.paid_at = (self.paid_at + owed.div_f64(cores * CAP_SHARE_USED)).min(latest).max(earliest);
+        if self.paid_at <= now {
+            self.last_step = now;
+        }
+        self.paid_at.saturating_duration_since(now)
+    }
+}

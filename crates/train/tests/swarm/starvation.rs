@@ -1,0 +1,96 @@
+//! Nodes with little processor keep their deadlines and their caps, and get their pace back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hivemesh_model::ModelSpec;
+use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_testbed::Testbed;
+use hivemesh_train::{TrainConfig, Trainer};
+
+use crate::harness::*;
+use crate::training::TEXT;
+
+/// Every member hosts and trains, within a cap that it is told and that its machine also enforces.
+async fn capped_swarm(
+    bed: &Testbed,
+    members: usize,
+    cores: f32,
+    step_tokens: usize,
+) -> (Swarm, Vec<Trainer>) {
+    let swarm = Swarm::start(bed, ModelSpec { grid: vec![2, 8, 8], ..small_spec() }, members, 0).await;
+    let start = |member: &Member| {
+        let config = TrainConfig { step_tokens_max: Some(step_tokens) };
+        let trainer = Trainer::start(member.client.clone(), Arc::new(Bytes::from(TEXT)), config);
+        member.machine.set_cpu_cap(Some(cores.into()));
+        member.host.set_cpu_share(cores / 2.0);
+        trainer.set_cpu_share(cores);
+        trainer.set_running(true);
+        trainer
+    };
+    let trainers = swarm.members.iter().map(start).collect();
+    (swarm, trainers)
+}
+
+/// Tokens a second and a node, counting only the visits whose gradients were applied.
+async fn useful_rate(bed: &Testbed, swarm: &Swarm, time: Duration) -> f64 {
+    let applied = |member: &Member| member.client.world().meter().readings().counter("visits", "applied");
+    let total = || swarm.members.iter().map(applied).sum::<u64>();
+    let before = total();
+    bed.sleep(time).await;
+    let visits_per_token = small_spec().layers * small_spec().top_k;
+    (total() - before) as f64 / (visits_per_token * swarm.members.len()) as f64 / time.as_secs_f64()
+}
+
+#[test]
+fn no_call_is_late_when_a_game_takes_nearly_all_of_the_processor() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let (swarm, _trainers) = capped_swarm(&bed, 40, 1.0, 64).await;
+        bed.sleep(seconds(20)).await;
+        // Calls to the dead are the ones that last until their deadline.
+        swarm.members[36..].iter().for_each(|member| member.machine.kill());
+        for member in &swarm.members[..12] {
+            member.machine.set_cpu(0.004);
+            bed.sleep(seconds(1) / 3).await;
+        }
+        bed.sleep(seconds(30)).await;
+
+        for member in &swarm.members[..12] {
+            let slowest_s = member.client.world().meter().readings().histograms["call_s"].max;
+            assert!(slowest_s < CALL_DEADLINE.as_secs_f64(), "a call took {slowest_s} s");
+        }
+    });
+}
+
+#[test]
+fn a_capped_swarm_uses_its_cap_and_has_its_pace_back_within_a_minute_of_any_disturbance() {
+    const CORES: f32 = 0.01;
+    hivemesh_testbed::run(1, |bed| async move {
+        let (swarm, _trainers) = capped_swarm(&bed, 10, CORES, 256).await;
+        let machines: Vec<_> = swarm.members.iter().map(|member| member.machine.clone()).collect();
+        let spent = || machines.iter().map(|machine| machine.cpu_time()).sum::<Duration>();
+        bed.sleep(seconds(30)).await;
+        let before = spent();
+        let usual = useful_rate(&bed, &swarm, seconds(30)).await;
+        let cap_used = (spent() - before).as_secs_f32() / (30.0 * CORES * machines.len() as f32);
+        assert!((0.7..1.0).contains(&cap_used), "{cap_used} of the cap was used, for {usual} tokens/s");
+
+        let (left, right) = machines.split_at(5);
+        let disturbances: [(&str, &dyn Fn()); 3] = [
+            ("games", &|| machines.iter().for_each(|machine| machine.set_cpu(0.002))),
+            ("a pause", &|| left.iter().for_each(|machine| machine.pause(false))),
+            ("a partition", &|| bed.partition(left, right)),
+        ];
+        for (name, disturb) in disturbances {
+            disturb();
+            bed.sleep(seconds(30)).await;
+            bed.heal();
+            machines.iter().for_each(|machine| machine.set_cpu(1.0));
+            machines.iter().for_each(|machine| machine.resume());
+            bed.sleep(seconds(30)).await;
+            let rate = useful_rate(&bed, &swarm, seconds(30)).await;
+            assert!(rate > 0.8 * usual, "{rate} tokens/s after {name}, and {usual} before");
+        }
+    });
+}

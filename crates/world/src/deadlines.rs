@@ -1,0 +1,76 @@
+//! Keeping promised deadlines on a thread that is short of processor.
+//!
+//! Tasks run in the order in which they woke, so a task whose time is up waits behind all the others, and on a
+//! starved thread that can take seconds. Two rules prevent it. Other tasks step back behind a task whose deadline
+//! has come. And deadlines come sooner by twice the scheduling lag that the thread has lately shown.
+
+use std::collections::BTreeMap;
+use std::task::Waker;
+use std::time::{Duration, Instant};
+
+/// A lag is remembered for a few seconds, since the work that caused it comes in bursts.
+const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
+/// A longer one was a sleep, or is no worse: no call would be made in either case.
+const LAG_MAX: Duration = Duration::from_secs(2);
+/// Any busy machine shows this much, and whoever sets a deadline allows for it.
+const LAG_USUAL: Duration = Duration::from_millis(50);
+
+/// A deadline, and a serial number that tells equal ones apart.
+pub type Entry = (Instant, u64);
+
+#[derive(Default)]
+pub struct Deadlines {
+    waiting: BTreeMap<Entry, Waker>,
+    serial: u64,
+    /// Tasks that were woken because their time was up, and have yet to run.
+    overdue: usize,
+    /// The highest recent lag, and when it was seen.
+    peak: Option<(Duration, Instant)>,
+}
+
+impl Deadlines {
+    pub fn lag(&self, now: Instant) -> Duration {
+        self.peak.map_or(Duration::ZERO, |(lag, seen)| {
+            lag.mul_f64((-now.saturating_duration_since(seen).div_duration_f64(LAG_HALF_LIFE)).exp2())
+        })
+    }
+
+    /// Notes that a task which was ready at `ready` runs only now.
+    pub fn note_lag(&mut self, ready: Instant, now: Instant) {
+        let lag = now.saturating_duration_since(ready).min(LAG_MAX);
+        if lag > LAG_USUAL && lag > self.lag(now) {
+            self.peak = Some((lag, now));
+        }
+    }
+
+    /// When to give up what must be over by `deadline`.
+    pub fn give_up_at(&self, deadline: Instant, now: Instant) -> Instant {
+        deadline.checked_sub(2 * self.lag(now).saturating_sub(LAG_USUAL)).unwrap_or(now)
+    }
+
+    pub fn add(&mut self, deadline: Instant, waker: Waker) -> Entry {
+        self.serial += 1;
+        self.waiting.insert((deadline, self.serial), waker);
+        (deadline, self.serial)
+    }
+
+    /// Returns false if the entry's time is up.
+    pub fn renew(&mut self, entry: Entry, waker: &Waker) -> bool {
+        self.waiting.get_mut(&entry).map(|kept| kept.clone_from(waker)).is_some()
+    }
+
+    pub fn remove(&mut self, entry: Entry) {
+        if self.waiting.remove(&entry).is_none() {
+            self.overdue -= 1;
+        }
+    }
+
+    /// Wakes the tasks whose time is up, and returns whether any such task has yet to run.
+    pub fn wake_overdue(&mut self, now: Instant) -> bool {
+        while self.waiting.first_key_value().is_some_and(|(&(due, _), _)| self.give_up_at(due, now) <= now) {
+            self.waiting.pop_first().into_iter().for_each(|(_, waker)| waker.wake());
+            self.overdue += 1;
+        }
+        self.overdue > 0
+    }
+}
