@@ -26,6 +26,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Rejoining](rejoining.md): voters that come back with old or empty disks.
 - [Waking](waking.md): how soon an owner that has slept may serve, and a race that only a clock can narrow.
 - [Saves](saves.md): how often parts are saved, and where.
+- [Snapshots](snapshots.md): older states that cost one more copy, and a rollback that happens exactly once.
 - [Fetching checkpoints](fetching-checkpoints.md): an export that starved itself on a slow link.
 - [Checkpoint format](checkpoint-format.md): why a version names 8-bit weights.
 - [Placement](placement.md): spreading parts evenly, and then leaving them be.

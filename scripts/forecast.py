@@ -12,15 +12,18 @@ from pathlib import Path
 from statistics import mean
 
 from forecasting.figures import EXPERT_COPIES, UNSAVED_MEAN_S, UPKEEP_BYTES_PER_S, loom, tiny
+from forecasting.snapshots import snapshot_costs
 from forecasting.swarm import Swarm
 
 CRASHES_PER_HOUR, REPAIR_S = 0.1, 60
 
 
+def model_of(options):
+    return tiny(options.experts) if options.tiny else loom(options.experts, options.layers, options.vocab)
+
+
 def play(options, seed):
-    experts = options.experts
-    model = tiny(experts) if options.tiny else loom(experts, options.layers, options.vocab)
-    return Swarm(model, options, seed).measure(options.from_s, options.to_s)
+    return Swarm(model_of(options), options, seed).measure(options.from_s, options.to_s)
 
 
 def report(options, draws):
@@ -28,6 +31,7 @@ def report(options, draws):
     each = ", ".join(f"{draw['useful']:,.0f}" for draw in draws)
     upload = {purpose: found[purpose] for purpose in ("calls", "trunk", "saves")}
     upload["upkeep"] = UPKEEP_BYTES_PER_S
+    upload["snapshots"], snapshot_bytes = snapshot_costs(model_of(options), options.nodes, CRASHES_PER_HOUR)
 
     print(f"useful tokens/s              {found['useful']:12,.0f}   (draws: {each})")
     print(f"tokens/s, useful or not      {found['tokens']:12,.0f}")
@@ -37,6 +41,8 @@ def report(options, draws):
     print(f"the trunk goes round in, s   {found['trunk_s']:12.0f}")
     for purpose, rate in upload.items():
         print(f"upload for {purpose + ', KB/s':18}{rate / 1e3:12.0f}")
+    print(f"snapshots' share of upload   {upload['snapshots'] / sum(upload.values()):12.1%}   (at worst)")
+    print(f"snapshots on a disk, MB      {snapshot_bytes / 1e6:12.0f}   (at worst)")
     print(f"upload a month, TB a node    {sum(upload.values()) * 30 * 86_400 / 1e12:12.2f}")
     print(f"work rolled back by crashes  {CRASHES_PER_HOUR * UNSAVED_MEAN_S / 3600:12.2%}")
     print(

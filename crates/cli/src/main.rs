@@ -21,7 +21,7 @@ use std::io::{IsTerminal, stderr};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use commands::{export, init, join, local, order, sample};
+use commands::{export, init, join, local, order, sample, snapshots};
 use tracing_subscriber::EnvFilter;
 
 /// glibc's allocator made full-size experts several times slower.
@@ -60,8 +60,10 @@ enum Command {
     Members(local::Args),
     /// Prepare a new run: its run file, its key, its corpus and an invite
     Init(init::Args),
-    /// With the organiser's key: pause the run, scale its learning rate, ban a peer, recover a council
+    /// With the organiser's key: pause the run, scale its learning rate, ban a peer, roll back, recover a council
     Order(order::Args),
+    /// List the older states of the model that the swarm keeps
+    Snapshots(snapshots::Args),
     /// Assemble the saved model from the swarm, as safetensors
     Export(export::Args),
     /// Score an exported model on held-out text
@@ -96,6 +98,7 @@ fn main() -> ExitCode {
         Command::Members(args) => local::members(args),
         Command::Init(args) => init::main(args),
         Command::Order(args) => order::main(args),
+        Command::Snapshots(args) => snapshots::list(args),
         Command::Export(args) => export::main(args),
         Command::Eval(args) => sample::eval(args),
         Command::Generate(args) => sample::generate(args),

@@ -1,5 +1,7 @@
 //! Reading what a swarm has saved, without joining it.
 
+mod snapshots;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
@@ -10,6 +12,8 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Identity, Net, Rpc};
 use hivemesh_world::history::Event;
 
+pub use snapshots::{SnapshotInfo, SnapshotList, SnapshotReader};
+
 use crate::config::council_of;
 use crate::directory::Directory;
 use crate::ledger::Copies;
@@ -17,7 +21,7 @@ use crate::limits::{ARCHIVE_ATTEMPTS, ARCHIVE_PATIENCE, SLOW_CALL_TIME, TICK};
 use crate::retrieve::{Miss, Retriever};
 use crate::window::Window;
 use crate::wire::{GiveUp, ListWaiting, Survey, Whereabouts};
-use crate::{PartState, PartSurvey, Saved, WaitingPart};
+use crate::{PartState, PartSurvey, Saved, SnapshotId, WaitingPart};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -35,6 +39,19 @@ pub enum ArchiveError {
     NotYetSaved(PartId),
     #[error("that key did not found this run; use the organiser's")]
     NotOrganiser,
+    #[error("the swarm keeps no snapshot {0}; `hivemesh snapshots` lists those that it does")]
+    NoSuchSnapshot(SnapshotId),
+    #[error("the snapshot has yet to take part {}; try again when a peer that holds its save is running", .0.0)]
+    NotInSnapshot(PartId),
+}
+
+impl ArchiveError {
+    fn missed(part: PartId, miss: Miss) -> Self {
+        match miss {
+            Miss::Away => Self::NoHolder(part),
+            Miss::TooSlow => Self::TooSlow(part),
+        }
+    }
 }
 
 /// Cheap to clone.
@@ -100,10 +117,7 @@ impl Archive {
                 Err(why) => miss = miss.max(why),
             }
         }
-        Err(match miss {
-            Miss::Away => ArchiveError::NoHolder(part),
-            Miss::TooSlow => ArchiveError::TooSlow(part),
-        })
+        Err(ArchiveError::missed(part, miss))
     }
 
     /// Every part, in order.

@@ -9,7 +9,7 @@ use crate::codec::encode;
 use crate::limits::HASH_INLINE_BYTES_MAX;
 use crate::{PartState, Tenant};
 
-/// A hash of a checkpoint's part, version, fingerprint and bytes.
+/// A hash of a checkpoint's part, version, fingerprint, rollback and bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 16]);
 
@@ -18,6 +18,9 @@ pub struct Digest(pub [u8; 16]);
 pub struct Label {
     pub version: Version,
     pub weights: Fingerprint,
+    /// The number of the last rollback that these weights have been through, or zero. It travels with
+    /// them, so that even a council that is founded anew applies each rollback once.
+    pub rollback: u64,
     pub digest: Digest,
 }
 
@@ -29,14 +32,14 @@ pub struct Checkpoint {
 }
 
 impl Checkpoint {
-    pub fn new(part: PartId, state: PartState) -> Self {
+    pub fn new(part: PartId, state: PartState, rollback: u64) -> Self {
         let PartState { version, weights, bytes } = state;
-        let label = Label { version, weights, digest: digest(part, version, weights, &bytes) };
-        Self { part, label, bytes }
+        let label = Label { version, weights, rollback, digest: Digest::default() };
+        Self { part, label: Label { digest: digest(part, label, &bytes), ..label }, bytes }
     }
 
     pub fn is_intact(&self) -> bool {
-        digest(self.part, self.label.version, self.label.weights, &self.bytes) == self.label.digest
+        digest(self.part, self.label, &self.bytes) == self.label.digest
     }
 
     /// Intact, and not damaged before it was hashed either.
@@ -49,10 +52,14 @@ impl Checkpoint {
     }
 }
 
-fn digest(part: PartId, version: Version, weights: Fingerprint, bytes: &[u8]) -> Digest {
+fn digest(part: PartId, Label { version, weights, rollback, .. }: Label, bytes: &[u8]) -> Digest {
     let mut digest = Digest::default();
     let mut hasher = blake3::Hasher::new();
-    hasher.update(&encode(&(part, version, weights))).update(bytes).finalize_xof().fill(&mut digest.0);
+    hasher
+        .update(&encode(&(part, version, weights, rollback)))
+        .update(bytes)
+        .finalize_xof()
+        .fill(&mut digest.0);
     digest
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use hivemesh_ids::{PartId, PeerId};
 
 use crate::limits::{COPIES, COPIES_VITAL, VOTERS, VOTERS_OF_SEVERAL};
-use crate::{Import, Warrant};
+use crate::{Import, Retention, Warrant};
 
 #[derive(Clone, Debug)]
 pub struct CustodyConfig {
@@ -19,6 +19,7 @@ pub struct CustodyConfig {
     pub checkpoint_bytes: (usize, usize),
     /// The shards whose checkpoints are smaller than that, with their sizes.
     pub smaller_shards: Arc<BTreeMap<PartId, usize>>,
+    pub retention: Retention,
     /// The key that founds councils.
     pub organiser: PeerId,
     /// Given only in the founder's first life. It does nothing on a disk that has known a council.

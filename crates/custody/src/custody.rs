@@ -10,8 +10,9 @@ use crate::chair::Notices;
 use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, CHORES_EVERY, LEASE, LEAVE_TIME};
 use crate::member::{Member, Post};
+use crate::snapshots::Store;
 use crate::vault::Vault;
-use crate::{CustodyConfig, CustodyStatus, Outage, Tenant, Warrant};
+use crate::{CustodyConfig, CustodyStatus, Outage, SnapshotOrders, Tenant, Warrant};
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -68,8 +69,10 @@ impl Custody {
             return Err(StartError::NotOrganiser);
         }
         let vault = Vault::open(net.world().clone(), checkpoint_bytes, config.disk_bytes_max).await?;
+        let vault = Arc::new(vault);
+        let snapshots = Store::open(net.world().clone(), vault.clone()).await?;
         let directory = Directory::new(net, dht, config.organiser);
-        let member = Member::new(config, directory, vault, tenant);
+        let member = Member::new(config, directory, vault, snapshots, tenant);
         let has_history = member.resume_seats().await? || member.vault.usage().0 > member.imports().len();
         member.vault.count_unreadable().await;
         if let Some(warrant) = member.config.found.as_ref().filter(|_| !has_history) {
@@ -101,6 +104,11 @@ impl Custody {
 
     pub fn set_disk_limit(&self, bytes: Option<u64>) {
         self.0.vault.set_limit(bytes);
+    }
+
+    /// Call it whenever they change, and only once the tenant has taken up their rate.
+    pub fn set_orders(&self, orders: SnapshotOrders) {
+        *self.0.orders.lock() = orders;
     }
 
     /// Any parts beyond it are handed over, as soon as another node has room.

@@ -34,7 +34,7 @@ impl Member {
         for part in (0..self.layout.parts).map(PartId) {
             let (weights, read) = import.read(part).await.map_err(StartError::Import)?;
             let (length, state) = (read.len(), PartState { version: IMPORTED, weights, bytes: read });
-            let checkpoint = hashing(self.world(), length, move || Checkpoint::new(part, state)).await;
+            let checkpoint = hashing(self.world(), length, move || Checkpoint::new(part, state, 0)).await;
             match held.get(&part) {
                 Some(&label) if label == checkpoint.label => continue,
                 Some(_) => return Err(StartError::OtherImport),

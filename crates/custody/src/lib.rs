@@ -3,7 +3,7 @@
 //! A council is a Raft group (`consensus`) that keeps a `ledger` of its parts. Its leader's `chair`
 //! decides who should own what and who should vote. None of the three does I/O: a `seat` drives them.
 //! Every node is a `member` of a council or more. It runs the parts that it is given, saves them, and
-//! keeps other owners' checkpoints in its `vault`.
+//! keeps other owners' checkpoints in its `vault`. `snapshots` keeps older states of the whole model.
 
 mod archive;
 mod chair;
@@ -24,6 +24,7 @@ mod offline;
 mod outage;
 mod retrieve;
 mod seat;
+mod snapshots;
 mod status;
 mod tenant;
 mod vault;
@@ -34,12 +35,13 @@ mod wire;
 #[cfg(test)]
 extern crate self as hivemesh_custody;
 
-pub use archive::{Archive, ArchiveError};
+pub use archive::{Archive, ArchiveError, SnapshotInfo, SnapshotList, SnapshotReader};
 pub use config::{CustodyConfig, council_of};
 pub use custody::{Custody, RecoverError, StartError};
 pub use import::{IMPORTED, Import};
 pub use offline::{Found, OfflineArchive};
 pub use outage::Outage;
+pub use snapshots::{Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, Tier};
 pub use status::{AbandonedCopy, CustodyStatus, PartSurvey, Saved, SeatStatus, WaitingPart};
 pub use tenant::{InstallError, PartState, Tenant};
 pub use vault::{is_checkpoint_file, read_checkpoint};

@@ -11,11 +11,12 @@ use hivemesh_ids::{PartId, Version};
 use hivemesh_world::Disk;
 
 use crate::PartState;
-use crate::checkpoint::Label;
+use crate::checkpoint::{Checkpoint, Label};
 use crate::config::council_of;
 use crate::consensus::Image;
 use crate::ledger::{Ledger, Line};
 use crate::seat;
+use crate::snapshots::{is_snapshot_file, read_snapshot_file};
 use crate::vault::{Bundle, is_checkpoint_file};
 
 /// What the disks have of one part.
@@ -50,13 +51,15 @@ impl OfflineArchive {
     pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
         let mut archive = Self { disks, councils, copies: BTreeMap::new(), logs: BTreeMap::new() };
         for (number, disk) in archive.disks.iter().enumerate() {
-            for name in disk.list("").await?.into_iter().filter(|name| is_checkpoint_file(name)) {
+            for name in disk
+                .list("")
+                .await?
+                .into_iter()
+                .filter(|name| is_checkpoint_file(name) || is_snapshot_file(name))
+            {
                 let name = Arc::<str>::from(name);
-                for deposit in
-                    read_bundle(&**disk, &name).await.into_iter().flat_map(|bundle| bundle.deposits)
-                {
-                    let copies = archive.copies.entry(deposit.checkpoint.part).or_default();
-                    copies.insert(deposit.checkpoint.label, (number, name.clone()));
+                for Checkpoint { part, label, .. } in read_file(&**disk, &name).await {
+                    archive.copies.entry(part).or_default().insert(label, (number, name.clone()));
                 }
             }
         }
@@ -84,8 +87,7 @@ impl OfflineArchive {
     pub async fn fetch(&self, part: PartId) -> Option<PartState> {
         let label = self.choose(part).1?;
         let (disk, name) = self.copies.get(&part)?.get(&label)?;
-        let deposits = read_bundle(&*self.disks[*disk], name).await?.deposits.into_iter();
-        let mut checkpoints = deposits.map(|deposit| deposit.checkpoint);
+        let mut checkpoints = read_file(&*self.disks[*disk], name).await.into_iter();
         Some(checkpoints.find(|found| (found.part, found.label) == (part, label))?.into_state())
     }
 
@@ -123,8 +125,13 @@ fn choose(held: &[Label], line: &Line, generation: u32, is_complete: bool) -> (F
 }
 
 /// A file that can't be read hides nothing: what it held is found elsewhere, or is reported as missing.
-async fn read_bundle(disk: &dyn Disk, name: &str) -> Option<Bundle> {
-    Bundle::read(&disk.read(name).await.ok()??).0
+/// Snapshots are read too, since just after a rollback the last save is one of theirs.
+async fn read_file(disk: &dyn Disk, name: &str) -> Vec<Checkpoint> {
+    let file = disk.read(name).await.ok().flatten().unwrap_or_default();
+    if is_snapshot_file(name) {
+        return read_snapshot_file(name, &file).into_iter().collect();
+    }
+    Bundle::read(&file).0.into_iter().flat_map(|bundle| bundle.deposits).map(|one| one.checkpoint).collect()
 }
 
 impl Log {
@@ -143,12 +150,12 @@ impl Log {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checkpoint::Checkpoint;
     use crate::ledger::Copies;
 
     fn label(generation: u32, epoch: u32, step: u64) -> Label {
         let version = Version { generation, epoch, step };
-        Checkpoint::new(PartId(0), PartState { version, weights: Default::default(), bytes: "".into() }).label
+        Checkpoint::new(PartId(0), PartState { version, weights: Default::default(), bytes: "".into() }, 0)
+            .label
     }
 
     fn line(epoch: u32, saved: Label) -> Line {

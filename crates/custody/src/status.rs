@@ -10,7 +10,7 @@ use crate::Outage;
 pub struct CustodyStatus {
     /// The parts that this node runs.
     pub owned: Vec<PartId>,
-    /// Checkpoints on this node's disk, and their size.
+    /// Checkpoints on this node's disk, and their size together with its parts of snapshots.
     pub copies_held: usize,
     pub disk_bytes: u64,
     /// The files that this node keeps but can't read, with their sizes, which `disk_bytes` includes.

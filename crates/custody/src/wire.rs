@@ -12,6 +12,7 @@ use crate::codec::encode;
 use crate::consensus::{Envelope, SeatId};
 use crate::ledger::{Copies, Lineage, SaveBatch};
 use crate::limits::CHECKPOINT_BYTES_MAX;
+use crate::snapshots::wire::{AskDate, Keep, Kept, List, Listed};
 use crate::warrant::{Deed, Mandate};
 
 const SMALL: usize = 2 << 10;
@@ -45,6 +46,9 @@ calls! {
     41: Invite [SMALL] => () [SMALL], Control, Custody;
     42: Recollect [SMALL] => (u32, u64) [SMALL], Control, Custody;
     43: ConfirmOwner [SMALL] => Option<Version> [SMALL], Control, Custody;
+    44: AskDate [SMALL] => Option<u64> [SMALL], Control, Custody;
+    45: Keep [LIST] => Option<Kept> [2 * LIST], Call, Custody;
+    46: List [SMALL] => Option<Listed> [2 * LIST], Call, Custody;
     48: ListWaiting [SMALL] => Option<(u32, Vec<WaitingPart>)> [LIST], Call, Custody;
     49: GiveUp [LIST] => Option<Vec<PartId>> [LIST], Call, Custody;
 }
@@ -192,6 +196,7 @@ pub struct Search {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
     pub held: Vec<(PartId, Label)>,
+    pub in_snapshots: Vec<(PartId, Label)>,
     /// What an earlier generation had saved, if the member sat on it.
     pub remembered: Vec<(PartId, Copies)>,
 }

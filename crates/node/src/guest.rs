@@ -21,7 +21,7 @@ pub struct Guest {
     pub dht: Dht,
     pub client: Client,
     pub archive: Archive,
-    bulletin: Arc<Bulletin>,
+    pub(crate) bulletin: Arc<Bulletin>,
 }
 
 /// Takes a handshake and one more round trip. Gives up after [`CONNECT_TIMEOUT`].

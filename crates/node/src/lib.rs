@@ -13,6 +13,7 @@ pub mod limits;
 mod node;
 mod notes;
 mod papers;
+mod rollback;
 
 pub use address_book::recall as remembered_members;
 pub use card::{Card, LossPoint};
@@ -22,3 +23,4 @@ pub use guest::{Guest, connect};
 pub use import::ImportList;
 pub use node::{Node, NodeStatus};
 pub use papers::stored_charter;
+pub use rollback::SnapshotError;

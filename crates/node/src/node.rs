@@ -127,8 +127,9 @@ impl Node {
     }
 
     fn obey(&self) {
-        let (paused, rate_scale) = self.0.bulletin.read(|book| (book.paused(), book.rate_scale()));
-        self.0.host.set_rate_scale(rate_scale);
+        let (paused, orders) = self.0.bulletin.read(|book| (book.paused(), book.snapshot_orders()));
+        self.0.host.set_rate_scale(orders.rate_scale);
+        self.0.custody.set_orders(orders);
         if let Some(trainer) = &self.0.trainer {
             trainer.set_running(*self.0.wants_to_train.lock() && !paused);
         }
@@ -294,6 +295,7 @@ fn custody_config(
         vital_from: spec.experts(),
         checkpoint_bytes: (spec.checkpoint_bytes(PartId(0)), largest_shard),
         smaller_shards: Arc::new(shards.into_iter().filter(|&(_, bytes)| bytes < largest_shard).collect()),
+        retention: run.snapshots.clone(),
         organiser: config.invite.organiser(),
         found,
         import: None,

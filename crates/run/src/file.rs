@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hivemesh_corpus::Digest;
+use hivemesh_custody::Retention;
 use hivemesh_format::Format;
 use hivemesh_model::ModelSpec;
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,8 @@ pub struct RunFile {
     pub model: ModelSpec,
     /// Without a corpus, nodes only host, for trainers that bring their own data.
     pub data: Option<Data>,
+    #[serde(default)]
+    pub snapshots: Retention,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,7 +58,15 @@ fn mistake(words: impl ToString) -> RunFileError {
 
 impl RunFile {
     pub fn new(name: impl Into<String>, model: ModelSpec) -> Self {
-        Self { name: name.into(), train_s: None, councils: None, import: None, model, data: None }
+        Self {
+            name: name.into(),
+            train_s: None,
+            councils: None,
+            import: None,
+            model,
+            data: None,
+            snapshots: Retention::default(),
+        }
     }
 
     /// Reads the form that organisers edit, in which `[model]` is a preset and what differs from it.
@@ -104,6 +115,7 @@ impl RunFile {
         if urls.map(String::len).sum::<usize>() > CHARTER_BYTES_MAX / 4 {
             return Err(mistake("[data] has too many URLs; keep a few"));
         }
+        self.snapshots.validate().map_err(|error| mistake(format!("[snapshots]: {error}")))?;
         self.model.validate().map_err(|error| mistake(format!("[model]: {error}")))?;
         let most = self.model.parts().min(COUNCILS_MAX);
         if !(1..=most).contains(&self.councils().into()) {
@@ -154,6 +166,8 @@ mod tests {
             (format!("{GOOD}widht = 3"), "widht"),
             (format!("{GOOD}width = 'wide'"), "width"),
             (format!("{GOOD}layers = 0"), "layers"),
+            (format!("{GOOD}[snapshots]\ntiers = [{{ every_s = 0, keep_s = 60 }}]"), "every_s"),
+            (format!("{GOOD}[snapshots]\ntiers = [{{ every_s = 60, keep_s = 6000 }}]"), "keep_s"),
             (format!("{GOOD}[data]\nmanifest = 'abc'"), "manifest"),
             (format!("{GOOD}[data]\nmanifest = '{}'\nvocab = 257", Digest::of(b"")), "vocab"),
         ];

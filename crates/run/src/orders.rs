@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use hivemesh_custody::{Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
@@ -20,12 +21,22 @@ pub enum Order {
     /// Multiplies every part's learning rate.
     ScaleRate(f32),
     Ban(PeerId),
+    Snapshot(SnapshotId),
+    /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
+    Rollback {
+        snapshot: SnapshotId,
+        rate_scale: f32,
+        /// Whether parts that the snapshot lacks go on as they are.
+        partial: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Subject {
     Pause,
     Rate,
+    Snapshot,
+    Rollback,
     Peer(PeerId),
 }
 
@@ -35,6 +46,8 @@ impl Order {
             Self::Pause(_) => Subject::Pause,
             Self::ScaleRate(_) => Subject::Rate,
             Self::Ban(peer) => Subject::Peer(peer),
+            Self::Snapshot(_) => Subject::Snapshot,
+            Self::Rollback { .. } => Subject::Rollback,
         }
     }
 }
@@ -122,10 +135,32 @@ impl OrderBook {
     }
 
     pub fn rate_scale(&self) -> f32 {
-        match self.newest.get(&Subject::Rate).map(SignedOrder::order) {
-            Some(Order::ScaleRate(scale)) if (0.0..=RATE_SCALE_MAX).contains(&scale) => scale,
+        let orders = [Subject::Rate, Subject::Rollback].map(|subject| self.newest.get(&subject));
+        match orders.into_iter().flatten().max_by_key(|signed| signed.stamp).map(SignedOrder::order) {
+            Some(Order::ScaleRate(scale) | Order::Rollback { rate_scale: scale, .. })
+                if (0.0..=RATE_SCALE_MAX).contains(&scale) =>
+            {
+                scale
+            }
             _ => 1.0,
         }
+    }
+
+    /// A rollback's number is its order's stamp.
+    pub fn snapshot_orders(&self) -> SnapshotOrders {
+        let mut orders = SnapshotOrders { rate_scale: self.rate_scale(), ..SnapshotOrders::default() };
+        for signed in
+            [Subject::Snapshot, Subject::Rollback].iter().filter_map(|subject| self.newest.get(subject))
+        {
+            match signed.order {
+                Order::Snapshot(id) => orders.snapshot = Some(id),
+                Order::Rollback { snapshot, partial, .. } => {
+                    orders.rollback = Some(Rollback { number: signed.stamp, snapshot, partial });
+                }
+                _ => {}
+            }
+        }
+        orders
     }
 
     pub fn bans(&self, peer: PeerId) -> bool {
@@ -166,6 +201,18 @@ mod tests {
         }
         assert!(!book.paused());
         assert_eq!(book.next_stamp(0), 5);
+    }
+
+    #[test]
+    fn the_rate_is_that_of_the_last_rollback_or_of_a_later_order() {
+        let rollback = Order::Rollback { snapshot: SnapshotId(7), rate_scale: 0.5, partial: false };
+        let mut book = OrderBook::new(organiser().id());
+        let given = [(rollback, 2), (Order::ScaleRate(10.0), 1), (Order::ScaleRate(2.0), 3)];
+        let rates = given.map(|(order, stamp)| {
+            book.merge([organiser().order(order, stamp)]);
+            book.rate_scale()
+        });
+        assert_eq!(rates, [0.5, 0.5, 2.0]);
     }
 
     proptest! {

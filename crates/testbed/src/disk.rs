@@ -133,6 +133,10 @@ impl SimDisk {
         self.0.lock().files.clear();
     }
 
+    pub fn remove_where(&self, mut chosen: impl FnMut(&str) -> bool) {
+        self.0.lock().files.retain(|name, _| !chosen(name));
+    }
+
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
     }
@@ -159,6 +163,10 @@ impl SimDisk {
             bytes[at] ^= 1 << rng.random_range(0..8);
             *file = File::synced(bytes.into());
         }
+    }
+
+    pub fn names(&self, prefix: &str) -> Vec<String> {
+        self.0.lock().list(prefix)
     }
 
     pub fn used_bytes(&self) -> usize {

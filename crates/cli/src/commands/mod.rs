@@ -9,3 +9,4 @@ pub mod local;
 pub mod order;
 mod run_template;
 pub mod sample;
+pub mod snapshots;

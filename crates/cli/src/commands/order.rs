@@ -4,12 +4,13 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hivemesh_custody::Warrant;
+use hivemesh_custody::{SnapshotId, Warrant};
 use hivemesh_ids::PeerId;
+use hivemesh_node::Guest;
 use hivemesh_run::limits::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Order};
 
-use super::give_up;
+use super::{give_up, snapshots};
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -47,6 +48,15 @@ enum What {
         #[arg(long)]
         force: bool,
     },
+    /// Keep the model as it is now, to export or roll back to. Prints the snapshot's id
+    Snapshot,
+    /// Take the weights, the rate and the schedule back to a snapshot. `hivemesh snapshots` lists them
+    Rollback {
+        snapshot: u64,
+        /// Accept an incomplete snapshot. The parts that it lacks stay as they are
+        #[arg(long)]
+        partial: bool,
+    },
     /// Stop waiting for these parts' holders, and go on from an older copy or from initial weights.
     /// With no part named, list those that wait
     GiveUp {
@@ -83,14 +93,22 @@ pub fn main(args: Args) -> Result<()> {
                 .ok()
                 .context("that is not a peer's whole id; `hivemesh members` lists them")?,
         ),
+        What::Snapshot => {
+            return visit(&folder, &args.target, async |guest| {
+                snapshots::take(guest, &folder.organiser).await
+            });
+        }
+        What::Rollback { snapshot, partial } => {
+            return visit(&folder, &args.target, async |guest| {
+                snapshots::roll_back(guest, &folder.organiser, SnapshotId(snapshot), partial).await
+            });
+        }
         What::GiveUp { parts, all } => {
             return give_up::main(&folder, &invite(&folder, &args.target)?, &parts, all);
         }
         What::Recover { council } => return recover(&folder, &args.target, council),
     };
-    let invite = invite(&folder, &args.target)?;
-    guest::block_on(async {
-        let guest = guest::connect(&invite).await?;
+    visit(&folder, &args.target, async |guest| {
         if let Order::Ban(peer) = order
             && !is_forced
         {
@@ -107,10 +125,23 @@ pub fn main(args: Args) -> Result<()> {
                 takers = takers.max(guest.repeat_orders().await);
             }
         }
-        guest.net.close();
         ensure!(takers > 0, "no member confirmed the order; check your connection and give it again");
         println!("Handed to {}, who will pass it on.", words::some(takers, "member"));
         Ok(())
+    })
+}
+
+fn visit(
+    folder: &OrganiserFolder,
+    target: &Target,
+    act: impl AsyncFnOnce(&Guest) -> Result<()>,
+) -> Result<()> {
+    let invite = invite(folder, target)?;
+    guest::block_on(async {
+        let guest = guest::connect(&invite).await?;
+        let outcome = act(&guest).await;
+        guest.net.close();
+        outcome
     })
 }
 

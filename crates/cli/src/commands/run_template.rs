@@ -60,6 +60,14 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
         writeln!(text, "{key} = {value}")?;
     }
 
+    writeln!(
+        text,
+        "\n[snapshots]\n# Older states of the model: one is taken every `every_s`, and kept for `keep_s`."
+    )?;
+    writeln!(text, "tiers = {}", toml::Value::try_from(&run.snapshots.tiers)?)?;
+    writeln!(text, "# How long those of `hivemesh order snapshot` are kept.")?;
+    writeln!(text, "keep_ordered_s = {}", run.snapshots.keep_ordered_s)?;
+
     let Some(data) = &run.data else {
         return Ok(
             text + "\n# There is no [data]: nodes only host, for trainers that bring their own text.\n"

@@ -10,6 +10,7 @@ mod mistakes;
 mod organiser;
 mod page;
 mod restore;
+mod snapshots;
 mod volunteer;
 
 use std::fs::{self, File};

@@ -51,6 +51,8 @@ impl Brief {
 pub struct Duty {
     pub part: PartId,
     pub epoch: u32,
+    /// The last rollback that the part has been through, which its checkpoints must say.
+    pub rollback: u64,
     pub task: Task,
 }
 

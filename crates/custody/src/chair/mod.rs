@@ -26,6 +26,7 @@ use crate::config::Layout;
 use crate::consensus::{Roster, SeatId};
 use crate::ledger::{Command, Copies, Ledger, Line, Owner};
 use crate::limits::*;
+use crate::snapshots::Standing;
 use crate::{AbandonedCopy, WaitingPart};
 use members::Members;
 use owners::Owners;
@@ -41,6 +42,8 @@ pub struct Chair {
     seated: bool,
     councils_each: Option<u16>,
     editions: u64,
+    /// Members that may not leave yet, for the sake of their snapshots.
+    relied_on: BTreeSet<PeerId>,
 }
 
 /// A poll that is due.
@@ -64,6 +67,7 @@ impl Chair {
             seated: false,
             councils_each: None,
             editions: 0,
+            relied_on: BTreeSet::new(),
         }
     }
 
@@ -94,6 +98,18 @@ impl Chair {
 
     pub fn live_members(&self) -> Vec<PeerId> {
         self.members.all.keys().copied().filter(|&peer| self.members.live(peer).is_some()).collect()
+    }
+
+    pub fn standings(&self) -> BTreeMap<PeerId, Standing> {
+        let standing = |peer| {
+            let &Report { life, leaving, site, .. } = self.members.live(peer)?;
+            Some((peer, Standing { life, leaving, site }))
+        };
+        self.members.all.keys().copied().filter_map(standing).collect()
+    }
+
+    pub fn rely_on(&mut self, holders: BTreeSet<PeerId>) {
+        self.relied_on = holders;
     }
 
     pub fn is_settled(&self) -> bool {
@@ -206,7 +222,7 @@ impl Chair {
     pub fn brief(&mut self, roster: &Roster, ledger: &Ledger) {
         let ring = Ring::of(&self.members);
         let mut duties = BTreeMap::<Owner, Vec<Duty>>::new();
-        let mut relied_on = BTreeSet::<PeerId>::new();
+        let mut relied_on = self.relied_on.clone();
         for (&part, line) in &ledger.lines {
             let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
             let copies = holders.iter().filter(|&&holder| self.members.stays(holder)).count();
@@ -216,16 +232,23 @@ impl Chair {
             let Some(owner) = line.owner else { continue };
             let short = line.saved.is_some()
                 && ring.len() >= COPIES_MIN
-                && copies < self.layout.copies_wanted(part).min(ring.len());
+                && (line.salvaged || copies < self.layout.copies_wanted(part).min(ring.len()));
             let task = match self.owners.heir(part) {
                 _ if !self.owners.is_running(part) => {
                     Task::Start(line.saved.clone().map(|saved| self.on_offer(saved)))
                 }
                 Some(heir) => Task::HandTo(heir),
-                None if short => Task::Repair { serial: line.serial, urgent: copies < COPIES_MIN },
+                None if short => {
+                    Task::Repair { serial: line.serial, urgent: line.salvaged || copies < COPIES_MIN }
+                }
                 None => Task::Run,
             };
-            duties.entry(owner).or_default().push(Duty { part, epoch: line.epoch, task });
+            duties.entry(owner).or_default().push(Duty {
+                part,
+                epoch: line.epoch,
+                rollback: line.rollback,
+                task,
+            });
         }
 
         let voters: Vec<PeerId> = roster.voters().map(|(_, peer)| peer).collect();

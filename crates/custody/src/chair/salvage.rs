@@ -13,16 +13,21 @@ use crate::wire::Inventory;
 #[derive(Default)]
 pub struct Findings {
     held: BTreeMap<(PartId, Label), Vec<PeerId>>,
+    in_snapshots: BTreeMap<(PartId, Label), Vec<PeerId>>,
     /// The newest save that any voter of an earlier generation knew of.
     remembered: BTreeMap<PartId, Copies>,
 }
 
 impl Findings {
     pub fn add(&mut self, member: PeerId, inventory: Inventory) {
-        for copy in inventory.held {
-            let holders = self.held.entry(copy).or_default();
-            if holders.len() < COPIES_VITAL && !holders.contains(&member) {
-                holders.push(member);
+        for (found, copies) in
+            [(&mut self.held, inventory.held), (&mut self.in_snapshots, inventory.in_snapshots)]
+        {
+            for copy in copies {
+                let holders = found.entry(copy).or_default();
+                if holders.len() < COPIES_VITAL && !holders.contains(&member) {
+                    holders.push(member);
+                }
             }
         }
         let remembered = &mut self.remembered;
@@ -38,7 +43,9 @@ impl Findings {
     pub fn resume(&self, part: PartId, line: &Line, generation: u32) -> Option<Command> {
         let real =
             |label: &Label| (label.version.generation, label.version.epoch) <= (generation, line.epoch);
-        let held = self.held.iter().filter(|((of, label), _)| *of == part && real(label));
+        // A snapshot is better than the initial weights, but a census must never take one for the last save.
+        let older = self.in_snapshots.iter().filter(|_| line.given_up || !line.in_census);
+        let held = self.held.iter().chain(older).filter(|((of, label), _)| *of == part && real(label));
         let newest = (held.max_by_key(|((_, label), holders)| (label.version, holders.len())))
             .map(|(&(_, label), holders)| Copies { label, holders: holders.clone() });
         // A save that is remembered but not found is waited for, like any whose holders are away. So is a

@@ -37,6 +37,7 @@ fn checkpoint(part: u32) -> Checkpoint {
     Checkpoint::new(
         PartId(part),
         PartState { version, weights: Default::default(), bytes: vec![part as u8; 40].into() },
+        0,
     )
 }
 

@@ -31,7 +31,7 @@ async fn call<R: Rpc>(swarm: &Swarm, from: usize, to: usize, request: &R) -> R::
 }
 
 fn forgery(part: PartId, version: Version) -> Checkpoint {
-    Checkpoint::new(part, PartState { version, weights: Fingerprint([6; 8]), bytes: vec![6; 2000].into() })
+    Checkpoint::new(part, PartState { version, weights: Fingerprint([6; 8]), bytes: vec![6; 2000].into() }, 0)
 }
 
 #[test]
@@ -131,7 +131,11 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
             Checkpoint { part: other, ..in_epoch(5) },
             forgery(PartId(24), saved),
             forgery(other, Version { generation: 1, ..saved }),
-            Checkpoint::new(other, PartState { bytes: vec![6; 50_000].into(), ..in_epoch(5).into_state() }),
+            Checkpoint::new(
+                other,
+                PartState { bytes: vec![6; 50_000].into(), ..in_epoch(5).into_state() },
+                0,
+            ),
         ];
         for checkpoint in misfits {
             assert!(!call(&swarm, villain, holder, &store(checkpoint)).await);

@@ -17,11 +17,13 @@ use crate::Warrant;
 use crate::checkpoint::{Digest, Label};
 use crate::consensus::Machine;
 use crate::limits::{COPIES_MIN, PARTNERS};
+use crate::snapshots::{Catalog, Change};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ledger {
     pub warrant: Warrant,
     pub lines: BTreeMap<PartId, Line>,
+    pub catalog: Catalog,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +33,8 @@ pub struct Line {
     /// The number of the last save that was accepted in this epoch.
     pub serial: u32,
     pub saved: Option<Copies>,
-    /// `saved` is only the best that a search found, on too few peers to be called saved.
+    /// `saved` is only what the part goes on from, and is to be saved again: the best that a search found, on
+    /// too few peers, or what a rollback restores.
     pub salvaged: bool,
     /// The council was re-founded, and has yet to learn what was saved before.
     pub in_census: bool,
@@ -40,6 +43,8 @@ pub struct Line {
     pub lineage: Lineage,
     /// The organiser has said not to wait for `saved`, or for the census to find anything.
     pub given_up: bool,
+    /// The number of the last rollback that the part has been through, or zero.
+    pub rollback: u64,
 }
 
 /// One life of a peer. A restart ends it, so no epoch is ever begun twice.
@@ -87,6 +92,7 @@ pub enum Command {
         serial: u32,
         from: Option<Copies>,
     },
+    Snapshots(Change),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +138,7 @@ impl Ledger {
     pub fn new(warrant: Warrant, parts: impl Iterator<Item = PartId>) -> Self {
         let lineage = Lineage::of_generation(warrant.generation());
         let line = Line { in_census: warrant.generation() > 0, lineage, ..Line::default() };
-        Self { warrant, lines: parts.map(|part| (part, line.clone())).collect() }
+        Self { warrant, lines: parts.map(|part| (part, line.clone())).collect(), catalog: Catalog::default() }
     }
 
     pub fn generation(&self) -> u32 {
@@ -176,7 +182,9 @@ impl Ledger {
         let lineage = line.lineage.branch(resumed, Version { generation, epoch, step: 0 });
         let inherited = if line.in_census { [resumed; 2] } else { line.inherited };
         let salvaged = from.as_ref().is_some_and(|copies| copies.holders.len() < COPIES_MIN);
-        *line = Line { epoch, saved: from, salvaged, inherited, lineage, ..Line::default() };
+        // Weights from before a rollback are still to be rolled back.
+        let rollback = from.as_ref().map_or(line.rollback, |copies| copies.label.rollback);
+        *line = Line { epoch, saved: from, salvaged, inherited, lineage, rollback, ..Line::default() };
         lost.filter(|&lost| Some(lost) != resumed).map(|lost| Effect::Lost { part, lost, resumed })
     }
 }
@@ -233,6 +241,7 @@ impl Machine for Ledger {
                     }
                 }
             }
+            Command::Snapshots(change) => self.catalog.apply(change, &mut self.lines),
             Command::Resume { part, epoch, serial, from } => {
                 let generation = self.generation();
                 if let Some(line) =

@@ -15,7 +15,8 @@ fn anns_ledger() -> Ledger {
 /// Returns whether the save was accepted. Its digest is made of its serial.
 fn save(ledger: &mut Ledger, by: Owner, (epoch, step): (u32, u64), serial: u32, held_by: &[u16]) -> bool {
     let version = Version { generation: 0, epoch, step };
-    let label = Label { version, weights: Default::default(), digest: Digest([serial as u8; 16]) };
+    let label =
+        Label { version, weights: Default::default(), rollback: 0, digest: Digest([serial as u8; 16]) };
     let holders = [1, 2, 3, 1].map(|peer| PeerId([peer; 32])).into();
     let batch =
         SaveBatch { holders, saves: vec![Save { part: PART, serial, label, held_by: held_by.into() }] };

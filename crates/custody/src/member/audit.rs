@@ -59,6 +59,7 @@ impl Member {
             // If the other holders have just lost their disks too, an old copy here may be the best there is.
             let is_early = self.world().since(self.started) < AUDIT_EVERY;
             missing = self.vault.reconcile(&verdicts, if is_early { 0 } else { mark }).await;
+            missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));
             let abandoned = self.abandoned(&verdicts);
             let is_told = abandoned == audit.abandoned;
             post.state.lock().auditing.abandoned = abandoned;

@@ -12,6 +12,7 @@ mod round;
 mod saver;
 mod seats;
 mod serve;
+mod snapshots;
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -29,14 +30,17 @@ use crate::config::Layout;
 use crate::directory::Directory;
 use crate::limits::RESTORES_AT_ONCE;
 use crate::retrieve::Retriever;
+use crate::snapshots::Store;
 use crate::vault::Vault;
-use crate::{CustodyConfig, Tenant};
+use crate::{CustodyConfig, SnapshotOrders, Tenant};
 
 pub struct Member {
     pub config: CustodyConfig,
     pub layout: Layout,
     pub directory: Directory,
     pub vault: Arc<Vault>,
+    pub snapshots: Store,
+    pub orders: Mutex<SnapshotOrders>,
     pub tenant: Arc<dyn Tenant>,
     /// One for each council, served or not.
     pub posts: Vec<Post>,
@@ -60,7 +64,8 @@ impl Member {
     pub fn new(
         config: CustodyConfig,
         directory: Directory,
-        vault: Vault,
+        vault: Arc<Vault>,
+        snapshots: Store,
         tenant: Arc<dyn Tenant>,
     ) -> Arc<Self> {
         let (layout, world) = (config.layout(), directory.world());
@@ -72,7 +77,9 @@ impl Member {
             restores: Semaphore::new(RESTORES_AT_ONCE),
             retriever: Retriever::new(directory.clone()),
             rating: Mutex::new(Rating::new()),
-            vault: Arc::new(vault),
+            orders: Mutex::default(),
+            vault,
+            snapshots,
             config,
             layout,
             directory,
@@ -85,6 +92,7 @@ impl Member {
         self.serve();
         self.world().spawn(self.vault.clone().keep_scrubbing());
         self.world().spawn(self.clone().keep_posts());
+        self.run_snapshots();
     }
 
     pub fn world(&self) -> &World {

@@ -19,6 +19,7 @@ use crate::wire::ConfirmOwner;
 pub(super) struct Owned {
     pub generation: u32,
     pub epoch: u32,
+    pub rollback: u64,
     pub task: Task,
     pub phase: Phase,
     /// What the council has as saved: what the epoch began from, or its last save.
@@ -46,11 +47,17 @@ pub(super) enum Phase {
 }
 
 impl Owned {
-    fn starting(Version { generation, epoch, .. }: Version, task: Task, start: hivemesh_world::Task) -> Self {
+    fn starting(
+        Version { generation, epoch, .. }: Version,
+        rollback: u64,
+        task: Task,
+        start: hivemesh_world::Task,
+    ) -> Self {
         let phase = Phase::Starting { _task: start };
         Self {
             generation,
             epoch,
+            rollback,
             task,
             phase,
             saved: None,
@@ -86,10 +93,10 @@ impl Member {
     ) {
         let mut old = std::mem::take(&mut post.state.lock().parts);
         let mut parts = BTreeMap::new();
-        for Duty { part, epoch, task } in duties {
+        for Duty { part, epoch, rollback, task } in duties {
             let version = Version { generation, epoch, step: 0 };
             if let Some((_, owned)) = old.extract_if(part..=part, |_, owned| owned.is_in(version)).next() {
-                parts.insert(part, Owned { task, ..owned });
+                parts.insert(part, Owned { rollback, task, ..owned });
             } else if let Some(deed) =
                 deeds.remove(&part).filter(|_| self.layout.council_of(part) == post.council)
             {
@@ -97,6 +104,7 @@ impl Member {
                     part,
                     Owned::starting(
                         version,
+                        rollback,
                         task,
                         self.world().spawn_owned(self.clone().start(part, version, deed)),
                     ),
@@ -122,8 +130,11 @@ impl Member {
     async fn start(self: Arc<Self>, part: PartId, epoch: Version, deed: Deed) {
         let (saved, from, turn) = loop {
             let turn = self.restores.acquire().await;
-            let task = self.with_owned(part, epoch, |owned| owned.task.clone());
-            match task {
+            // The order to roll back also restores the rate, so the weights wait until this node has it.
+            let obeyed = self.orders.lock().rollback_number();
+            let task =
+                self.with_owned(part, epoch, |owned| (owned.rollback <= obeyed).then(|| owned.task.clone()));
+            match task.flatten() {
                 Some(Task::Start(None)) => break (None, None, turn),
                 Some(Task::Start(Some(copies))) => {
                     let bytes_max = self.config.checkpoint_bytes_of(part);

@@ -23,6 +23,8 @@ pub struct Post {
     pub(super) sitting: Mutex<Sitting>,
     /// Held by whoever may write the council's files.
     pub(super) pen: Arc<tokio::sync::Mutex<()>>,
+    /// Held while this node copies parts of snapshots for the council.
+    pub(super) keeping: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -43,7 +45,13 @@ pub(super) struct State {
 
 impl Post {
     pub fn new(council: u16) -> Self {
-        Self { council, state: Mutex::default(), sitting: Mutex::default(), pen: Arc::default() }
+        Self {
+            council,
+            state: Mutex::default(),
+            sitting: Mutex::default(),
+            pen: Arc::default(),
+            keeping: Default::default(),
+        }
     }
 
     /// Whether the council has said that it expects something of this node.

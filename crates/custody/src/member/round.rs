@@ -60,13 +60,14 @@ impl Member {
         })?;
         let state =
             if job.handover { self.tenant.freeze(part).await } else { self.tenant.state(part).await }?;
-        let (serial, keep, since) = self.with_owned(part, job.epoch, |owned| {
+        let (serial, keep, since, rollback) = self.with_owned(part, job.epoch, |owned| {
             let wanted = owned.is_in(state.version) && (job.repair || owned.lacks(state.version));
             owned.serial += u32::from(wanted);
-            wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest), owned.since))
+            wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest), owned.since, owned.rollback))
         })??;
         let (tenant, bytes) = (self.tenant.clone(), state.bytes.len());
-        let seal = move || Some(Checkpoint::new(part, state)).filter(|sealed| sealed.is_sound(&*tenant));
+        let seal =
+            move || Some(Checkpoint::new(part, state, rollback)).filter(|sealed| sealed.is_sound(&*tenant));
         let Some(checkpoint) = hashing(self.world(), bytes, seal).await else {
             tracing::error!(
                 part = part.0,

@@ -10,6 +10,8 @@ use crate::IMPORTED;
 use crate::checkpoint::hashing;
 use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES};
 use crate::seat::Seat;
+use crate::snapshots::calendar::own_date_s;
+use crate::snapshots::wire::{AskDate, List};
 use crate::warrant::Mandate;
 use crate::wire::*;
 
@@ -38,7 +40,13 @@ impl Member {
         self.on(|member, _, order: GiveUp| async move { member.seat(order.council)?.give_up(order).await });
         self.on(|member, from, search| async move { member.take_stock(from, search) });
         self.on(|member, from, store| async move { member.store(from, store).await });
-        self.on(|member, _, fetch: Fetch| async move { member.vault.fetch(fetch.part, fetch.digest).await });
+        self.on(|member, _, fetch: Fetch| async move { member.read_copy(fetch.part, fetch.digest).await });
+        self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });
+        self.on(|member, from, keep| async move { member.keep(from, keep).await });
+        self.on(|member, _, list: List| async move {
+            let orders = *member.orders.lock();
+            member.seat(list.council)?.list_snapshots(&member.config, orders, list).await
+        });
     }
 
     /// Handlers hold this node weakly, since it holds the net that holds them.
@@ -90,7 +98,9 @@ impl Member {
         self.tend_seat(post);
         let (mut held, _) = self.vault.labels();
         held.retain(|&(part, _)| self.layout.council_of(part) == post.council);
-        Some(Inventory { held, remembered: post.remembered() })
+        let items = self.snapshots.holdings(|part| self.layout.council_of(part) == post.council).items;
+        let in_snapshots = items.into_iter().map(|item| (item.part, item.label)).collect();
+        Some(Inventory { held, in_snapshots, remembered: post.remembered() })
     }
 
     async fn store(&self, from: PeerId, Store { deposits }: Store) -> bool {

@@ -3,6 +3,7 @@
 mod office;
 mod requests;
 mod second_opinion;
+mod snapshots;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;

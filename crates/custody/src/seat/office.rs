@@ -9,6 +9,7 @@ use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_world::history::Event;
 
+use super::snapshots::Snapshots;
 use super::{Seat, State};
 use crate::chair::{Brief, Chair, Findings, Move, Summons, Task};
 use crate::codec::encode;
@@ -19,6 +20,7 @@ use crate::wire::{Poll, Polled, Search};
 
 pub struct Office {
     pub chair: Chair,
+    pub snapshots: Snapshots,
     mandate: Mandate,
     ticks: u64,
     /// The next entry, and those who wait for it.
@@ -68,6 +70,7 @@ impl Seat {
             *office = Some(Office {
                 chair: Chair::new(self.layout, self.council, me, ledger.warrant.salt(self.council)),
                 mandate,
+                snapshots: Snapshots::default(),
                 ticks: 0,
                 batch: Vec::new(),
                 batch_bytes: 0,
@@ -82,6 +85,7 @@ impl Seat {
                 ledger
                     .lines
                     .iter()
+                    .filter(|(_, line)| !line.salvaged)
                     .filter_map(|(&part, line)| Some(Effect::Saved(part, line.saved.clone()?))),
             );
         }

@@ -144,7 +144,7 @@ impl Seat {
     }
 
     /// `None` if this seat doesn't lead, or stops leading before the commands are applied.
-    async fn decide<T>(
+    pub(super) async fn decide<T>(
         self: &Arc<Self>,
         propose: impl FnOnce(&Chair, &Ledger) -> Vec<Command>,
         answer: impl FnOnce(&Chair, &Ledger) -> T,

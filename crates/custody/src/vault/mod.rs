@@ -35,6 +35,8 @@ struct State {
     limit_bytes: u64,
     /// Of writes that are under way.
     promised_bytes: u64,
+    /// What the snapshots take of the limit.
+    snapshot_bytes: u64,
     failed: Option<Instant>,
     /// How often a copy has been found spoilt.
     spoilings: u64,
@@ -50,8 +52,15 @@ impl Vault {
     ) -> io::Result<Self> {
         let limit_bytes = limit_bytes.unwrap_or(DISK_BYTES_DEFAULT);
         let (index, rng) = (Index::default(), world.rng());
-        let state =
-            Mutex::new(State { index, limit_bytes, promised_bytes: 0, failed: None, spoilings: 0, rng });
+        let state = Mutex::new(State {
+            index,
+            limit_bytes,
+            promised_bytes: 0,
+            snapshot_bytes: 0,
+            failed: None,
+            spoilings: 0,
+            rng,
+        });
         let vault = Self { world, checkpoint_bytes_max: checkpoint_bytes_max as u64, state };
         for name in vault.world.disk().list(bundle::PREFIX).await? {
             if let (Some(bundle), bytes) = vault.read(&name).await {
@@ -75,13 +84,25 @@ impl Vault {
 
     pub fn has_room(&self) -> bool {
         let state = self.state.lock();
-        state.index.bytes(None) + self.checkpoint_bytes_max <= state.limit_bytes
+        state.index.bytes(None) + state.snapshot_bytes + self.checkpoint_bytes_max <= state.limit_bytes
     }
 
-    /// How many copies there are, and their size.
+    /// Snapshots get half of the limit at most, so that they can never keep the model from being saved.
+    pub fn has_room_for_snapshot(&self, bytes: u64) -> bool {
+        let is_writable = self.is_writable();
+        let State { index, limit_bytes, promised_bytes, snapshot_bytes, .. } = &*self.state.lock();
+        let saves_bytes = (index.bytes(None) + promised_bytes).max(limit_bytes / 2);
+        is_writable && saves_bytes + snapshot_bytes + bytes <= *limit_bytes
+    }
+
+    pub fn set_snapshot_bytes(&self, bytes: u64) {
+        self.state.lock().snapshot_bytes = bytes;
+    }
+
+    /// How many copies there are, and their size together with the snapshots'.
     pub fn usage(&self) -> (usize, u64) {
-        let index = &self.state.lock().index;
-        (index.len(), index.bytes(None))
+        let State { index, snapshot_bytes, .. } = &*self.state.lock();
+        (index.len(), index.bytes(None) + snapshot_bytes)
     }
 
     pub fn spoilings(&self) -> u64 {
@@ -122,7 +143,7 @@ impl Vault {
 
     /// Makes room for the bundle and names its file, if it is within every limit.
     fn admit(&self, bundle: &Bundle, bytes: u64) -> Option<String> {
-        let State { index, limit_bytes, promised_bytes, rng, .. } = &mut *self.state.lock();
+        let State { index, limit_bytes, promised_bytes, snapshot_bytes, rng, .. } = &mut *self.state.lock();
         bundle.deposits.iter().for_each(|deposit| index.withdraw(bundle.sender, deposit));
         let is_modest = |deposit: &Deposit| {
             let copies = |since| index.copies_from(bundle.sender, deposit.checkpoint.part, since);
@@ -133,7 +154,7 @@ impl Vault {
         let is_import = bundle.deposits.iter().all(|deposit| deposit.checkpoint.label.version == IMPORTED);
         let fits = bundle.deposits.iter().all(is_modest)
             && (is_import || index.bytes(Some(bundle.sender)) + bytes <= sender_bytes_max)
-            && index.bytes(None) + *promised_bytes + bytes <= *limit_bytes;
+            && index.bytes(None) + *promised_bytes + *snapshot_bytes + bytes <= *limit_bytes;
         fits.then(|| {
             *promised_bytes += bytes;
             bundle.name(rng.random())

@@ -12,6 +12,8 @@ mod import;
 mod offline;
 mod recovery;
 mod referee;
+mod rollback;
+mod snapshots;
 mod swarm;
 mod tenant;
 mod unreadable;

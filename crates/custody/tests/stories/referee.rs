@@ -22,6 +22,11 @@ pub struct History {
     pub holders: Vec<PeerId>,
     /// Each loss that was reported, and what the part went on from.
     pub lost: BTreeMap<Version, Option<Version>>,
+    /// The version that the organiser has ordered it back to, until that has been saved anew.
+    pub ordered_back_to: Option<Version>,
+    pub is_going_back: bool,
+    /// How many rollbacks have led to a save.
+    pub rollbacks: usize,
 }
 
 pub struct Witness(pub Referee, pub PeerId);
@@ -84,6 +89,9 @@ impl Recorder for Witness {
                 let rival =
                     history.saved_when_loaded[&self.1].filter(|saved| saved.generation == version.generation);
                 assert!(rival < Some(version), "{part:?} began {version} after {rival:?} was saved");
+                if parent.is_some() && parent == history.ordered_back_to {
+                    (history.saved, history.is_going_back) = (None, true);
+                }
                 if let Some(saved) = history.saved.filter(|&saved| saved < version) {
                     let excused = saved.generation < version.generation;
                     assert!(
@@ -109,6 +117,10 @@ impl Recorder for Witness {
                     "{part:?} {version} lacks copies"
                 );
                 history.saves.insert(version);
+                if history.is_going_back && history.restored() == history.ordered_back_to {
+                    (history.ordered_back_to, history.is_going_back) = (None, false);
+                    history.rollbacks += 1;
+                }
                 let rival = history.saved.filter(|saved| saved.generation == version.generation);
                 let (older, newer) = (rival.min(Some(version)), history.saved.max(Some(version)));
                 let lost = history.lost.contains_key(&version);

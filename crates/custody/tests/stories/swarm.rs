@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hivemesh_custody::{Archive, Custody, CustodyConfig, SeatStatus, Warrant};
+use hivemesh_custody::{Archive, Custody, CustodyConfig, SeatStatus, SnapshotOrders, Warrant};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -19,7 +19,9 @@ pub struct Swarm {
     pub nodes: Vec<Node>,
     pub organiser: Identity,
     pub config: CustodyConfig,
-    referee: Referee,
+    /// What a node is told when it starts.
+    pub orders: SnapshotOrders,
+    pub referee: Referee,
     training: Arc<AtomicBool>,
 }
 
@@ -51,6 +53,7 @@ impl Swarm {
             vital_from: parts - 2,
             checkpoint_bytes: (2000, 2000),
             smaller_shards: Arc::default(),
+            retention: Default::default(),
             organiser: organiser.id(),
             found: None,
             import: None,
@@ -62,6 +65,7 @@ impl Swarm {
             nodes: Vec::new(),
             organiser,
             config,
+            orders: SnapshotOrders::default(),
             referee: Referee::default(),
             training: Arc::default(),
         }
@@ -122,6 +126,7 @@ impl Swarm {
             }
         });
         let life = life.await;
+        life.iter().for_each(|life| life.custody.set_orders(self.orders));
         self.nodes[node].life = life;
     }
 

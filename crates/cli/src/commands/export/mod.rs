@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
+use hivemesh_custody::SnapshotId;
 use hivemesh_ids::PartId;
 use hivemesh_model::files::{FileError, Precision, Storage, Writer, is_free_for_export};
 use indicatif::ProgressBar;
@@ -19,7 +20,7 @@ use crate::words;
 use attachments::Attachments;
 pub use attachments::HELD_OUT_FILE;
 use folders::Folders;
-use source::{Fetched, Source};
+use source::{Fetched, Snapshot, Source, Swarm};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,6 +32,9 @@ pub struct Args {
     /// Read the folders of stopped nodes, and ask no swarm. They are left as they are
     #[arg(long, value_name = "DIR", num_args = 1..)]
     from_folders: Vec<PathBuf>,
+    /// Export this snapshot, and not the last saves. `hivemesh snapshots` lists them
+    #[arg(long, value_name = "ID", conflicts_with = "from_folders")]
+    snapshot: Option<u64>,
     /// Put older saves or initial weights in place of parts that can't be had, instead of failing
     #[arg(long)]
     partial: bool,
@@ -68,7 +72,7 @@ pub fn main(args: Args) -> Result<()> {
             args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
         guest::block_on(async {
             let guest = guest::connect(&invite).await?;
-            let outcome = export(&source::Swarm { guest: &guest, invite: &invite }, &args).await;
+            let outcome = export_from_swarm(Swarm { guest: &guest, invite: &invite }, &args).await;
             guest.net.close();
             outcome
         })
@@ -79,9 +83,16 @@ pub fn main(args: Args) -> Result<()> {
     }?;
     match args.json {
         true => println!("{}", serde_json::to_string(&outcome)?),
-        false => outcome.explain(),
+        false => outcome.explain(args.snapshot),
     }
     Ok(())
+}
+
+async fn export_from_swarm(swarm: Swarm<'_>, args: &Args) -> Result<Outcome> {
+    match args.snapshot {
+        Some(id) => export(&Snapshot::open(swarm, SnapshotId(id)).await?, args).await,
+        None => export(&swarm, args).await,
+    }
 }
 
 async fn export(source: &impl Source, args: &Args) -> Result<Outcome> {
@@ -153,9 +164,10 @@ async fn fetch_into(
 }
 
 impl Outcome {
-    fn explain(&self) {
+    fn explain(&self, snapshot: Option<u64>) {
         let Self { out, parts, saved, resumed, older, missed } = self;
-        println!("Wrote {}: {saved} of {parts} parts from their last saves.", out.display());
+        let source = snapshot.map_or("their last saves".into(), |id| format!("snapshot {id}"));
+        println!("Wrote {}: {saved} of {parts} parts from {source}.", out.display());
         if *resumed > 0 {
             println!("An earlier attempt had fetched {resumed} of them, which are as old as it is.");
         }

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytes::Bytes;
 use hivemesh_corpus::{Digest, fetch_piece};
-use hivemesh_custody::PartState;
+use hivemesh_custody::{PartState, SnapshotId, SnapshotReader};
 use hivemesh_ids::PartId;
 use hivemesh_node::Guest;
 use hivemesh_run::{Invite, RunFile};
@@ -41,8 +41,13 @@ impl Source for Swarm<'_> {
         &self.guest.run
     }
 
+    /// Parts from before a rollback must not be mixed with those from after it.
     fn identity(&self) -> Option<String> {
-        Some(format!("the swarm of {}", self.invite.organiser()))
+        Some(format!(
+            "the swarm of {} after rollback {}",
+            self.invite.organiser(),
+            self.guest.last_rollback()
+        ))
     }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
@@ -59,5 +64,37 @@ impl Source for Swarm<'_> {
         let mirror = mirror::on_the_web(&self.run().data.as_ref()?.urls);
         let fetch = fetch_piece(&self.guest.net, &self.guest.dht, Some(&*mirror), digest);
         tokio::time::timeout(PIECE_TIMEOUT, fetch).await.ok()
+    }
+}
+
+/// One of a running swarm's snapshots.
+pub struct Snapshot<'a> {
+    swarm: Swarm<'a>,
+    id: SnapshotId,
+    reader: SnapshotReader,
+}
+
+impl<'a> Snapshot<'a> {
+    pub async fn open(swarm: Swarm<'a>, id: SnapshotId) -> Result<Self> {
+        Ok(Self { reader: swarm.guest.archive.open_snapshot(id).await?, swarm, id })
+    }
+}
+
+impl Source for Snapshot<'_> {
+    fn run(&self) -> &RunFile {
+        self.swarm.run()
+    }
+
+    fn identity(&self) -> Option<String> {
+        Some(format!("snapshot {} of {}", self.id, self.swarm.invite.organiser()))
+    }
+
+    async fn fetch(&self, part: PartId) -> Result<Fetched> {
+        let fetched = self.reader.fetch(part, self.run().model.checkpoint_bytes(part)).await?;
+        Ok(fetched.map_or(Fetched::NeverSaved, Fetched::Saved))
+    }
+
+    async fn piece(&self, digest: Digest) -> Option<Bytes> {
+        self.swarm.piece(digest).await
     }
 }

@@ -1,0 +1,84 @@
+//! `hivemesh snapshots`, and the two orders about them.
+
+use anyhow::{Context, Result};
+use hivemesh_custody::{SnapshotId, SnapshotInfo};
+use hivemesh_node::Guest;
+use hivemesh_run::Organiser;
+use serde_json::json;
+
+use crate::guest::{self, Target};
+use crate::words;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn list(args: Args) -> Result<()> {
+    let invite =
+        args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
+    let (list, retention) = guest::block_on(async {
+        let guest = guest::connect(&invite).await?;
+        let list = guest.archive.snapshots().await;
+        guest.net.close();
+        Ok((list?, guest.run.snapshots))
+    })?;
+    if args.json {
+        let describe = |snapshot: &SnapshotInfo| {
+            json!({
+                "id": snapshot.id,
+                "complete": snapshot.is_complete(),
+                "missing": snapshot.missing,
+                "copies": snapshot.copies,
+                "rate": snapshot.rate_scale,
+                "ordered": retention.is_ordered(snapshot.id),
+                "expires": retention.expiry_s(snapshot.id),
+            })
+        };
+        println!("{}", list.snapshots.iter().map(describe).collect::<serde_json::Value>());
+    } else if list.snapshots.is_empty() {
+        println!("There is no snapshot yet. The organiser can take one with `hivemesh order snapshot`.");
+    } else {
+        println!("{:<12}{:<10}{:<10}{:<11}{:<6}state", "id", "age", "expires", "kind", "rate");
+        for snapshot in &list.snapshots {
+            let SnapshotInfo { id, rate_scale, missing, copies } = *snapshot;
+            let age = roughly(list.now_s.saturating_sub(id.0));
+            let left = roughly(retention.expiry_s(id).saturating_sub(list.now_s));
+            let kind = if retention.is_ordered(id) { "ordered" } else { "automatic" };
+            let state = match missing {
+                0 => format!("complete, each part on at least {}", words::some(copies as usize, "peer")),
+                _ => format!("incomplete: {} out of reach", words::some(missing as usize, "part")),
+            };
+            println!("{id:<12}{age:<10}{left:<10}{kind:<11}{rate_scale:<6}{state}");
+        }
+    }
+    Ok(())
+}
+
+pub async fn take(guest: &Guest, organiser: &Organiser) -> Result<()> {
+    let SnapshotInfo { id, copies, .. } = guest.take_snapshot(organiser).await?;
+    println!("Snapshot {id} is complete, with each part on at least {copies} peers.");
+    Ok(())
+}
+
+pub async fn roll_back(guest: &Guest, organiser: &Organiser, id: SnapshotId, partial: bool) -> Result<()> {
+    let SnapshotInfo { rate_scale, missing, .. } = guest.roll_back(organiser, id, partial).await?;
+    println!("The swarm goes on from snapshot {id}, at a rate of {rate_scale}.");
+    if missing > 0 {
+        println!("It lacked {}, left unchanged.", words::some(missing as usize, "part"));
+    }
+    Ok(())
+}
+
+fn roughly(seconds: u64) -> String {
+    match seconds {
+        0..120 => format!("{seconds} s"),
+        120..7200 => format!("{} min", seconds / 60),
+        7200..172_800 => format!("{} h", seconds / 3600),
+        _ => format!("{} days", seconds / 86_400),
+    }
+}

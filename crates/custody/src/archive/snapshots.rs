@@ -1,0 +1,120 @@
+//! Reading a swarm's snapshots.
+
+use std::collections::BTreeMap;
+
+use futures::future::try_join_all;
+use hivemesh_ids::PartId;
+use parking_lot::Mutex;
+
+use super::{Archive, ArchiveError};
+use crate::ledger::Copies;
+use crate::limits::ARCHIVE_ATTEMPTS;
+use crate::retrieve::Miss;
+use crate::snapshots::wire::{List, Listed};
+use crate::{PartState, SnapshotId, council_of};
+
+/// What all the councils say of their snapshots.
+#[derive(Clone, Debug, PartialEq)]
+pub struct SnapshotList {
+    /// The swarm's date in Unix seconds, from which an ordered snapshot takes its id.
+    pub now_s: u64,
+    /// Oldest first.
+    pub snapshots: Vec<SnapshotInfo>,
+    /// For each rollback's number: the parts whose last rollback it is, and that have been saved since.
+    pub rolled_back: BTreeMap<u64, u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SnapshotInfo {
+    pub id: SnapshotId,
+    /// The factor on the learning rate when it was taken.
+    pub rate_scale: f32,
+    /// The parts that no running peer holds, or that have yet to be taken.
+    pub missing: u32,
+    /// The fewest running holders that any other part has.
+    pub copies: u32,
+}
+
+impl SnapshotInfo {
+    pub fn is_complete(&self) -> bool {
+        self.missing == 0
+    }
+}
+
+impl SnapshotList {
+    pub fn get(&self, id: SnapshotId) -> Option<SnapshotInfo> {
+        self.snapshots.iter().copied().find(|snapshot| snapshot.id == id)
+    }
+}
+
+/// Fetches the parts of one snapshot.
+pub struct SnapshotReader {
+    archive: Archive,
+    id: SnapshotId,
+    located: Mutex<BTreeMap<PartId, Option<Copies>>>,
+}
+
+impl Archive {
+    pub async fn snapshots(&self) -> Result<SnapshotList, ArchiveError> {
+        let (mut snapshots, mut rolled_back, mut now_s) = (BTreeMap::new(), BTreeMap::new(), 0);
+        for listed in self.list_all(None).await? {
+            now_s = listed.now_s.max(now_s);
+            for (number, parts) in listed.rolled_back {
+                let total: &mut u32 = rolled_back.entry(number).or_default();
+                *total = total.saturating_add(parts);
+            }
+            for share in listed.summaries {
+                let (id, rate_scale) = (share.id, share.rate_scale);
+                let empty = SnapshotInfo { id, rate_scale, missing: self.parts, copies: share.copies };
+                let info = snapshots.entry(id).or_insert(empty);
+                info.missing = info.missing.saturating_sub(share.parts);
+                info.copies = info.copies.min(share.copies);
+            }
+        }
+        Ok(SnapshotList { now_s, snapshots: snapshots.into_values().collect(), rolled_back })
+    }
+
+    pub async fn open_snapshot(&self, id: SnapshotId) -> Result<SnapshotReader, ArchiveError> {
+        let listed = self.list_all(Some(id)).await?;
+        if !listed.iter().flat_map(|listed| &listed.summaries).any(|summary| summary.id == id) {
+            return Err(ArchiveError::NoSuchSnapshot(id));
+        }
+        let located = Mutex::new(listed.into_iter().flat_map(|listed| listed.located).collect());
+        Ok(SnapshotReader { archive: self.clone(), id, located })
+    }
+
+    async fn list_all(&self, locate: Option<SnapshotId>) -> Result<Vec<Listed>, ArchiveError> {
+        try_join_all((0..self.councils).map(|council| self.list(council, locate))).await
+    }
+
+    async fn list(&self, council: u16, locate: Option<SnapshotId>) -> Result<Listed, ArchiveError> {
+        let mut listed = self.ask_leader(council, &List { council, locate }).await?;
+        listed.contacts.drain(..).for_each(|contact| _ = self.directory.net.learn(contact));
+        Ok(listed)
+    }
+}
+
+impl SnapshotReader {
+    /// The part's checkpoint, verified. `None` if it was at its initial weights.
+    pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<PartState>, ArchiveError> {
+        let Self { archive, id, located } = self;
+        let (_turn, mut miss) = (archive.window.enter(bytes_max).await, Miss::Away);
+        for attempt in 0..ARCHIVE_ATTEMPTS {
+            if attempt > 0 {
+                // Its holders may have gone, and repair have made others.
+                let listed = archive.list(council_of(part, archive.councils), Some(*id)).await?;
+                located.lock().extend(listed.located);
+            }
+            let found = located.lock().get(&part).cloned().ok_or(ArchiveError::NotInSnapshot(part))?;
+            let Some(copies) = found else { return Ok(None) };
+            match archive.retriever.retrieve(part, &copies, bytes_max).await {
+                Ok(checkpoint) => {
+                    archive.window.widen(checkpoint.bytes.len());
+                    return Ok(Some(checkpoint.into_state()));
+                }
+                Err(why) => miss = miss.max(why),
+            }
+        }
+        Err(ArchiveError::missed(part, miss))
+    }
+}

@@ -1,0 +1,105 @@
+//! What a council decides about snapshots: which checkpoints make each, and which parts have gone back.
+//!
+//! Nothing is decided twice, so a change that is late or repeated does nothing.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::PartId;
+use serde::{Deserialize, Serialize};
+
+use super::{Header, Item, SnapshotId};
+use crate::checkpoint::Label;
+use crate::ledger::{Copies, Line};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Catalog {
+    /// When this generation of the council first knew the date. It takes no snapshot with an earlier id:
+    /// the generation before may have taken that one, and an id must never name other weights.
+    pub since_s: Option<u64>,
+    pub snapshots: BTreeMap<SnapshotId, Manifest>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub header: Header,
+    /// A part is entered once a member has synced its copy.
+    pub labels: BTreeMap<PartId, Label>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Open { now_s: u64 },
+    Begin(Header),
+    Enter(Item),
+    Expire(SnapshotId),
+    RollBack { number: u64, part: PartId, to: Target },
+}
+
+/// What a rollback makes of one part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Target {
+    Checkpoint(Copies),
+    Initial,
+    /// The snapshot lacks it, and the organiser has said to go on without.
+    Unchanged,
+}
+
+impl Manifest {
+    pub fn item(&self, part: PartId) -> Option<Item> {
+        Some(Item { id: self.header.id, part, label: *self.labels.get(&part)? })
+    }
+
+    pub fn items(&self) -> impl Iterator<Item = Item> {
+        self.labels.iter().map(|(&part, &label)| Item { id: self.header.id, part, label })
+    }
+
+    pub fn is_unsaved(&self, part: PartId) -> bool {
+        self.header.unsaved.binary_search(&part).is_ok()
+    }
+
+    pub fn lacks(&self, part: PartId) -> bool {
+        !self.labels.contains_key(&part) && !self.is_unsaved(part)
+    }
+}
+
+impl Catalog {
+    pub fn apply(&mut self, change: Change, lines: &mut BTreeMap<PartId, Line>) {
+        match change {
+            Change::Open { now_s } => _ = self.since_s.get_or_insert(now_s),
+            Change::Begin(header) => {
+                self.snapshots.entry(header.id).or_insert(Manifest { header, labels: BTreeMap::new() });
+            }
+            Change::Enter(Item { id, part, label }) => {
+                if let Some(manifest) = self.snapshots.get_mut(&id).filter(|manifest| manifest.lacks(part)) {
+                    manifest.labels.insert(part, label);
+                }
+            }
+            Change::Expire(id) => _ = self.snapshots.remove(&id),
+            Change::RollBack { number, part, to } => {
+                if let Some(line) = lines.get_mut(&part).filter(|line| !line.in_census) {
+                    roll_back(line, number, to);
+                }
+            }
+        }
+    }
+}
+
+/// The new epoch fences the old weights' saves, and gives the restored ones a higher version.
+/// The lineage stays as it is, so that holders drop the saves that the organiser has thrown away.
+fn roll_back(line: &mut Line, number: u64, to: Target) {
+    if line.rollback < number {
+        line.rollback = number;
+        line.saved = match to {
+            Target::Checkpoint(copies) => Some(copies),
+            Target::Initial => None,
+            Target::Unchanged => return,
+        };
+        (line.epoch, line.serial, line.salvaged) = (line.epoch.saturating_add(1), 0, line.saved.is_some());
+        line.given_up = false;
+    } else if let Target::Checkpoint(copies) = to
+        && let Some(saved) = line.saved.as_mut().filter(|saved| line.salvaged && saved.label == copies.label)
+    {
+        // Its copies have moved before an owner could start from them.
+        saved.holders = copies.holders;
+    }
+}

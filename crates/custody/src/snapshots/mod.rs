@@ -1,0 +1,95 @@
+//! Older states of the whole model, and going back to one. `docs/snapshots.md` has the protocol.
+//!
+//! A snapshot is one saved checkpoint of each part. A council's `catalog` says which, and is replicated.
+//! Where the copies lie is not: its leader's `planner` asks the members, and has them copy what is short.
+//! Each keeps its copies in a `store`, and drops them by the run file's `retention` and nothing else.
+
+pub mod calendar;
+mod catalog;
+mod planner;
+mod retention;
+mod store;
+pub mod wire;
+
+use std::fmt;
+
+use hivemesh_ids::PartId;
+use serde::{Deserialize, Serialize};
+
+pub use catalog::{Catalog, Change};
+pub use planner::{Planner, Standing, View};
+pub use retention::{Retention, RetentionError, Tier};
+pub use store::{Store, is_snapshot_file, read_snapshot_file};
+
+use crate::checkpoint::Label;
+
+/// On three peers, nearly half of the week-old snapshots of a full-size run would have a hole.
+pub const SNAPSHOT_COPIES: usize = 5;
+/// Of each kind, automatic and ordered. Both together then take 700 KB of a council's state.
+pub const SNAPSHOTS_MAX: usize = 16;
+
+/// When the snapshot was due, in Unix seconds by the swarm's calendar.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SnapshotId(pub u64);
+
+impl fmt::Display for SnapshotId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// What custody needs of the organiser's standing orders.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SnapshotOrders {
+    /// The last snapshot that the organiser asked for.
+    pub snapshot: Option<SnapshotId>,
+    pub rollback: Option<Rollback>,
+    /// The factor on the learning rate, which a snapshot records.
+    pub rate_scale: f32,
+}
+
+impl Default for SnapshotOrders {
+    fn default() -> Self {
+        Self { snapshot: None, rollback: None, rate_scale: 1.0 }
+    }
+}
+
+impl SnapshotOrders {
+    /// Zero if there has been none.
+    pub fn rollback_number(&self) -> u64 {
+        self.rollback.map_or(0, |rollback| rollback.number)
+    }
+
+    /// The last rollback's snapshot outlives its time, since a council may have yet to hear of the order.
+    pub(crate) fn needs(&self, id: SnapshotId) -> bool {
+        self.rollback.is_some_and(|rollback| rollback.snapshot == id)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rollback {
+    /// Higher than that of any earlier rollback, and than zero.
+    pub number: u64,
+    pub snapshot: SnapshotId,
+    /// Whether a part that the snapshot lacks goes on as it is. Otherwise its copies are waited for.
+    pub partial: bool,
+}
+
+/// What a council knows of a snapshot beside its checkpoints. Every copy carries it, so that a council
+/// that is founded anew can rebuild its catalog from the members' disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub id: SnapshotId,
+    /// The bits of the `f32`, which unlike the number always equal themselves.
+    pub rate_scale_bits: u32,
+    /// The council's parts that had never been saved, and so were at their initial weights.
+    pub unsaved: Vec<PartId>,
+}
+
+/// One part of one snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Item {
+    pub id: SnapshotId,
+    pub part: PartId,
+    pub label: Label,
+}

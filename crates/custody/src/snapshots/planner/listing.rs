@@ -1,0 +1,53 @@
+//! What a leader tells a reader about its snapshots.
+
+use std::collections::BTreeMap;
+
+use super::{Planner, View};
+use crate::ledger::Copies;
+use crate::snapshots::catalog::Manifest;
+use crate::snapshots::wire::{Listed, Summary};
+use crate::snapshots::{SNAPSHOT_COPIES, SnapshotId};
+
+impl Planner {
+    /// `None` while a new leader is still finding out, since "incomplete" would then be a wrong answer.
+    pub fn list(&self, view: &View<'_>, locate: Option<SnapshotId>) -> Option<Listed> {
+        let (lines, catalog) = (&view.ledger.lines, &view.ledger.catalog);
+        let summaries: Vec<_> = catalog.snapshots.values().map(|manifest| self.summary(manifest)).collect();
+        let is_whole = view.ledger.generation() == 0
+            && summaries.iter().all(|summary| summary.parts as usize == lines.len());
+        let is_known = view.knows_members() && lines.values().all(|line| !line.in_census);
+        if !(is_whole || is_known) {
+            return None;
+        }
+        let mut located = Vec::new();
+        if let Some(manifest) = locate.and_then(|id| catalog.snapshots.get(&id)) {
+            located.extend(manifest.header.unsaved.iter().map(|&part| (part, None)));
+            located.extend(manifest.items().map(|item| {
+                let holders = self.holders_of(&item).take(SNAPSHOT_COPIES).collect();
+                (item.part, Some(Copies { label: item.label, holders }))
+            }));
+        }
+        let mut rolled_back = BTreeMap::new();
+        for line in lines.values().filter(|line| !line.salvaged) {
+            *rolled_back.entry(line.rollback).or_default() += 1;
+        }
+        Some(Listed {
+            now_s: view.now_s.max(catalog.since_s?),
+            summaries,
+            located,
+            contacts: Vec::new(),
+            rolled_back: rolled_back.into_iter().collect(),
+        })
+    }
+
+    fn summary(&self, manifest: &Manifest) -> Summary {
+        let copies =
+            || manifest.items().map(|item| self.holders_of(&item).count()).filter(|&count| count > 0);
+        Summary {
+            id: manifest.header.id,
+            rate_scale: f32::from_bits(manifest.header.rate_scale_bits),
+            parts: (manifest.header.unsaved.len() + copies().count()) as u32,
+            copies: copies().min().unwrap_or(SNAPSHOT_COPIES) as u32,
+        }
+    }
+}

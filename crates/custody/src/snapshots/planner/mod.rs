@@ -1,0 +1,161 @@
+//! What a council's leader does about snapshots. Nothing here does I/O, and none of it is replicated:
+//! the next leader asks the members again what they hold.
+
+mod changes;
+mod copying;
+mod listing;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use hivemesh_ids::{PartId, PeerId};
+
+use super::wire::{Holdings, Kept};
+use super::{Header, Item, Retention, SnapshotId, SnapshotOrders};
+use crate::checkpoint::Label;
+use crate::ledger::Ledger;
+use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
+
+/// By then every running member has missed the last leader, found this one and said what it holds.
+const MEMBERS_KNOWN_AFTER: Duration = LEADER_MISSED.saturating_add(MEMBER_AWAITED);
+/// A member that failed to fetch is passed over for this long, so that another is tried.
+const FETCHER_RESTED: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Planner {
+    members: BTreeMap<PeerId, Holder>,
+    /// The same holdings, by item.
+    holders: BTreeMap<Item, BTreeSet<PeerId>>,
+    /// Saves that their holders have been asked to keep, and that the catalog doesn't have yet.
+    asked: BTreeMap<(SnapshotId, PartId), Label>,
+}
+
+/// What the leader's polls say of a running member.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    pub life: u64,
+    pub leaving: bool,
+    pub site: u16,
+}
+
+/// All that a plan goes by.
+pub struct View<'a> {
+    pub ledger: &'a Ledger,
+    pub retention: &'a Retention,
+    pub orders: SnapshotOrders,
+    pub in_office: Duration,
+    /// By the swarm's calendar.
+    pub now_s: u64,
+}
+
+impl View<'_> {
+    /// Before that, a copy that seems to be missing may only be unreported.
+    fn knows_members(&self) -> bool {
+        self.in_office >= MEMBERS_KNOWN_AFTER
+    }
+
+    fn has_expired(&self, id: SnapshotId) -> bool {
+        self.retention.expiry_s(id) <= self.now_s && !self.orders.needs(id)
+    }
+}
+
+struct Holder {
+    standing: Standing,
+    /// With their hash. `None` until this life has reported.
+    holdings: Option<(Holdings, [u8; 16])>,
+    has_room: bool,
+    /// While a call is under way: what it asks for.
+    pending: Option<Vec<Item>>,
+    /// When a call last ended, and when one last ended without all that it asked for.
+    answered: Option<Duration>,
+    failed: Option<Duration>,
+}
+
+impl Holder {
+    fn items(&self) -> &[Item] {
+        self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.items)
+    }
+
+    fn headers(&self) -> &[Header] {
+        self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.headers)
+    }
+
+    fn is_rested(&self, now: Duration) -> bool {
+        self.failed.is_none_or(|failed| now >= failed + FETCHER_RESTED)
+    }
+}
+
+impl Planner {
+    /// Takes the running members, and forgets what any other held. Call it before planning.
+    pub fn observe(&mut self, running: &BTreeMap<PeerId, Standing>) {
+        let has_ended = |(peer, holder): &(&PeerId, &Holder)| {
+            running.get(peer).is_none_or(|standing| standing.life != holder.standing.life)
+        };
+        for peer in self.members.iter().filter(has_ended).map(|(&peer, _)| peer).collect::<Vec<_>>() {
+            self.replace_holdings(peer, Holdings::default());
+            self.members.remove(&peer);
+        }
+        for (&peer, &standing) in running {
+            let unknown = Holder {
+                standing,
+                holdings: None,
+                has_room: true,
+                pending: None,
+                answered: None,
+                failed: None,
+            };
+            self.members.entry(peer).or_insert(unknown).standing = standing;
+        }
+    }
+
+    /// The end of a call that [`Planner::plan_calls`] asked for.
+    pub fn hear(&mut self, peer: PeerId, life: u64, reply: Option<Kept>, now: Duration) {
+        let Some(holder) = self.members.get_mut(&peer).filter(|holder| holder.standing.life == life) else {
+            return;
+        };
+        let asked = holder.pending.take().unwrap_or_default();
+        holder.answered = Some(now);
+        if let Some(Kept { has_room, holdings }) = reply {
+            holder.has_room = has_room;
+            holdings.into_iter().for_each(|holdings| self.replace_holdings(peer, holdings));
+        }
+        if !asked.iter().all(|item| self.holders_of(item).any(|holder| holder == peer)) {
+            self.members.entry(peer).and_modify(|holder| holder.failed = Some(now));
+        }
+    }
+
+    /// Members that want to leave, and whose going would leave a part of a snapshot with under three copies.
+    pub fn relied_on(&self, ledger: &Ledger) -> BTreeSet<PeerId> {
+        let able = self.members.values().filter(|holder| !holder.standing.leaving && holder.has_room).count();
+        let is_short = |item: &Item| {
+            let manifest = ledger.catalog.snapshots.get(&item.id);
+            manifest.and_then(|manifest| manifest.item(item.part)) == Some(*item)
+                && self.staying_copies(item) < COPIES_MIN.min(able)
+        };
+        let leaving = self.members.iter().filter(|(_, holder)| holder.standing.leaving);
+        leaving.filter(|(_, holder)| holder.items().iter().any(is_short)).map(|(&peer, _)| peer).collect()
+    }
+
+    fn holders_of(&self, item: &Item) -> impl Iterator<Item = PeerId> {
+        self.holders.get(item).into_iter().flatten().copied()
+    }
+
+    fn staying_copies(&self, item: &Item) -> usize {
+        let stays = |peer: &PeerId| self.members.get(peer).is_some_and(|holder| !holder.standing.leaving);
+        self.holders_of(item).filter(stays).count()
+    }
+
+    fn replace_holdings(&mut self, peer: PeerId, holdings: Holdings) {
+        let Some(holder) = self.members.get_mut(&peer) else { return };
+        for item in holder.items() {
+            if self.holders.get_mut(item).is_some_and(|peers| peers.remove(&peer) && peers.is_empty()) {
+                self.holders.remove(item);
+            }
+        }
+        for &item in &holdings.items {
+            self.holders.entry(item).or_default().insert(peer);
+        }
+        let hash = holdings.hash();
+        holder.holdings = Some((holdings, hash));
+    }
+}

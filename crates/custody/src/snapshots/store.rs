@@ -1,0 +1,185 @@
+//! The parts of snapshots on this node's disk, a file for each.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use hivemesh_format::Format;
+use hivemesh_ids::PartId;
+use hivemesh_world::World;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::wire::Holdings;
+use super::{Header, Item, SnapshotId};
+use crate::checkpoint::{Checkpoint, Digest, hashing};
+use crate::codec::encode;
+use crate::vault::Vault;
+
+const PREFIX: &str = "snapshot-";
+const FORMAT: Format<File> = Format::new("snapshot", 1);
+
+pub struct Store {
+    world: World,
+    /// It keeps account of the disk's limit, which saves and snapshots share.
+    vault: Arc<Vault>,
+    files: Mutex<BTreeMap<String, Entry>>,
+}
+
+struct Entry {
+    bytes: u64,
+    /// `None` while it is being written.
+    holds: Option<(Header, Item)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct File {
+    header: Header,
+    checkpoint: Checkpoint,
+}
+
+pub fn is_snapshot_file(name: &str) -> bool {
+    name.starts_with(PREFIX)
+}
+
+/// The checkpoint in a file of this name, if it is intact.
+pub fn read_snapshot_file(name: &str, content: &[u8]) -> Option<Checkpoint> {
+    Some(File::read(name, content)?.checkpoint)
+}
+
+impl File {
+    fn read(name: &str, content: &[u8]) -> Option<Self> {
+        FORMAT.decode(content).ok().filter(|file| file.name() == name && file.checkpoint.is_intact())
+    }
+
+    /// It ends in a hash, which vouches for the header as the digest does for the checkpoint.
+    fn name(&self) -> String {
+        let hash = blake3::hash(&encode(&(&self.header, self.checkpoint.label)));
+        format!("{PREFIX}{}-{}-{}", self.header.id, self.checkpoint.part.0, &hash.to_hex()[..16])
+    }
+
+    fn summary(&self) -> (Header, Item) {
+        let Checkpoint { part, label, .. } = self.checkpoint;
+        (self.header.clone(), Item { id: self.header.id, part, label })
+    }
+}
+
+impl Store {
+    /// Reads every file, so that nothing is offered that is not intact.
+    pub async fn open(world: World, vault: Arc<Vault>) -> io::Result<Self> {
+        let store = Self { world, vault, files: Mutex::default() };
+        for name in store.world.disk().list(PREFIX).await? {
+            if let Some((file, bytes)) = store.verify(&name).await {
+                store.enter(name, Some(Entry { bytes, holds: Some(file.summary()) }));
+            }
+        }
+        Ok(store)
+    }
+
+    pub fn items(&self) -> Vec<Item> {
+        self.files.lock().values().filter_map(|entry| Some(entry.holds.as_ref()?.1)).collect()
+    }
+
+    pub fn holdings(&self, wanted: impl Fn(PartId) -> bool) -> Holdings {
+        let mut holdings = Holdings::default();
+        for (header, item) in self.files.lock().values().flat_map(|entry| &entry.holds) {
+            if wanted(item.part) {
+                holdings.items.push(*item);
+                if !holdings.headers.contains(header) {
+                    holdings.headers.push(header.clone());
+                }
+            }
+        }
+        holdings
+    }
+
+    /// Syncs a checkpoint, which must be intact, if there is room for it.
+    pub async fn put(&self, header: Header, checkpoint: Checkpoint) {
+        let file = File { header, checkpoint };
+        let (name, content) = (file.name(), Bytes::from(FORMAT.encode(&file)));
+        let bytes = content.len() as u64;
+        if self.files.lock().contains_key(&name) || !self.vault.has_room_for_snapshot(bytes) {
+            return;
+        }
+        // Its room is taken before the write, since several may be under way.
+        self.enter(name.clone(), Some(Entry { bytes, holds: None }));
+        match self.world.disk().replace(&name, content).await {
+            Ok(()) => self.enter(name, Some(Entry { bytes, holds: Some(file.summary()) })),
+            Err(error) => {
+                tracing::info!(%error, "can't write a part of a snapshot");
+                self.vault.note_failure();
+                self.enter(name, None);
+            }
+        }
+    }
+
+    pub fn has(&self, part: PartId, digest: Digest) -> bool {
+        self.name_of(part, digest).is_some()
+    }
+
+    /// The checkpoint's bytes, checked just now.
+    pub async fn fetch(&self, part: PartId, digest: Digest) -> Option<Bytes> {
+        Some(self.verify(&self.name_of(part, digest)?).await?.0.checkpoint.bytes)
+    }
+
+    /// Checks the file that follows `last`, going round for ever. Returns its name and its size.
+    pub async fn scrub_after(&self, last: &str) -> Option<(String, u64)> {
+        let (name, bytes) = {
+            let files = self.files.lock();
+            let mut intact = files.iter().filter(|(_, entry)| entry.holds.is_some());
+            let next = intact.clone().find(|(name, _)| name.as_str() > last).or_else(|| intact.next());
+            next.map(|(name, entry)| (name.clone(), entry.bytes))?
+        };
+        self.verify(&name).await;
+        Some((name, bytes))
+    }
+
+    pub async fn remove(&self, has_expired: impl Fn(SnapshotId) -> bool) {
+        let is_due = |entry: &Entry| entry.holds.as_ref().is_some_and(|(header, _)| has_expired(header.id));
+        let names: Vec<String> = self
+            .files
+            .lock()
+            .iter()
+            .filter(|(_, entry)| is_due(entry))
+            .map(|(name, _)| name.clone())
+            .collect();
+        for name in names {
+            if self.world.disk().remove(&name).await.is_ok() {
+                self.enter(name, None);
+            }
+        }
+    }
+
+    fn enter(&self, name: String, entry: Option<Entry>) {
+        let files = &mut *self.files.lock();
+        match entry {
+            Some(entry) => files.insert(name, entry),
+            None => files.remove(&name),
+        };
+        self.vault.set_snapshot_bytes(files.values().map(|entry| entry.bytes).sum());
+    }
+
+    fn name_of(&self, part: PartId, digest: Digest) -> Option<String> {
+        let holds_it = |entry: &Entry| {
+            entry.holds.as_ref().is_some_and(|(_, item)| (item.part, item.label.digest) == (part, digest))
+        };
+        self.files.lock().iter().find(|(_, entry)| holds_it(entry)).map(|(name, _)| name.clone())
+    }
+
+    /// A file that can't be read is set aside, and the council has another copy made.
+    async fn verify(&self, name: &str) -> Option<(File, u64)> {
+        let (disk, owned_name) = (self.world.disk(), name.to_owned());
+        let content = disk.read(name).await.ok().flatten().unwrap_or_default();
+        let checked = content.clone();
+        let file = hashing(&self.world, content.len(), move || File::read(&owned_name, &checked)).await;
+        if file.is_none() {
+            self.enter(name.into(), None);
+            if disk.set_aside(name, &content).await.is_ok() {
+                tracing::warn!(name, "a part of a snapshot on this disk is corrupt, and will be replaced");
+                self.vault.count_unreadable().await;
+            }
+        }
+        Some((file?, content.len() as u64))
+    }
+}

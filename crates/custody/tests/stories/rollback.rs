@@ -1,0 +1,195 @@
+//! Going back to a snapshot. The referee allows each order one return for each part, and no more.
+
+use std::collections::BTreeMap;
+
+use hivemesh_custody::{PartState, Rollback, SnapshotId};
+use hivemesh_ids::PartId;
+use hivemesh_testbed::{Testbed, run};
+
+use crate::swarm::Swarm;
+
+type Snapshot = (SnapshotId, BTreeMap<PartId, PartState>);
+
+/// A swarm that has trained on, and saved, since its snapshot.
+async fn ruined(bed: Testbed, nodes: usize) -> (Swarm, Snapshot) {
+    let mut swarm = Swarm::training(bed, nodes, nodes as u32 + 2).await;
+    let snapshot = swarm.take_snapshot().await;
+    swarm.save_all(30).await;
+    (swarm, snapshot)
+}
+
+impl Swarm {
+    /// No node has heard of it yet.
+    fn sign_rollback(&mut self, (id, states): &Snapshot, partial: bool) {
+        let number = self.orders.rollback.map_or(1, |last| last.number + 1);
+        self.orders.rollback = Some(Rollback { number, snapshot: *id, partial });
+        for (part, history) in self.referee.lock().iter_mut() {
+            history.ordered_back_to = Some(states[part].version);
+        }
+    }
+
+    fn rollbacks(&self) -> Vec<usize> {
+        self.parts().map(|part| self.history(part).rollbacks).collect()
+    }
+
+    async fn all_go_back(&self, times: usize, limit_s: u64) {
+        self.until("every part has gone back", limit_s, |swarm| {
+            swarm.rollbacks().iter().all(|&n| n == times)
+        })
+        .await;
+    }
+}
+
+#[test]
+fn old_weights_are_saved_under_a_higher_version_even_while_nobody_trains() {
+    run(150, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 10).await;
+        swarm.rest().await;
+        let before = swarm.served();
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 20).await;
+        for (&part, old) in &snapshot.1 {
+            let fetch = swarm.life(0).archive.fetch(part, 2000);
+            let saved = swarm.machine(0).run(fetch).await.unwrap().unwrap().unwrap();
+            assert!(saved.version > before[&part].0 && saved.bytes == old.bytes);
+        }
+        assert_eq!(swarm.snapshots().await.rolled_back, [(1, 12)].into());
+        assert_eq!((swarm.read_snapshot(snapshot.0).await, swarm.losses()), (snapshot.1, 0));
+    });
+}
+
+#[test]
+fn a_rollback_destroys_no_later_snapshot_and_can_be_undone_by_another() {
+    run(151, async |bed| {
+        let (mut swarm, earlier) = ruined(bed, 8).await;
+        let later = swarm.take_snapshot().await;
+        for (times, snapshot) in [(1, &earlier), (2, &later), (3, &later)] {
+            swarm.sign_rollback(snapshot, false);
+            swarm.spread_orders();
+            swarm.all_go_back(times, 20).await;
+            swarm.save_all(30).await;
+        }
+    });
+}
+
+#[test]
+fn it_happens_once_whenever_the_leader_dies() {
+    for (seed, tenths) in (152..).zip([0, 8, 16, 24, 32]) {
+        run(seed, async move |bed| {
+            let (mut swarm, snapshot) = ruined(bed, 11).await;
+            swarm.sign_rollback(&snapshot, false);
+            swarm.spread_orders();
+            swarm.bed.sleep(std::time::Duration::from_millis(100 * tenths)).await;
+            swarm.kill(&swarm.voters()[..1]);
+            swarm.all_go_back(1, 60).await;
+            swarm.kill(&swarm.voters()[..1]);
+            swarm.wait(30).await;
+            swarm.save_all(40).await;
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_has_not_heard_the_order_does_not_run_the_old_weights_at_the_new_rate() {
+    run(160, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 10).await;
+        let (part, deaf) = swarm.ordinary_part();
+        swarm.sign_rollback(&snapshot, false);
+        let told = swarm.up().into_iter().filter(|&node| node != deaf);
+        told.for_each(|node| swarm.life(node).custody.set_orders(swarm.orders));
+        swarm.wait(20).await;
+        assert!(swarm.life(deaf).learner.served().is_empty() && swarm.rollbacks().contains(&1));
+        assert_eq!(swarm.history(part).rollbacks, 0);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 15).await;
+    });
+}
+
+#[test]
+fn an_owner_that_sleeps_through_it_cannot_save_the_ruined_weights() {
+    run(161, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 10).await;
+        let (_, sleeper) = swarm.ordinary_part();
+        swarm.machine(sleeper).pause(true);
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 40).await;
+        swarm.machine(sleeper).resume();
+        swarm.spread_orders();
+        swarm.wait(30).await;
+        swarm.save_all(40).await;
+    });
+}
+
+#[test]
+fn a_council_that_is_founded_anew_does_not_roll_back_again() {
+    run(162, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 14).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(1, 20).await;
+        swarm.save_all(30).await;
+        swarm.lose_and_recover_council(1).await;
+        swarm.serve_all(90).await;
+        swarm.fill_snapshot(snapshot.0, 30).await;
+        swarm.wait(20).await;
+        swarm.save_all(40).await;
+        for (&part, old) in &snapshot.1 {
+            assert!(
+                !swarm
+                    .history(part)
+                    .epochs
+                    .iter()
+                    .any(|(first, &parent)| { first.generation == 1 && parent == Some(old.version) })
+            );
+        }
+    });
+}
+
+#[test]
+fn a_council_that_is_founded_anew_obeys_an_order_that_the_old_one_never_heard() {
+    run(163, async |bed| {
+        let (mut swarm, snapshot) = ruined(bed, 14).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.lose_and_recover_council(1).await;
+        swarm.spread_orders();
+        swarm.all_go_back(1, 90).await;
+        swarm.save_all(40).await;
+    });
+}
+
+/// One part's holders in the snapshot are away when the order comes, and return later. They take no more
+/// saves beforehand, so that the part itself trains on.
+async fn roll_back_without_a_part(bed: Testbed, partial: bool) -> (Swarm, PartId) {
+    let (mut swarm, snapshot) = ruined(bed, 24).await;
+    let (part, holders) = swarm.least_seated_snapshot_holders(snapshot.0);
+    holders.iter().for_each(|&holder| swarm.life(holder).custody.set_disk_limit(Some(0)));
+    swarm.wait(40).await;
+    swarm.kill(&holders);
+    swarm.wait(15).await;
+    swarm.sign_rollback(&snapshot, partial);
+    swarm.spread_orders();
+    swarm.wait(40).await;
+    assert!(swarm.history(part).rollbacks == 0 && swarm.rollbacks().contains(&1));
+    for holder in holders {
+        swarm.restart(holder).await;
+    }
+    swarm.fill_snapshot(snapshot.0, 40).await;
+    swarm.wait(20).await;
+    (swarm, part)
+}
+
+#[test]
+fn a_part_whose_old_copies_are_away_goes_back_when_they_return() {
+    run(164, async |bed| roll_back_without_a_part(bed, false).await.0.all_go_back(1, 10).await);
+}
+
+#[test]
+fn after_a_partial_rollback_that_part_stays_as_it_is() {
+    run(165, async |bed| {
+        let (swarm, part) = roll_back_without_a_part(bed, true).await;
+        assert_eq!(swarm.history(part).rollbacks, 0);
+        assert_eq!(swarm.snapshots().await.rolled_back, [(1, 26)].into());
+    });
+}

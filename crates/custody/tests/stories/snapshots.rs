@@ -1,0 +1,321 @@
+//! Taking, repairing and thinning snapshots.
+
+use std::collections::BTreeMap;
+
+use hivemesh_custody::{PartState, Retention, SnapshotId, SnapshotInfo, SnapshotList, Tier, Warrant};
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use crate::swarm::Swarm;
+
+const YEAR_S: f64 = 365.0 * 86_400.0;
+
+impl Swarm {
+    /// Every running node hears of the orders at once, and any other when it starts.
+    pub fn spread_orders(&self) {
+        self.up().into_iter().for_each(|node| self.life(node).custody.set_orders(self.orders));
+    }
+
+    pub async fn snapshots(&self) -> SnapshotList {
+        let node = *self.up().last().unwrap();
+        self.machine(node).run(self.life(node).archive.snapshots()).await.unwrap().unwrap()
+    }
+
+    pub async fn order_snapshot(&mut self) -> SnapshotId {
+        let id = self.config.retention.ordered_id(self.snapshots().await.now_s);
+        self.orders.snapshot = Some(id);
+        self.spread_orders();
+        id
+    }
+
+    /// Until every part of it is on five running peers.
+    pub async fn fill_snapshot(&self, id: SnapshotId, limit_s: u64) -> SnapshotInfo {
+        let began = self.bed.now();
+        loop {
+            let snapshot = self.snapshots().await.get(id);
+            if let Some(snapshot) = snapshot.filter(|one| one.is_complete() && one.copies >= 5) {
+                return snapshot;
+            }
+            assert!((self.bed.now() - began).as_secs() < limit_s, "after {limit_s} s it is {snapshot:?}");
+            self.wait(1).await;
+        }
+    }
+
+    pub async fn read_snapshot(&self, id: SnapshotId) -> BTreeMap<PartId, PartState> {
+        let node = *self.up().last().unwrap();
+        let read = async {
+            let (reader, mut states) =
+                (self.life(node).archive.open_snapshot(id).await.unwrap(), BTreeMap::new());
+            for part in self.parts() {
+                states.insert(part, reader.fetch(part, 2000).await.unwrap().unwrap());
+            }
+            states
+        };
+        self.machine(node).run(read).await.unwrap()
+    }
+
+    /// A snapshot that is ordered now, once it is full, and what it holds.
+    pub async fn take_snapshot(&mut self) -> (SnapshotId, BTreeMap<PartId, PartState>) {
+        let id = self.order_snapshot().await;
+        self.fill_snapshot(id, 40).await;
+        (id, self.read_snapshot(id).await)
+    }
+
+    /// The nodes, running or not, that have a file for this part of it.
+    pub fn snapshot_holders(&self, id: SnapshotId, part: PartId) -> Vec<usize> {
+        let prefix = format!("snapshot-{id}-{}-", part.0);
+        (0..self.nodes.len()).filter(|&node| !self.machine(node).disk().names(&prefix).is_empty()).collect()
+    }
+
+    fn snapshot_files(&self, id: SnapshotId) -> usize {
+        self.parts().map(|part| self.snapshot_holders(id, part).len()).sum()
+    }
+
+    /// Takes away the council's majority for good, and founds it anew.
+    pub async fn lose_and_recover_council(&mut self, generation: u32) {
+        let voters = self.voters();
+        self.kill(&voters[..5]);
+        let node = *self.up().last().unwrap();
+        let recover = self.life(node).custody.recover(Warrant::recovery(&self.organiser, 0, generation));
+        self.machine(node).run(recover).await.unwrap().unwrap();
+        self.wait(10).await;
+        for &voter in &voters[..5] {
+            self.restart(voter).await;
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_of_a_resting_swarm_costs_one_copy_more_than_its_saves() {
+    run(130, async |bed| {
+        let mut swarm = Swarm::new(bed, 18);
+        swarm.config.checkpoint_bytes = (400_000, 400_000);
+        let mut swarm = swarm.trained_by(12).await;
+        swarm.rest().await;
+        swarm.wait(30).await;
+        let sent = |swarm: &Swarm| swarm.nodes.iter().map(|node| node.machine.sent_bytes()).sum::<u64>();
+        let before = sent(&swarm);
+        let id = swarm.order_snapshot().await;
+        swarm.fill_snapshot(id, 20).await;
+        assert_eq!(swarm.snapshot_files(id), 18 * 5);
+        // The shards' saves have six holders already.
+        assert!(sent(&swarm) - before < 16 * 400_000 * 3 / 2, "{}", sent(&swarm) - before);
+    });
+}
+
+#[test]
+fn a_snapshot_outlives_every_node_that_was_there_when_it_was_taken() {
+    run(131, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 14).await;
+        let (id, states) = swarm.take_snapshot().await;
+        for node in 0..12 {
+            swarm.grow(1).await;
+            swarm.kill(&[node]);
+            swarm.wait(25).await;
+        }
+        swarm.fill_snapshot(id, 30).await;
+        assert_eq!(swarm.read_snapshot(id).await, states);
+    });
+}
+
+#[test]
+fn corrupt_and_wiped_copies_are_replaced() {
+    run(132, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 14).await;
+        let (id, states) = swarm.take_snapshot().await;
+        let holders = swarm.snapshot_holders(id, PartId(0));
+        for &holder in &holders[..3] {
+            swarm.machine(holder).disk().corrupt_where(|name| name.starts_with("snapshot-"));
+        }
+        swarm.kill(&holders[3..4]);
+        swarm.machine(holders[3]).disk().wipe();
+        swarm.restart(holders[3]).await;
+        swarm.wait(120).await;
+        swarm.kill(&holders[4..]);
+        swarm.wait(10).await;
+        swarm.fill_snapshot(id, 30).await;
+        assert_eq!(swarm.read_snapshot(id).await, states);
+    });
+}
+
+#[test]
+fn a_snapshot_is_finished_by_the_next_leader() {
+    run(133, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 14).await;
+        let id = swarm.order_snapshot().await;
+        swarm.until("a first copy is kept", 10, |swarm| swarm.snapshot_files(id) > 0).await;
+        swarm.kill(&swarm.voters()[..1]);
+        swarm.fill_snapshot(id, 60).await;
+    });
+}
+
+#[test]
+fn a_snapshot_is_incomplete_while_all_holders_of_a_part_are_away() {
+    run(134, async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 26).await;
+        let (id, states) = swarm.take_snapshot().await;
+        let (_, holders) = swarm.least_seated_snapshot_holders(id);
+        swarm.kill(&holders);
+        swarm.wait(60).await;
+        assert!(!swarm.snapshots().await.get(id).unwrap().is_complete());
+        swarm.restart(holders[0]).await;
+        swarm.restart(holders[1]).await;
+        swarm.fill_snapshot(id, 40).await;
+        assert_eq!(swarm.read_snapshot(id).await, states);
+    });
+}
+
+impl Swarm {
+    /// A part of the snapshot whose holders the council can best do without, and those holders.
+    pub fn least_seated_snapshot_holders(&self, id: SnapshotId) -> (PartId, Vec<usize>) {
+        let voters = self.voters();
+        let all = self.parts().map(|part| (part, self.snapshot_holders(id, part)));
+        all.min_by_key(|(_, holders)| holders.iter().filter(|holder| voters.contains(holder)).count())
+            .unwrap()
+    }
+}
+
+#[test]
+fn snapshots_are_taken_and_thinned_by_the_rule_alone() {
+    run(135, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        let tiers = vec![Tier { every_s: 30, keep_s: 60 }, Tier { every_s: 120, keep_s: 240 }];
+        let retention = Retention { tiers, keep_ordered_s: 200 };
+        swarm.config.retention = retention.clone();
+        let mut swarm = swarm.trained_by(6).await;
+        let mut seen = vec![swarm.take_snapshot().await.0];
+        for _ in 0..40 {
+            swarm.wait(10).await;
+            let list = swarm.snapshots().await;
+            for &id in &seen {
+                let left_s = retention.expiry_s(id) as i64 - list.now_s as i64;
+                assert!(
+                    left_s < 3 || (list.get(id).unwrap().is_complete() && swarm.snapshot_files(id) >= 40)
+                );
+                assert!(left_s > -35 || (list.get(id).is_none() && swarm.snapshot_files(id) == 0));
+            }
+            let full = list.snapshots.iter().filter(|one| one.is_complete() && one.copies >= 5);
+            seen.extend(full.map(|one| one.id).filter(|id| !seen.contains(id)).collect::<Vec<_>>());
+        }
+        assert!(seen.len() >= 14, "{seen:?}");
+    });
+}
+
+#[test]
+fn no_one_machines_calendar_destroys_a_snapshot_or_stops_the_next() {
+    run(136, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let (id, states) = swarm.take_snapshot().await;
+        let (leader, files) = (swarm.voters()[0], swarm.snapshot_files(id));
+        for (node, years) in [(leader, 1.0), (leader, -1.0), ((leader + 1) % 7, 1.0)] {
+            swarm.machine(node).set_clock(years * YEAR_S, 0.0);
+            for _ in 0..70 {
+                swarm.wait(1).await;
+                assert_eq!(swarm.snapshot_files(id), files);
+            }
+            let next = swarm.order_snapshot().await;
+            assert!((id.0..id.0 + 400).contains(&next.0));
+            swarm.fill_snapshot(next, 30).await;
+            swarm.machine(node).set_clock(0.0, 0.0);
+        }
+        assert_eq!(swarm.read_snapshot(id).await, states);
+    });
+}
+
+#[test]
+fn a_holder_keeps_its_copy_though_the_council_and_all_its_peers_say_that_it_has_expired() {
+    run(137, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let (id, _) = swarm.take_snapshot().await;
+        let honest = swarm.snapshot_holders(id, PartId(0))[0];
+        (0..7).filter(|&node| node != honest).for_each(|node| swarm.machine(node).set_clock(YEAR_S, 0.0));
+        swarm.wait(130).await;
+        assert_eq!(swarm.snapshots().await.get(id), None);
+        assert_eq!(swarm.snapshot_holders(id, PartId(0)), [honest]);
+    });
+}
+
+#[test]
+fn snapshots_leave_half_of_a_small_disk_to_saves() {
+    run(138, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.disk_bytes_max = Some(120_000);
+        let mut swarm = swarm.trained_by(6).await;
+        let (first, states) = swarm.take_snapshot().await;
+        for _ in 0..6 {
+            swarm.order_snapshot().await;
+            swarm.save_all(30).await;
+            swarm.wait(10).await;
+            assert!(
+                swarm.up().into_iter().all(|node| swarm.life(node).custody.status().disk_bytes <= 120_000)
+            );
+        }
+        assert!(!swarm.snapshots().await.snapshots.last().unwrap().is_complete());
+        assert_eq!(swarm.read_snapshot(first).await, states);
+    });
+}
+
+#[test]
+fn members_that_leave_together_first_pass_on_their_snapshots() {
+    run(139, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 18).await;
+        let (id, states) = swarm.take_snapshot().await;
+        let (_, holders) = swarm.least_seated_snapshot_holders(id);
+        let leave = async |&node: &usize| {
+            assert_eq!(swarm.machine(node).run(swarm.life(node).custody.leave()).await, Some(true));
+            swarm.kill(&[node]);
+        };
+        futures::future::join_all(holders.iter().map(leave)).await;
+        swarm.wait(10).await;
+        assert_eq!(swarm.read_snapshot(id).await, states);
+    });
+}
+
+#[test]
+fn a_council_that_is_founded_anew_finds_the_same_snapshots() {
+    run(140, async |bed| {
+        let mut swarm = Swarm::training(bed, 14, 16).await;
+        swarm.orders.rate_scale = 0.5;
+        let (id, states) = swarm.take_snapshot().await;
+        swarm.orders.rate_scale = 2.0;
+        swarm.spread_orders();
+        swarm.lose_and_recover_council(1).await;
+        swarm.serve_all(90).await;
+        assert_eq!(swarm.fill_snapshot(id, 30).await.rate_scale, 0.5);
+        assert_eq!(swarm.read_snapshot(id).await, states);
+    });
+}
+
+#[test]
+fn a_part_that_is_given_up_goes_on_from_its_snapshot_but_not_before() {
+    run(141, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 18).await;
+        let (id, states) = swarm.take_snapshot().await;
+        swarm.save_all(30).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let seats = |part: &PartId| swarm.holders(*part).iter().filter(|one| voters.contains(one)).count();
+        let part = (0..16).map(PartId).min_by_key(seats).unwrap();
+        swarm.kill(&swarm.holders(part));
+        swarm.wait(30).await;
+        swarm.fill_snapshot(id, 30).await;
+        // No voter of the old council is left to remember the last save.
+        let up = swarm.up();
+        swarm.kill(&up);
+        for node in up {
+            swarm.machine(node).disk().remove_where(|name| name.starts_with("council-"));
+            swarm.restart(node).await;
+        }
+        let node = *swarm.up().last().unwrap();
+        let recover = swarm.life(node).custody.recover(Warrant::recovery(&swarm.organiser, 0, 1));
+        swarm.machine(node).run(recover).await.unwrap().unwrap();
+        swarm.wait(90).await;
+        assert!(!swarm.served().contains_key(&part));
+
+        let parts = [part];
+        let give_up = swarm.life(node).archive.give_up(&swarm.organiser, &parts);
+        assert_eq!(swarm.machine(node).run(give_up).await, Some(Ok(vec![part])));
+        swarm.until("it is served", 30, |swarm| swarm.served().contains_key(&part)).await;
+        assert_eq!(swarm.history(part).restored(), Some(states[&part].version));
+    });
+}

@@ -1,0 +1,102 @@
+//! The organiser's two orders about snapshots, from checking that they can be obeyed to seeing that they were.
+
+use std::time::Duration;
+
+use hivemesh_custody::{ArchiveError, SNAPSHOTS_MAX, SnapshotId, SnapshotInfo, SnapshotList};
+use hivemesh_run::{Order, OrderBook, Organiser};
+use hivemesh_world::history::Event;
+
+use crate::Guest;
+
+/// At full size, a part takes up to half a minute to fetch and as long again to save.
+const PATIENCE: Duration = Duration::from_secs(180);
+const CHECKED_EVERY: Duration = Duration::from_secs(1);
+/// As many as a save has before it is called one.
+const COPIES_AWAITED: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum SnapshotError {
+    #[error(transparent)]
+    Archive(#[from] ArchiveError),
+    #[error(
+        "the swarm already keeps {SNAPSHOTS_MAX} ordered snapshots, and none can be dropped before its time"
+    )]
+    TooMany,
+    #[error(
+        "snapshot {0} is not yet whole on three peers; the swarm goes on with it, so look at `hivemesh snapshots` later"
+    )]
+    Unfinished(SnapshotId),
+    #[error(
+        "{missing} parts of snapshot {id} are out of reach; wait for their holders, or add --partial to leave those parts as they are"
+    )]
+    Incomplete { id: SnapshotId, missing: u32 },
+    #[error("{0} parts have not gone back yet; the order stands and they will, so don't give it again")]
+    StillRollingBack(u32),
+}
+
+impl Guest {
+    /// Orders a snapshot, and waits until it is whole and safe.
+    pub async fn take_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
+        let (list, retention) = (self.archive.snapshots().await?, &self.run.snapshots);
+        let ordered: Vec<_> = list.snapshots.iter().filter(|one| retention.is_ordered(one.id)).collect();
+        if ordered.len() >= SNAPSHOTS_MAX {
+            return Err(SnapshotError::TooMany);
+        }
+        let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));
+        let id = retention.ordered_id(list.now_s.max(after_s));
+        self.give(organiser, Order::Snapshot(id)).await;
+        let safe = |list: &SnapshotList| {
+            list.get(id).filter(|snapshot| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED)
+        };
+        let list = self.watch(|list| safe(list).is_some()).await?;
+        safe(&list).ok_or(SnapshotError::Unfinished(id))
+    }
+
+    /// Orders a rollback, and waits until every part has been saved under its new version.
+    /// Returns the snapshot as it stood when the order was given.
+    pub async fn roll_back(
+        &self,
+        organiser: &Organiser,
+        id: SnapshotId,
+        partial: bool,
+    ) -> Result<SnapshotInfo, SnapshotError> {
+        let snapshot = self.archive.snapshots().await?.get(id).ok_or(ArchiveError::NoSuchSnapshot(id))?;
+        if !(snapshot.is_complete() || partial) {
+            return Err(SnapshotError::Incomplete { id, missing: snapshot.missing });
+        }
+        // This order must outrank every earlier one, and the member who let this guest in may have missed some.
+        self.repeat_orders().await;
+        self.net.world().record(Event::Order { kind: "rollback", part: None });
+        self.give(organiser, Order::Rollback { snapshot: id, rate_scale: snapshot.rate_scale, partial })
+            .await;
+        let number = self.last_rollback();
+        let left = |list: &SnapshotList| {
+            list.rolled_back
+                .range(number..)
+                .fold(self.run.model.parts(), |left, (_, &parts)| left.saturating_sub(parts))
+        };
+        match left(&self.watch(|list| left(list) == 0).await?) {
+            0 => Ok(snapshot),
+            parts => Err(SnapshotError::StillRollingBack(parts)),
+        }
+    }
+
+    /// The number of the last rollback that this guest has heard of, or zero.
+    pub fn last_rollback(&self) -> u64 {
+        self.bulletin.read(OrderBook::snapshot_orders).rollback_number()
+    }
+
+    /// Repeats the orders until the councils' list is as wanted or patience runs out. Returns the last list.
+    async fn watch(&self, is_done: impl Fn(&SnapshotList) -> bool) -> Result<SnapshotList, ArchiveError> {
+        let world = self.net.world();
+        let deadline = world.now() + PATIENCE;
+        loop {
+            world.sleep(CHECKED_EVERY).await;
+            let list = self.archive.snapshots().await;
+            if list.as_ref().is_ok_and(&is_done) || world.now() >= deadline {
+                return list;
+            }
+            self.bulletin.exchange(1).await;
+        }
+    }
+}
