@@ -29,6 +29,9 @@ at about the moment when it first asked. It now asks as soon as it is in touch.
 
 After a sleep of 40 s, one owner still refused for 7 s. A caretaker must have had a call answered, and its first calls had all gone to dead voters. The answer that brought it back in touch now counts.
 
+Later a story found an owner that refused for 8 s. Nearly 3 s into its wait it took itself to have slept again, and began anew; 7 of the 24 stories had such a second alarm. Our reading is that the first message
+from a peer had been stamped during the sleep, so that the next seemed to jump ahead. An alarm within 6 s of waking no longer restarts the wait.
+
 **What is left.** After 40 s asleep, with 5 of 12 nodes dead, the first answer took 4.6 s at the median and 8.6 s at worst, and no join missed. In the two slowest the client found no record of the part, which had expired;
 that took just as long when the owner served at once. An owner whose clock shows a sleep of over 10 minutes is no caretaker at all.
 

@@ -11,6 +11,8 @@ pub(super) struct Lease {
     granted: Option<Instant>,
     /// When it last found itself among its peers and without a leader.
     caretaking: Option<Instant>,
+    /// When it began to wait for a renewal, after its last sleep.
+    woke: Option<Instant>,
 }
 
 pub(super) struct Circumstances {
@@ -27,6 +29,7 @@ pub(super) struct Circumstances {
 impl Lease {
     pub fn grant(&mut self, reported: Instant) {
         self.granted = self.granted.max(Some(reported));
+        self.woke.take_if(|woke| is_since(reported, *woke));
     }
 
     /// Whether this node is back in touch, with a lease that no leader has renewed since.
@@ -38,8 +41,13 @@ impl Lease {
         let &Circumstances { now, in_touch_since, polled, answered, alone } = circumstances;
         let is_within = |then: Option<Instant>, limit| then.is_some_and(|then| now < then + limit);
         let unled = if self.awaits_renewal(in_touch_since) {
+            // Messages that were sent during a sleep arrive late, and make it seem that another has followed.
+            // Such alarms come within seconds, and must not begin the wait again.
+            if in_touch_since > self.woke.map(|woke| woke + 2 * RENEWAL_AWAITED) {
+                self.woke = in_touch_since;
+            }
             // Polls that renew nothing don't count: a leader that has gone deaf sends them until it steps down.
-            !is_within(in_touch_since, RENEWAL_AWAITED)
+            !is_within(self.woke, RENEWAL_AWAITED)
         } else {
             in_touch_since.is_some() && !is_within(in_touch_since.max(polled), LEADER_MISSED)
         };
@@ -60,4 +68,31 @@ impl Lease {
 /// A report's clock is rounded down to the millisecond.
 fn is_since(then: Instant, since: Instant) -> bool {
     since <= then + Duration::from_millis(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_second_alarm_about_one_sleep_does_not_begin_the_wait_again() {
+        let (start, mut lease) = (Instant::now(), Lease::default());
+        lease.grant(start);
+        let mut serves = |in_touch_since_s, now_s| {
+            let [since, now] = [in_touch_since_s, now_s].map(|s| start + Duration::from_secs(s));
+            let facts = Circumstances {
+                now,
+                in_touch_since: Some(since),
+                polled: None,
+                answered: None,
+                alone: false,
+            };
+            lease.until(&facts).is_some_and(|until| now < until)
+        };
+        assert_eq!(
+            [serves(40, 40), serves(42, 42), serves(42, 43), serves(80, 82)],
+            [false, false, true, false]
+        );
+    }
 }
