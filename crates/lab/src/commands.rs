@@ -78,6 +78,9 @@ struct RunArgs {
     /// Leaves the nodes' folders in DIR/nodes
     #[arg(long)]
     keep_disks: bool,
+    /// Another build, which each process runs until its first restart: for trying a rolling upgrade
+    #[arg(long, value_name = "PROGRAM")]
+    upgrade_from: Option<PathBuf>,
     #[command(flatten)]
     slice: SliceArgs,
 }
@@ -112,7 +115,7 @@ pub(crate) fn exit(outcome: Result<ExitCode, LabError>) -> ExitCode {
     })
 }
 
-fn run(RunArgs { inputs, form_s, keep_disks, slice }: RunArgs) -> Result<ExitCode, LabError> {
+fn run(RunArgs { inputs, form_s, keep_disks, upgrade_from, slice }: RunArgs) -> Result<ExitCode, LabError> {
     let (scenario, text) = inputs.load()?;
     let slice = slice.resolve(&scenario)?;
     let reports = slice.as_ref().is_none_or(|slice| slice.index == 0);
@@ -125,6 +128,7 @@ fn run(RunArgs { inputs, form_s, keep_disks, slice }: RunArgs) -> Result<ExitCod
         form_s: form_s.map(f64::from),
         score_every_s: SCORE_EVERY_S,
         keep_disks,
+        upgrade_from,
     };
     conductor::conduct(experiment, &mut progress)?;
     drop(progress);

@@ -127,13 +127,15 @@ impl Keeper {
         if start.life == 0 {
             stage.log.member(stage.peer(host), described(stage.plan.member(host)));
         }
+        let program =
+            stage.upgrade_from.clone().filter(|_| start.life == 0).map_or_else(os::own_program, Ok)?;
         self.note(Fault::Up);
         let (lines, queued) = mpsc::unbounded_channel();
         let _receiver_is_alive = lines.send(talk::line(&stage.brief(host, start)));
 
         let log = stage.folder.log(host);
         log.parent().map_or(Ok(()), fs::create_dir_all)?;
-        let mut command = tokio::process::Command::new(os::own_program()?);
+        let mut command = tokio::process::Command::new(program);
         command.args(["lab", "member"]).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
         os::detach(command.stderr(File::options().create(true).append(true).open(log)?));
         let mut child = command.spawn()?;

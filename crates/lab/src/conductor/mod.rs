@@ -38,11 +38,13 @@ pub struct Experiment {
     pub form_s: Option<f64>,
     pub score_every_s: f64,
     pub keep_disks: bool,
+    pub upgrade_from: Option<PathBuf>,
 }
 
 /// On return no process runs, and the record in `out` is ready to be judged.
 pub fn conduct(experiment: Experiment, audience: &mut dyn Audience) -> Result<(), LabError> {
-    let Experiment { scenario, text, out, slice, form_s, score_every_s, keep_disks } = experiment;
+    let Experiment { scenario, text, out, slice, form_s, score_every_s, keep_disks, upgrade_from } =
+        experiment;
     if !os::CAN_PAUSE && scenario.faults.iter().any(|fault| matches!(fault.kind, Kind::Pause { .. })) {
         return Err(LabError::Usage("this system can't pause a process; remove the pause faults".into()));
     }
@@ -64,7 +66,7 @@ pub fn conduct(experiment: Experiment, audience: &mut dyn Audience) -> Result<()
 
     let clock = meeting.as_ref().map_or_else(|| LabClock::showing(0.0), |meeting| meeting.clock);
     let machine = slice.as_ref().map_or(0, |slice| slice.index);
-    let stage = Arc::new(Stage::new(plan, folder.clone(), switchboard, machine, clock)?);
+    let stage = Arc::new(Stage::new(plan, folder.clone(), switchboard, machine, clock, upgrade_from)?);
     let stream = meeting.map(|meeting| meeting.stream(stage.clone()));
     let form_s = form_s.unwrap_or(if stream.is_some() { SLICE_FORMING_S } else { FORMING_MAX_S });
 

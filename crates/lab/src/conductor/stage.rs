@@ -1,6 +1,7 @@
 //! What all parts of the conductor share.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use hivemesh_ids::PeerId;
@@ -35,6 +36,8 @@ pub struct Stage {
     pub zero_s: OnceLock<f64>,
     /// Whether this machine has far more processes than cores.
     pub crowded: bool,
+    /// The program for each host's first life, if it is not this one.
+    pub upgrade_from: Option<PathBuf>,
     peers: Vec<PeerId>,
     hosts: BTreeMap<PeerId, Host>,
 }
@@ -46,6 +49,7 @@ impl Stage {
         switchboard: Switchboard,
         machine: usize,
         clock: LabClock,
+        upgrade_from: Option<PathBuf>,
     ) -> Result<Self, LabError> {
         let trainers = plan.members.iter().filter(|member| member.trains()).count();
         let setup = Setup { slices: switchboard.machines.len(), ..plan.scenario.setup(trainers) };
@@ -66,6 +70,7 @@ impl Stage {
             machine,
             clock,
             witness,
+            upgrade_from,
             peers,
         })
     }

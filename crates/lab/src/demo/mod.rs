@@ -55,6 +55,7 @@ fn perform(Args { out: kept }: Args) -> Result<ExitCode, LabError> {
         form_s: None,
         score_every_s: SCORE_EVERY_S,
         keep_disks: false,
+        upgrade_from: None,
     };
     conductor::conduct(experiment, &mut show)?;
     drop(show);
