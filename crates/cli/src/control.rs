@@ -72,3 +72,8 @@ fn read<T: DeserializeOwned>(reply: Result<Response<ureq::Body>, ureq::Error>) -
     ensure!(reply.status().is_success(), "{body}");
     serde_json::from_str(&body).context("the local node runs another version of Hivemesh; restart it")
 }
+
+#[test]
+fn golden() {
+    files::check_golden::<Control>();
+}

@@ -70,6 +70,12 @@ pub fn decode_json<T: Json>(file: &[u8]) -> Result<T, Unreadable> {
     T::FORMAT.read_body(version, file, |file| Some(serde_json::from_slice::<Tagged<T>>(file).ok()?.fields))
 }
 
+#[cfg(test)]
+pub fn check_golden<T: Json>() {
+    let files = hivemesh_golden::samples::<T>().into_iter().flat_map(|sample| encode_json(&sample));
+    hivemesh_golden::files_of(&T::FORMAT, files, |file| decode_json::<T>(file).is_ok());
+}
+
 pub fn unreadable(path: &Path, why: Unreadable) -> anyhow::Error {
     let advice = match why {
         Unreadable::Damaged => "restore it from a backup, or move it away",

@@ -88,7 +88,14 @@ impl Home {
     pub fn lock(&self) -> Result<File> {
         self.check_format()?;
         std::fs::create_dir_all(&self.dir).map_err(|error| files::unwritable(&self.dir, error))?;
-        let lock = files::try_lock(&self.dir.join("lock"))?.with_context(|| {
+        let try_lock = || files::try_lock(&self.dir.join("lock"));
+        let mut lock = try_lock()?;
+        if lock.is_none() {
+            // It may only be `is_locked` in another process, which holds the lock for an instant.
+            std::thread::sleep(crate::limits::TICK);
+            lock = try_lock()?;
+        }
+        let lock = lock.with_context(|| {
             format!(
                 "another node is running in {}; stop it with `hivemesh leave`, or give this one its own --dir",
                 self.dir.display()
@@ -141,4 +148,11 @@ impl Settings {
     pub fn invite(&self) -> Option<Invite> {
         self.invite.parse().ok()
     }
+}
+
+#[test]
+fn golden() {
+    files::check_golden::<KeyFile>();
+    files::check_golden::<Settings>();
+    files::check_golden::<Mark>();
 }

@@ -150,3 +150,8 @@ fn read_key(dir: &Path) -> Result<KeyFile> {
     files::read_json(&dir.join(KEY))?
         .with_context(|| format!("there is no {KEY} in {}; give the folder that `init` made", dir.display()))
 }
+
+#[test]
+fn golden() {
+    files::check_golden::<KeyFile>();
+}

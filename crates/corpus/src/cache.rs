@@ -60,13 +60,14 @@ impl Cache {
     }
 
     async fn read_file(&self, digest: Digest) -> Option<Bytes> {
-        let file = self.world.disk().read(&self.name(digest)).await.ok()?;
-        let piece = file.filter(|piece| Digest::of(piece) == digest);
-        if piece.is_none() {
-            // Its name proves that it is damaged, and not merely of a format that this build can't read.
-            self.remove(digest).await;
+        let (disk, name) = (self.world.disk(), self.name(digest));
+        match disk.read(&name).await.ok()? {
+            Some(piece) if Digest::of(&piece) == digest => return Some(piece),
+            Some(damaged) => disk.set_aside(&name, &damaged).await.ok()?,
+            None => {}
         }
-        piece
+        self.remove(digest).await;
+        None
     }
 
     /// Whether the piece is now on disk.

@@ -195,6 +195,12 @@ impl Source {
     }
 }
 
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FORMAT);
+    hivemesh_golden::file(&INDEX);
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -117,3 +117,10 @@ pub async fn fetch_piece(net: &Net, dht: &Dht, mirror: Option<&dyn Mirror>, dige
         net.world().sleep(RETRY_EVERY).await;
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::call::<AskInventory>();
+    hivemesh_golden::call::<AskPiece>();
+    hivemesh_golden::call::<AskOffer>();
+}

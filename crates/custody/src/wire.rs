@@ -21,7 +21,12 @@ const LIST: usize = 1 << 20;
 const LARGE: usize = CHECKPOINT_BYTES_MAX + SMALL;
 
 macro_rules! calls {
-    ($($method:literal: $request:ty [$bytes:expr] => $reply:ty [$reply_bytes:expr], $class:ident, $purpose:ident;)*) => {$(
+    ($($method:literal: $request:ty [$bytes:expr] => $reply:ty [$reply_bytes:expr], $class:ident, $purpose:ident;)*) => {
+        #[test]
+        fn golden() {
+            $(hivemesh_golden::call::<$request>();)*
+        }
+    $(
         impl Rpc for $request {
             type Reply = $reply;
             const METHOD: u8 = $method;

@@ -119,3 +119,8 @@ impl Sealed {
         sound.then(|| (Announcement { tag: self.tag(), writer, edition, sealed: self, records }, contact))
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::value::<Content>("announcement");
+}

@@ -196,3 +196,11 @@ impl Rpc for Recall {
     const BYTES_MAX: usize = 8;
     const REPLY_BYTES_MAX: usize = 1 + size_of::<Tag>();
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::call::<Find>();
+    hivemesh_golden::call::<Fetch>();
+    hivemesh_golden::call::<Renew>();
+    hivemesh_golden::call::<Recall>();
+}

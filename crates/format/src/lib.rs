@@ -41,6 +41,14 @@ impl<T> Format<T> {
         Self { upgrade, ..self }
     }
 
+    pub fn kind(&self) -> &'static str {
+        self.kind
+    }
+
+    pub fn version(&self) -> u16 {
+        self.version
+    }
+
     /// The kind and version in words, which is the `format` field of a JSON file.
     pub fn tag(&self) -> String {
         format!("hivemesh {} {}", self.kind, self.version)

@@ -79,3 +79,22 @@ impl ModelSpec {
         Packed::bytes_for(1, self.shard_len(part), Bits::Eight) + HEADER_BYTES_MAX
     }
 }
+
+#[test]
+fn golden() {
+    // With the initial weights of every part, so the cut of the trunk and the use of the seed are on record too.
+    let small = ModelSpec {
+        width: 8,
+        heads: 1,
+        head_width: 8,
+        expert_width: 8,
+        expert_hidden: 8,
+        ..ModelSpec::tiny()
+    };
+    let (shard_params, vocabulary_shard_params) = (Some(2048), Some(1024));
+    let spec = ModelSpec { grid: vec![2], shard_params, vocabulary_shard_params, ..small.with_layers(1) };
+    let parts = || (0..spec.parts()).map(PartId);
+    let checkpoints = parts().map(|part| Checkpoint::initial(&spec, part).encode());
+    let loads = |bytes: &[u8], _| parts().any(|part| Checkpoint::decode(&spec, part, bytes).is_ok());
+    hivemesh_golden::check("disk/checkpoint", FORMAT.into(), checkpoints, loads);
+}

@@ -76,6 +76,11 @@ pub(crate) async fn keep(net: Net, dht: Dht, mut remembered: Vec<SocketAddr>) {
     }
 }
 
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FILE.format);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

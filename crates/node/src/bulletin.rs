@@ -127,3 +127,10 @@ impl Bulletin {
         self.net.call(peer, &Tell(self.read(OrderBook::signed)), deadline()).await.ok()
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FILE.format);
+    hivemesh_golden::call::<Compare>();
+    hivemesh_golden::call::<Tell>();
+}

@@ -69,6 +69,11 @@ impl Card {
     }
 }
 
+#[test]
+fn golden() {
+    hivemesh_golden::call::<AskCard>();
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -129,3 +129,8 @@ async fn knock(
         _ => Err(JoinError::NoAnswer),
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::call::<AskWelcome>();
+}

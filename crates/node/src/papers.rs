@@ -105,3 +105,8 @@ impl Papers {
         Ok(())
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FILE.format);
+}

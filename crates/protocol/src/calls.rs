@@ -218,3 +218,11 @@ rpc!(Forward => ForwardReply, 64, Calls);
 rpc!(Backward => BackwardReply, 65, Calls);
 rpc!(Pull => ForwardReply, 66, Trunk);
 rpc!(Push => BackwardReply, 67, Trunk);
+
+#[test]
+fn golden() {
+    hivemesh_golden::call::<Forward>();
+    hivemesh_golden::call::<Backward>();
+    hivemesh_golden::call::<Pull>();
+    hivemesh_golden::call::<Push>();
+}

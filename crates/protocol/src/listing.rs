@@ -73,6 +73,11 @@ pub fn entries(record: &[u8]) -> Vec<Entry> {
     postcard::from_bytes(record).unwrap_or_default()
 }
 
+#[test]
+fn golden() {
+    hivemesh_golden::value::<Vec<Entry>>("listing");
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

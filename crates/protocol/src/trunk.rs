@@ -37,3 +37,8 @@ impl Rpc for Borrow {
     const BYTES_MAX: usize = 64;
     const REPLY_BYTES_MAX: usize = MESSAGE_BYTES_MAX;
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::call::<Borrow>();
+}

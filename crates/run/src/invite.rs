@@ -113,6 +113,11 @@ impl FromStr for Invite {
     }
 }
 
+#[test]
+fn golden() {
+    hivemesh_golden::value::<Invite>("invite");
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

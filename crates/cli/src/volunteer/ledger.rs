@@ -169,6 +169,11 @@ impl Books {
     }
 }
 
+#[test]
+fn golden() {
+    files::check_golden::<Ledger>();
+}
+
 #[cfg(test)]
 mod tests {
     use hivemesh_world::Meter;

@@ -73,3 +73,16 @@ fn a_node_that_is_too_old_says_so_and_the_organiser_hears_of_one() {
     until("the organiser hears of it", || desk.run("members --dir organiser").contains(&warning));
     organiser.until("it warns", |status| status["troubles"].to_string().contains(&warning));
 }
+
+/// The build that made this export scored it 0.3588 on this text.
+#[test]
+fn an_export_from_before_formats_had_versions_still_loads_and_scores_the_same() {
+    let desk = Desk::new();
+    fs::create_dir(desk.path("old")).unwrap();
+    for (path, file) in files(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../golden/first-export")) {
+        fs::write(desk.path("old").join(path.file_name().unwrap()), file).unwrap();
+    }
+    let bits = desk.json("eval old --data text")["bits_per_byte"].as_f64().unwrap();
+    assert!((bits - 0.3588).abs() < 0.002, "{bits}");
+    desk.run("init again --from old --address 127.0.0.1");
+}

@@ -148,3 +148,18 @@ fn take_frame<'a>(file: &mut &'a [u8]) -> Option<&'a [u8]> {
     *file = rest;
     blake3::hash(body).as_bytes().starts_with(checksum).then_some(body)
 }
+
+#[test]
+fn golden() {
+    use crate::ledger::{Command, Ledger};
+
+    let warrant = crate::Warrant::founding(&hivemesh_net::Identity::from_seed([1; 32]));
+    let image = Image::founding(0, PeerId([2; 32]), Ledger::new(warrant, (0..2).map(hivemesh_ids::PartId)));
+    let tail = Tail { term: 3, vote: 1, ..Tail::default() };
+    let file = [image.to_file(), frame(&tail)].concat();
+    let reads = |file: &[u8]| Image::<Ledger>::read(file).is_some_and(|image| image.tail.term == 3);
+    hivemesh_golden::files_of(&Image::<Ledger>::FORMAT, [file], reads);
+    // These are in the log too, and Raft's messages carry them as opaque bytes.
+    hivemesh_golden::value::<State<Ledger>>("council-state");
+    hivemesh_golden::value::<Command>("council-command");
+}

@@ -192,3 +192,8 @@ impl Member {
         });
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FENCE);
+}

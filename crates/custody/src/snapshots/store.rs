@@ -183,3 +183,8 @@ impl Store {
         Some((file?, content.len() as u64))
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FORMAT);
+}

@@ -69,3 +69,8 @@ pub async fn read_checkpoint(disk: &dyn Disk, part: PartId, version: Version) ->
     }
     None
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::file(&FORMAT);
+}

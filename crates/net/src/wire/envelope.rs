@@ -213,6 +213,31 @@ impl Envelope {
     }
 }
 
+#[test]
+fn golden() {
+    let (envelope, inner, far) = (Envelope::new(&[1; 32]), b"inner", ([192, 0, 2, 1], 7423).into());
+    let sender =
+        Sender { versions: Versions { oldest: 4, newest: 5 }, founding: Some(FoundingId(NonZeroU64::MAX)) };
+    let packets = [
+        Packet::Handshake { sender, hurried: true, quic: inner },
+        Packet::Refusal { why: Mismatch::Run, seal: [2; 16] },
+        Packet::Refusal { why: Mismatch::Founding, seal: [2; 16] },
+        Packet::Parity(inner),
+        Packet::Forward { to: far, inner },
+        Packet::Forwarded { from: far, inner },
+        Packet::Seek { peer: PeerId([3; 32]), inner },
+        Packet::Knock([4; 8]),
+        Packet::KeepAlive,
+    ];
+    let written = packets.map(|packet| {
+        let mut bytes = Vec::new();
+        envelope.write(packet, &mut bytes);
+        bytes
+    });
+    let version = crate::WIRE_VERSIONS.newest.into();
+    hivemesh_golden::check("wire/packet", version, written, |bytes, _| envelope.read(bytes).is_ok());
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -70,6 +70,12 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("this crate's own messages always encode")
 }
 
+#[test]
+fn golden() {
+    hivemesh_golden::value::<Head>("head");
+    hivemesh_golden::value::<Note>("note");
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
