@@ -8,7 +8,7 @@ use crate::optimizer::Age;
 use crate::{Bits, ModelSpec, Packed, UnpackError};
 
 /// Raise it with [`crate::FORMAT`], and whenever the trunk is cut into shards differently.
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
 
 /// The most that a checkpoint takes beside its weights.
 const HEADER_BYTES_MAX: usize = 40;

@@ -114,7 +114,7 @@ fn restep(group: &mut [u8], new_step: bf16) {
 }
 
 fn round_to_step(group: &mut [u8], values: &[f32; GROUP]) {
-    let counts = crate::packed::counts(values, step(group), 127.0);
+    let counts = crate::packed::counts(values, step(group));
     let len = group.len() - 2;
     group[2..].copy_from_slice(&counts[..len]);
 }

@@ -30,6 +30,7 @@ mod pass;
 mod processor;
 mod push;
 mod recipe;
+mod rotated;
 mod routes;
 mod skew;
 pub mod solo;

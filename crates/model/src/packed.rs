@@ -1,7 +1,8 @@
 //! Rows of numbers as they travel and as they are saved.
 //!
-//! At 4 and 8 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step,
-//! then each number as a signed count of steps, so one token's outlier costs no other its precision.
+//! At 8 bits, each row is cut into groups of up to 64 numbers. A group is a bfloat16 step, then each
+//! number as a signed count of steps, so one outlier costs few others their precision. `rotated.rs` has
+//! the format for fewer bits.
 
 use half::bf16;
 use hivemesh_ids::Fingerprint;
@@ -9,13 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::MAGNITUDE_MAX;
 use crate::matrix::{add_scaled, root_mean_square};
+use crate::rotated;
 
-/// Numbers that share a step. Its two bytes add 3% at 8 bits, and 6% at 4.
+/// Numbers that share a step. Its two bytes add 3%.
 pub(crate) const GROUP: usize = 64;
 
 /// Precision of each number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bits {
+    One,
+    Two,
+    Three,
     Four,
     Eight,
     /// Exact: 32 bits.
@@ -23,11 +28,14 @@ pub enum Bits {
 }
 
 impl Bits {
-    fn group_bytes(self, numbers: usize) -> usize {
+    fn row_bytes(self, width: usize) -> usize {
         match self {
-            Self::Four => 2 + numbers.div_ceil(2),
-            Self::Eight => 2 + numbers,
-            Self::Full => 4 * numbers,
+            Self::One => rotated::row_bytes(width, 1),
+            Self::Two => rotated::row_bytes(width, 2),
+            Self::Three => rotated::row_bytes(width, 3),
+            Self::Four => rotated::row_bytes(width, 4),
+            Self::Eight => 2 * width.div_ceil(GROUP) + width,
+            Self::Full => 4 * width,
         }
     }
 }
@@ -37,6 +45,8 @@ impl Bits {
 pub struct Packed {
     bits: Bits,
     width: u32,
+    /// Chooses the rows' rotations, under 8 bits.
+    seed: u16,
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
 }
@@ -57,22 +67,25 @@ impl Packed {
     pub fn pack(values: &[f32], width: usize, bits: Bits) -> Self {
         let width = width.max(1);
         let mut bytes = Vec::with_capacity(Self::bytes_for(values.len() / width, width, bits));
-        for group in values.chunks(width).flat_map(|row| row.chunks(GROUP)) {
-            match bits {
-                Bits::Full => bytes.extend(group.iter().flat_map(|value| value.to_le_bytes())),
-                Bits::Eight => {
-                    let counts = quantize(group, 127.0, &mut bytes);
-                    bytes.extend(&counts[..group.len()]);
-                }
-                Bits::Four => {
-                    let counts = quantize(group, 7.0, &mut bytes);
-                    let pairs = counts.as_chunks().0.iter().take(group.len().div_ceil(2));
-                    bytes.extend(pairs.map(|[low, high]| low & 0xf | high << 4));
+        // The numbers' own low bits are chance enough, and packing stays a function of them alone.
+        let stir = |seed: u16, value: &f32| seed.rotate_left(3) ^ value.to_bits() as u16;
+        let seed = if bits < Bits::Eight { values.iter().take(16).fold(0, stir) } else { 0 };
+        match bits {
+            Bits::One => rotated::pack::<1>(values, width, seed, &mut bytes),
+            Bits::Two => rotated::pack::<2>(values, width, seed, &mut bytes),
+            Bits::Three => rotated::pack::<3>(values, width, seed, &mut bytes),
+            Bits::Four => rotated::pack::<4>(values, width, seed, &mut bytes),
+            Bits::Eight => {
+                for group in values.chunks(width).flat_map(|row| row.chunks(GROUP)) {
+                    let step = bf16::from_f32(largest(group) / 127.0);
+                    bytes.extend(step.to_le_bytes());
+                    bytes.extend(&counts(group, step)[..group.len()]);
                 }
             }
+            Bits::Full => bytes.extend(values.iter().flat_map(|value| value.to_le_bytes())),
         }
         let whole_rows = values.len().is_multiple_of(width);
-        Self { bits, width: if whole_rows { width as u32 } else { 0 }, bytes }
+        Self { bits, width: if whole_rows { width as u32 } else { 0 }, seed, bytes }
     }
 
     /// The numbers, if they are whole rows of `width`, finite and of a sane size.
@@ -146,11 +159,7 @@ impl Packed {
 
     /// What `wire_bytes` would be for this shape.
     pub fn bytes_for(rows: usize, width: usize, bits: Bits) -> usize {
-        let last_group = match width % GROUP {
-            0 => 0,
-            numbers => bits.group_bytes(numbers),
-        };
-        rows.saturating_mul(width / GROUP * bits.group_bytes(GROUP) + last_group)
+        rows.saturating_mul(bits.row_bytes(width))
     }
 
     /// The hash by which a version names a part's weights.
@@ -177,56 +186,46 @@ impl Packed {
 
     /// The same, into a slice of the right length.
     pub(crate) fn unpack_into(&self, values: &mut [f32]) {
-        let mut rest = self.bytes.as_slice();
-        for group in values.chunks_mut((self.width as usize).max(1)).flat_map(|row| row.chunks_mut(GROUP)) {
-            let bytes;
-            (bytes, rest) = rest.split_at(self.bits.group_bytes(group.len()));
-            restore(self.bits, bytes, group);
+        let (bytes, width) = (self.bytes.as_slice(), (self.width as usize).max(1));
+        match self.bits {
+            Bits::One => rotated::unpack::<1>(bytes, width, self.seed, values),
+            Bits::Two => rotated::unpack::<2>(bytes, width, self.seed, values),
+            Bits::Three => rotated::unpack::<3>(bytes, width, self.seed, values),
+            Bits::Four => rotated::unpack::<4>(bytes, width, self.seed, values),
+            Bits::Eight => {
+                let rows = values.chunks_mut(width).zip(bytes.chunks(self.bits.row_bytes(width)));
+                for (group, bytes) in
+                    rows.flat_map(|(row, bytes)| row.chunks_mut(GROUP).zip(bytes.chunks(2 + GROUP)))
+                {
+                    let step = bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32();
+                    group
+                        .iter_mut()
+                        .zip(&bytes[2..])
+                        .for_each(|(value, &count)| *value = f32::from(count as i8) * step);
+                }
+            }
+            Bits::Full => {
+                values
+                    .iter_mut()
+                    .zip(bytes.as_chunks().0)
+                    .for_each(|(value, bytes)| *value = f32::from_le_bytes(*bytes));
+            }
         }
     }
 }
 
-/// Writes the group's step, and returns each number as a count of at most `count_max` steps.
-fn quantize(group: &[f32], count_max: f32, bytes: &mut Vec<u8>) -> [u8; GROUP] {
-    let step = bf16::from_f32(largest(group) / count_max);
-    bytes.extend(step.to_le_bytes());
-    counts(group, step, count_max)
-}
-
-/// Each number as the nearest count of steps, up to `count_max`. It is the same on every processor.
-pub(crate) fn counts(group: &[f32], step: bf16, count_max: f32) -> [u8; GROUP] {
+/// Each number as the nearest count of steps that fits a byte. It is the same on every processor.
+pub(crate) fn counts(group: &[f32], step: bf16) -> [u8; GROUP] {
     // Adding 1.5 * 2^23 leaves the nearest integer in a float's low bits. Unlike `round`, it vectorises.
     const ROUNDER: f32 = 12_582_912.0;
     let mut counts = [0; GROUP];
     if step.to_f32().is_normal() {
         let per_step = step.to_f32().recip();
         for (count, value) in counts.iter_mut().zip(group) {
-            *count = ((value * per_step).clamp(-count_max, count_max) + ROUNDER).to_bits() as u8;
+            *count = ((value * per_step).clamp(-127.0, 127.0) + ROUNDER).to_bits() as u8;
         }
     }
     counts
-}
-
-fn restore(bits: Bits, bytes: &[u8], group: &mut [f32]) {
-    let (step, counts) = (bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32(), &bytes[2..]);
-    match bits {
-        Bits::Full => {
-            group
-                .iter_mut()
-                .zip(bytes.as_chunks().0)
-                .for_each(|(value, bytes)| *value = f32::from_le_bytes(*bytes));
-        }
-        Bits::Eight => {
-            group.iter_mut().zip(counts).for_each(|(value, &count)| *value = f32::from(count as i8) * step);
-        }
-        Bits::Four => {
-            let mut pairs = [[0.0; 2]; GROUP / 2];
-            for (pair, &byte) in pairs.iter_mut().zip(counts) {
-                *pair = [f32::from((byte << 4) as i8 >> 4) * step, f32::from(byte as i8 >> 4) * step];
-            }
-            group.copy_from_slice(&pairs.as_flattened()[..group.len()]);
-        }
-    }
 }
 
 /// The largest magnitude, or NaN if there is one: as integers, NaN's bits sort above infinity's.

@@ -92,10 +92,12 @@ struct Timing {
 
 fn parse_bits(text: &str) -> Result<Bits, &'static str> {
     match text {
+        "2" => Ok(Bits::Two),
+        "3" => Ok(Bits::Three),
         "4" => Ok(Bits::Four),
         "8" => Ok(Bits::Eight),
         "32" => Ok(Bits::Full),
-        _ => Err("give 4, 8 or 32"),
+        _ => Err("give 2, 3, 4, 8 or 32"),
     }
 }
 

@@ -11,7 +11,7 @@ use proptest::sample::{Index, select};
 
 use crate::small;
 
-const ALL_BITS: &[Bits] = &[Bits::Four, Bits::Eight, Bits::Full];
+const ALL_BITS: &[Bits] = &[Bits::One, Bits::Two, Bits::Three, Bits::Four, Bits::Eight, Bits::Full];
 
 /// Overwrites a few bytes, and sometimes cuts the end off.
 #[derive(Debug)]
@@ -37,20 +37,20 @@ fn sane(values: &[f32]) -> bool {
 proptest! {
     #[test]
     fn packing_keeps_each_number_within_half_a_step(
-        width in 1..200usize, rows in 0..4usize, bits in select(&ALL_BITS[1..]), exponent in -20..5i32, seed: u64,
+        width in 1..200usize, rows in 0..4usize, bits in select(&[Bits::Eight, Bits::Full][..]), exponent in -20..5i32, seed: u64,
     ) {
         let values = crate::moved(&vec![0.0; rows * width], 10f32.powi(exponent), &crate::noise(&mut crate::rng(seed), rows * width));
         let packed: Packed = postcard::from_bytes(&postcard::to_stdvec(&Packed::pack(&values, width, bits))?)?;
         prop_assert_eq!((packed.rows(width), packed.wire_bytes()), (rows, Packed::bytes_for(rows, width, bits)));
-        let half_step = match bits { Bits::Four => 0.51 / 7.0, Bits::Eight => 0.51 / 127.0, _ => 0.0 };
+        let half_step = if bits == Bits::Eight { 0.51 / 127.0 } else { 0.0 };
         let unpacked = packed.unpack(width)?;
         prop_assert_eq!(unpacked.len(), values.len());
         prop_assert!(values.iter().zip(unpacked).all(|(a, b)| (a - b).abs() <= half_step * 10f32.powi(exponent)));
     }
 
     #[test]
-    fn any_packed_bytes(bits in 0..5u8, width in 0..70usize, bytes in vec(any::<u8>(), 0..100)) {
-        let message = [&[bits, width as u8, bytes.len() as u8], bytes.as_slice()].concat();
+    fn any_packed_bytes(bits in 0..7u8, width in 0..70usize, bytes in vec(any::<u8>(), 0..100)) {
+        let message = [&[bits, width as u8, 7, bytes.len() as u8], bytes.as_slice()].concat();
         if let Ok(packed) = postcard::from_bytes::<Packed>(&message) {
             prop_assert!(packed.unpack(width).map_or(true, |values| sane(&values) && values.len() == packed.rows(width) * width));
         }

@@ -1,9 +1,9 @@
-//! Deltas down, and sparse gradients up.
+//! Numbers on the wire: deltas down, sparse gradients up, and rotated rows.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_model::{Delta, Feedback, Learner, ModelSpec, Pace, SparseGradient};
+use hivemesh_model::{Bits, Delta, Feedback, Learner, ModelSpec, Pace, Packed, SparseGradient};
 
 use crate::{PACE, dot, moved, noise, rng};
 
@@ -80,4 +80,25 @@ fn feedback_gets_through_what_no_single_push_would_hold_and_forgets_a_bad_gradie
             moved(&delivered, 1.0, &dense(&feedback.push(gradient.clone(), 1, len / 2).unwrap(), len));
     }
     assert!(delivered.iter().zip(&gradient).all(|(sum, value)| (20.0..41.0).contains(&(sum / value))));
+}
+
+#[test]
+fn rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_their_errors_cancel() {
+    for (bits, error_max) in [(Bits::One, 0.67), (Bits::Two, 0.37), (Bits::Three, 0.20), (Bits::Four, 0.11)] {
+        for width in [64, 512] {
+            let mut rows = noise(&mut rng(4), 200 * width);
+            rows.iter_mut().skip(7).step_by(width).for_each(|outlier| *outlier += 4.0);
+            rows[..width].fill(0.0);
+            let unpacked = Packed::pack(&rows, width, bits).unpack(width).unwrap();
+            let error = moved(&unpacked, -1.0, &rows);
+            assert!((dot(&error, &error) / dot(&rows, &rows)).sqrt() < error_max, "{bits:?} at {width}");
+            assert!(unpacked[..width].iter().all(|&value| value == 0.0));
+
+            let row = &rows[width..2 * width];
+            let copies = Packed::pack(&row.repeat(400), width, bits).unpack(width).unwrap();
+            let sum = copies.chunks(width).fold(vec![0.0; width], |sum, copy| moved(&sum, 1.0, copy));
+            let cosine = dot(&sum, row) / (dot(&sum, &sum) * dot(row, row)).sqrt();
+            assert!(cosine > 0.998, "at {bits:?}, the errors of equal rows add up: {cosine}");
+        }
+    }
 }

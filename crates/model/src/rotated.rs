@@ -1,0 +1,121 @@
+//! One row at 1 to 4 bits a number, after a rotation (as in EDEN, Vargaftik et al., 2022).
+//!
+//! A randomized Hadamard transform spreads each outlier over the whole row, which leaves numbers that are
+//! close to Gaussian whatever the row was. So one fixed set of levels suits every row, and a row needs only
+//! one scale, which keeps its length. Each row has a rotation of its own: under a shared one, similar rows
+//! get the same error, which no sum of them cancels (journal/wire-precision.md).
+
+use half::bf16;
+
+use crate::matrix::root_mean_square;
+
+/// The positive half of the best levels for a Gaussian (Max, 1960), for 1, 2, 3 and 4 bits. They leave an
+/// error of 64%, 35%, 19% and 10% of a row's size.
+const LEVELS: [&[f32]; 4] = [
+    &[0.7979],
+    &[0.4528, 1.510],
+    &[0.2451, 0.7560, 1.344, 2.152],
+    &[0.1284, 0.3881, 0.6568, 0.9424, 1.256, 1.618, 2.069, 2.733],
+];
+
+/// Eight numbers fill whole bytes at any precision.
+const RUN: usize = 8;
+
+/// A bfloat16 scale, and then each number's level and sign.
+pub(crate) fn row_bytes(width: usize, bits: usize) -> usize {
+    2 + width.div_ceil(RUN) * bits
+}
+
+pub(crate) fn pack<const BITS: usize>(rows: &[f32], width: usize, seed: u16, bytes: &mut Vec<u8>) {
+    let levels = LEVELS[BITS - 1];
+    let mut rotated: Vec<f32> = vec![0.0; width.next_multiple_of(RUN)];
+    let (mut codes, mut rounded) = (vec![0u32; rotated.len()], rotated.clone());
+    for (index, row) in rows.chunks_exact(width).enumerate() {
+        rotated[..width].copy_from_slice(row);
+        flip_signs(&mut rotated[..width], seed, index, 1.0);
+        hadamard(&mut rotated[..width]);
+        let size = root_mean_square(&rotated[..width]);
+        for ((code, rounded), value) in codes.iter_mut().zip(&mut rounded).zip(&rotated) {
+            let (mut index, mut level) = (0, levels[0]);
+            for pair in levels.windows(2) {
+                let is_above = value.abs() > size * (0.5 * (pair[0] + pair[1]));
+                (index, level) = (index + u32::from(is_above), if is_above { pair[1] } else { level });
+            }
+            (*code, *rounded) = (index << 1 | value.to_bits() >> 31, level.copysign(*value));
+        }
+        // The transform's factor is left out each way, and made up for here.
+        let scale = size / root_mean_square(&rounded[..width]) / block_len(width) as f32;
+        bytes.extend(bf16::from_f32(scale).to_le_bytes());
+        for run in codes.as_chunks::<RUN>().0 {
+            let word = run.iter().rev().fold(0, |word, code| word << BITS | code);
+            bytes.extend(&word.to_le_bytes()[..BITS]);
+        }
+    }
+}
+
+/// `bytes` must be as many whole rows as `rows` has room for.
+pub(crate) fn unpack<const BITS: usize>(bytes: &[u8], width: usize, seed: u16, rows: &mut [f32]) {
+    let levels = LEVELS[BITS - 1];
+    let signed: [f32; 16] =
+        std::array::from_fn(|code| levels[code / 2 % levels.len()] * [1.0, -1.0][code % 2]);
+    for (index, (row, bytes)) in rows.chunks_mut(width).zip(bytes.chunks(row_bytes(width, BITS))).enumerate()
+    {
+        let scale = bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32();
+        for (run, bytes) in row.chunks_mut(RUN).zip(bytes[2..].as_chunks::<BITS>().0) {
+            let word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | usize::from(byte));
+            run.iter_mut()
+                .enumerate()
+                .for_each(|(at, value)| *value = signed[word >> (at * BITS) & ((1 << BITS) - 1)]);
+        }
+        hadamard(row);
+        flip_signs(row, seed, index, scale);
+    }
+}
+
+/// Multiplies each number by `scale` or by its negative, as the seed and the row's index decide.
+fn flip_signs(row: &mut [f32], seed: u16, index: usize, scale: f32) {
+    let mix = |bits: u64| (bits ^ bits >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    for (counter, run) in (u64::from(seed) << 48 | (index as u64) << 20..).zip(row.chunks_mut(32)) {
+        let signs = (mix(mix(mix(!counter))) >> 32) as u32;
+        for (value, mask) in run.iter_mut().zip(const { masks() }) {
+            *value *= if signs & mask == 0 { scale } else { -scale };
+        }
+    }
+}
+
+/// Each bit of a word alone. Testing against these vectorises, where a shift for each would not.
+const fn masks() -> [u32; 32] {
+    let (mut masks, mut bit) = ([0; 32], 0);
+    while bit < 32 {
+        masks[bit] = 1 << bit;
+        bit += 1;
+    }
+    masks
+}
+
+/// The largest power of two that divides the width. A row is rotated in blocks of that length.
+fn block_len(width: usize) -> usize {
+    1 << width.trailing_zeros()
+}
+
+/// The fast Walsh-Hadamard transform of each block, without its factor.
+fn hadamard(row: &mut [f32]) {
+    let (block_len, mut half) = (block_len(row.len()), 1);
+    if block_len >= RUN {
+        // The first three levels are written out, since the loop below is slow on short halves.
+        for run in row.as_chunks_mut::<RUN>().0 {
+            let [a, b, c, d, e, f, g, h] = *run;
+            let [a, b, c, d, e, f, g, h] = [a + b, a - b, c + d, c - d, e + f, e - f, g + h, g - h];
+            let [a, b, c, d, e, f, g, h] = [a + c, b + d, a - c, b - d, e + g, f + h, e - g, f - h];
+            *run = [a + e, b + f, c + g, d + h, a - e, b - f, c - g, d - h];
+        }
+        half = RUN;
+    }
+    while half < block_len {
+        for pair in row.chunks_exact_mut(2 * half) {
+            let (low, high) = pair.split_at_mut(half);
+            low.iter_mut().zip(high).for_each(|(low, high)| (*low, *high) = (*low + *high, *low - *high));
+        }
+        half *= 2;
+    }
+}
