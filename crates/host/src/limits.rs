@@ -51,10 +51,10 @@ pub const STEP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// An expert that nobody chooses steps this often all the same, so that its bias can rise.
 pub const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
 
-/// Between these shares of its link in use, a host's pressure rises from none to full. Calls come in
+/// Between these shares of its link in use, its own training aside, a host's pressure rises from none to full. Calls come in
 /// bursts, which overflow a fuller link's router.
-pub const LINK_USED_EASY: f64 = 0.5;
-pub const LINK_USED_FULL: f64 = 0.8;
+pub const LINK_USED_EASY: f64 = 0.55;
+pub const LINK_USED_FULL: f64 = 0.85;
 /// Above what one trainer can send one expert between two messages.
 pub const FAIR_ROWS_MAX: f32 = 16_384.0;
 

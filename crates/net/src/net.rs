@@ -14,7 +14,9 @@ use parking_lot::Mutex;
 use crate::driver::{Shared, drive};
 use crate::engine::{Call, CallNumber, Compatibility, Engine, Handler};
 use crate::rpc::Kind;
-use crate::{CallError, Class, Contact, DialError, Identity, NetConfig, Reachability, Rpc, StartError};
+use crate::{
+    CallError, Class, Contact, DialError, Identity, NetConfig, Purpose, Reachability, Rpc, StartError,
+};
 
 /// Cheap to clone. The node goes off the network when the last clone is dropped.
 #[derive(Clone)]
@@ -57,10 +59,17 @@ impl Net {
         loop {
             let version = version_now();
             let body = request.encode(version).ok_or(CallError::Malformed)?;
+            let request_bytes = body.len();
             match self.exchange(peer, Kind::of::<R>(), version, body.into(), reply_bytes, deadline).await {
                 // The handshake has settled on another version, so the request was never sent.
                 Err(CallError::Unserved) if version_now() != version => {}
-                reply => return R::decode_reply(&reply?, version).ok_or(CallError::Malformed),
+                reply => {
+                    let reply = reply?;
+                    if R::PURPOSE == Purpose::Calls && peer != self.id() {
+                        self.0.shared.engine().count_own_call(request_bytes, reply.len());
+                    }
+                    return R::decode_reply(&reply, version).ok_or(CallError::Malformed);
+                }
             }
         }
     }
@@ -208,7 +217,8 @@ impl Net {
         self.0.shared.engine().link_rates().1 as u64
     }
 
-    /// The share of the link that has lately been taken, in its fuller direction, less what transfers would give up.
+    /// The share of the link that has lately been taken, in its fuller direction, by all but this node's own
+    /// calls to experts and what transfers would give up.
     pub fn link_used(&self) -> f64 {
         self.0.shared.engine().link_used()
     }

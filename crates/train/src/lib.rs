@@ -7,6 +7,7 @@ mod catch_up;
 mod copies;
 mod exchange;
 mod limits;
+mod link_budget;
 mod pace;
 mod round;
 mod sabotage;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use hivemesh_client::{Client, Valve};
 use hivemesh_corpus::Batches;
-use hivemesh_model::{Batch, Bits};
+use hivemesh_model::Batch;
 use hivemesh_net::Class;
 use hivemesh_world::Task;
 use parking_lot::Mutex;
@@ -29,7 +30,7 @@ use tokio::sync::{Notify, Semaphore};
 use budget::Budget;
 use exchange::Exchange;
 use limits::*;
-use pace::{Means, Pace, Plan};
+use pace::{Means, Pace, Plan, Precision};
 use sabotage::Sabotage;
 
 #[derive(Clone, Debug, Default)]
@@ -76,7 +77,7 @@ pub struct Trainer {
 struct Shared {
     client: Client,
     batches: Arc<dyn Batches>,
-    bits: Bits,
+    precision: Precision,
     pace: Mutex<Pace>,
     valve: Arc<Valve>,
     cores: Mutex<f32>,
@@ -89,9 +90,9 @@ struct Shared {
 impl Trainer {
     pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
         client.watch_all();
-        let bits = if client.spec().expert_width >= FOUR_BIT_WIDTH_MIN { Bits::Four } else { Bits::Eight };
+        let precision = Precision::of(client.spec());
         let shared = Arc::new(Shared {
-            pace: Mutex::new(Pace::new(client.spec(), bits, config.step_tokens_max)),
+            pace: Mutex::new(Pace::new(client.spec(), precision, config.step_tokens_max)),
             valve: Arc::default(),
             cores: Mutex::new(1.0),
             running: AtomicBool::new(false),
@@ -100,7 +101,7 @@ impl Trainer {
             status: Mutex::default(),
             client,
             batches,
-            bits,
+            precision,
         });
         let training = shared.client.world().spawn_owned(shared.clone().train());
         Self { shared, _training: Arc::new(training) }
@@ -138,7 +139,10 @@ impl Shared {
         let _catching_up = world.spawn_owned(catch_up::run(exchange.clone()));
         let _watching = world.spawn_owned(self.clone().keep_watching_link());
 
-        let lanes = Arc::new(Semaphore::new(LANES_MAX));
+        let spec = self.client.spec();
+        let lanes = Arc::new(Semaphore::new(
+            (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, LANES_MAX),
+        ));
         let mut budget = Budget::new(world.now(), world.process_time());
         loop {
             let plan = self.plan();
@@ -179,7 +183,7 @@ impl Shared {
         loop {
             self.client.world().sleep(LINK_READ_EVERY).await;
             let used = self.client.net().link_used();
-            self.pace.lock().note_link(used);
+            self.pace.lock().link.note_others(used);
         }
     }
 

@@ -30,22 +30,15 @@ pub const MESSAGES_PER_S: f64 = 200.0;
 /// 0.12 of a core with everything else included.
 pub const FULL_MESSAGES_PER_S: f64 = 400.0;
 
-/// The most of the link that a trainer's own calls may fill. Where hosting and the trunk leave less, it
-/// backs off. At 0.33, with no backing off, `full-size` made up to a tenth less (journal/slow-links.md).
-pub const LINK_SHARE: f64 = 0.4;
-/// Steps in flight, where one alone would leave the link idle while it waits or computes.
-pub const LANES_MAX: usize = 4;
+/// Steps in flight, since one alone would leave the link idle while it waits or computes.
+pub const LANES_MAX: usize = 8;
+/// Fewer if their tokens, times the model's layers and width, would pass this: four steps of the whole `loom`.
+pub const ACTIVATIONS_MAX: usize = 64 << 20;
 /// No step begins while the link is this far behind, for up to that long: others' calls come first.
 pub const BACKLOG_MAX: Duration = Duration::from_millis(200);
 pub const BACKLOG_PATIENCE: Duration = Duration::from_secs(5);
-/// A step whose rounds lose more of their rows than this, on average, was too much for the swarm.
-pub const FAILED_SHARE_MAX: f32 = 0.2;
-/// So was one since whose predecessor this much of the link was in use: bursts need the rest.
-pub const LINK_USED_MAX: f64 = 0.8;
 /// As often as the reading changes.
 pub const LINK_READ_EVERY: Duration = Duration::from_secs(1);
-/// Backing off never spaces steps further apart than this.
-pub const BACKED_OFF_SPACING: Duration = Duration::from_secs(8);
 
 /// A trainer waits for this share of the experts, since its gate would learn to shun the rest...
 pub const EXPERTS_WANTED_SHARE: f32 = 0.6;
@@ -55,6 +48,3 @@ pub const IDLE_POLL: Duration = Duration::from_millis(200);
 /// Trainers spread their starts over one step, so that owners get a steady stream and not bursts.
 pub const STAGGER_MIN: Duration = Duration::from_millis(2200);
 pub const STAGGER_MAX: Duration = Duration::from_secs(10);
-
-/// Rows this wide travel at 4 bits, which cost no loss in our study. Narrower ones were not tried.
-pub const FOUR_BIT_WIDTH_MIN: usize = 64;

@@ -5,6 +5,29 @@ use std::time::Duration;
 use hivemesh_model::{Bits, ModelSpec, Packed};
 
 use crate::limits::*;
+use crate::link_budget::LinkBudget;
+
+/// The precision of rows on their way to experts and back, and then of their gradients.
+#[derive(Clone, Copy)]
+pub struct Precision {
+    pub forward: Bits,
+    pub backward: Bits,
+}
+
+/// Of each direction of the link, headers, parity and acknowledgements add this much to a row.
+const WIRE_OVERHEAD: f64 = 1.13;
+
+impl Precision {
+    /// Wide rows fill the link long before the processor, so more tokens are worth rougher numbers.
+    /// A narrow row is small beside its share of a message's cost (journal/wire-precision.md).
+    pub fn of(spec: &ModelSpec) -> Self {
+        match spec.expert_width {
+            ..64 => Self { forward: Bits::Eight, backward: Bits::Eight },
+            64..256 => Self { forward: Bits::Four, backward: Bits::Three },
+            _ => Self { forward: Bits::Three, backward: Bits::Two },
+        }
+    }
+}
 
 /// What one finished step showed.
 pub struct Lesson {
@@ -36,35 +59,31 @@ pub struct Pace {
     context: usize,
     rounds: usize,
     experts: usize,
-    /// What one token sends on its way forward; as much goes back.
+    /// What one token sends in a round, as a mean of forward and backward. As much comes back.
     token_bytes: f64,
     tokens_max: usize,
     token_computing: Duration,
-    /// Falls when hosts refuse or miss calls, and creeps back to 1.
-    confidence: f64,
+    pub link: LinkBudget,
     round: Option<Duration>,
-    /// The sum and the count of readings of the link's use since the last lesson.
-    link_used: (f64, u32),
 }
 
 impl Pace {
-    pub fn new(spec: &ModelSpec, bits: Bits, tokens_max: Option<usize>) -> Self {
+    pub fn new(spec: &ModelSpec, precision: Precision, tokens_max: Option<usize>) -> Self {
+        let bytes = |bits| Packed::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64;
         Self {
             context: spec.context,
             rounds: spec.rounds,
             experts: spec.experts() as usize,
-            token_bytes: Packed::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64,
+            token_bytes: (bytes(precision.forward) + bytes(precision.backward)) / 2.0,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             token_computing: Duration::ZERO,
-            confidence: 1.0,
+            link: LinkBudget::default(),
             round: None,
-            link_used: (0.0, 0),
         }
     }
 
     pub fn plan(&self, Means { link_bytes_per_s, cores, hosts }: Means) -> Plan {
-        let link = link_bytes_per_s * self.confidence;
-        let for_link = link * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
+        let for_link = link_bytes_per_s * ROUND_SENDING.as_secs_f64() * self.rounds as f64 / self.token_bytes;
         let for_processor = STEP_COMPUTING.mul_f32(cores.min(1.0)).div_duration_f64(self.token_computing);
         let forward_messages = self.experts.min(hosts * self.rounds);
         let for_messages = forward_messages * MESSAGE_BYTES_WANTED / self.token_bytes as usize;
@@ -73,26 +92,13 @@ impl Pace {
         let sequences = (wanted / self.context).max(1);
 
         let tokens = sequences * self.context;
-        let at_best =
-            Duration::from_secs_f64(2.0 * tokens as f64 * self.token_bytes / (link_bytes_per_s * LINK_SHARE));
-        let at_worst = BACKED_OFF_SPACING.max(at_best);
-        let sending = at_best.div_f64(self.confidence).min(at_worst);
+        let bytes = 2.0 * tokens as f64 * self.token_bytes * WIRE_OVERHEAD;
+        let sending = Duration::from_secs_f64(bytes / (link_bytes_per_s * self.link.share()));
         let computing = self.token_computing * tokens as u32;
         let fullness = tokens as f64 / for_messages.max(1) as f64;
         let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
         let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / messages_per_s);
-        // Where a step could be larger, one large step is cheaper than several in flight.
-        let overlaps = sequences == 1 && tokens > wanted;
-        let waiting = if overlaps {
-            Duration::ZERO
-        } else {
-            self.round.unwrap_or(STAGGER_MIN / 2) * 2 * self.rounds as u32
-        };
-        Plan {
-            sequences,
-            spacing: sending.max(computing.div_f32(cores)).max(messaging).max(waiting),
-            computing,
-        }
+        Plan { sequences, spacing: sending.max(computing.div_f32(cores)).max(messaging), computing }
     }
 
     pub fn learn(&mut self, lesson: &Lesson) {
@@ -101,19 +107,7 @@ impl Pace {
             true => each,
             false => blend(self.token_computing, each),
         };
-        let (used, readings) = std::mem::take(&mut self.link_used);
-        let confidence = match lesson.failed_share > FAILED_SHARE_MAX
-            || used / f64::from(readings.max(1)) > LINK_USED_MAX
-        {
-            true => self.confidence * 0.8,
-            false => self.confidence + 0.05,
-        };
-        self.confidence = confidence.clamp(0.2, 1.0);
-    }
-
-    /// Call it at even intervals: just after a step's own rounds, any link looks full.
-    pub fn note_link(&mut self, used: f64) {
-        self.link_used = (self.link_used.0 + used, self.link_used.1.saturating_add(1));
+        self.link.note_step(lesson.failed_share);
     }
 
     /// How long a round usually takes, once there has been one.
@@ -137,13 +131,17 @@ mod tests {
 
     const MBPS: f64 = 125_000.0;
 
+    fn both(bits: Bits) -> Precision {
+        Precision { forward: bits, backward: bits }
+    }
+
     fn means(mbps: f64, cores: f32) -> Means {
         Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16 }
     }
 
     #[test]
     fn among_many_hosts_steps_are_larger_and_rarer() {
-        let pace = Pace::new(&ModelSpec { grid: vec![16; 3], ..ModelSpec::tiny() }, Bits::Four, None);
+        let pace = Pace::new(&ModelSpec { grid: vec![16; 3], ..ModelSpec::tiny() }, both(Bits::Four), None);
         let (few, many) = (pace.plan(means(10.0, 1.0)), pace.plan(Means { hosts: 1000, ..means(10.0, 1.0) }));
         assert!(many.sequences >= 2 * few.sequences);
         assert!(2000.0 / many.spacing.as_secs_f64() <= MESSAGES_PER_S);
@@ -152,7 +150,7 @@ mod tests {
     #[test]
     fn among_many_hosts_wide_rows_still_cross_the_slowest_link_within_a_calls_deadline() {
         let spec = ModelSpec::loom();
-        let pace = Pace::new(&spec, Bits::Four, None);
+        let pace = Pace::new(&spec, both(Bits::Four), None);
         let plan = |mbps| pace.plan(Means { hosts: 4000, ..means(mbps, 1.0) });
         let round_bytes = (plan(10.0).sequences * spec.context / spec.rounds) as f64 * pace.token_bytes;
         assert!(round_bytes / (10.0 * MBPS) < hivemesh_protocol::CALL_DEADLINE.as_secs_f64());
@@ -163,7 +161,7 @@ mod tests {
 
     #[test]
     fn a_faster_link_gets_a_larger_step_unless_the_processor_is_slow() {
-        let mut pace = Pace::new(&ModelSpec::tiny(), Bits::Eight, None);
+        let mut pace = Pace::new(&ModelSpec::tiny(), both(Bits::Eight), None);
         let (slow, fast) = (pace.plan(means(10.0, 1.0)), pace.plan(means(50.0, 1.0)));
         assert!(slow.sequences * 2 < fast.sequences);
 
@@ -175,34 +173,13 @@ mod tests {
 
     #[test]
     fn full_size_steps_overlap_within_the_links_share_and_slow_down_when_refused() {
-        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
+        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), both(Bits::Four), None);
         let plan = pace.plan(means(20.0, 1.0));
         assert_eq!(plan.sequences, 1);
         let bytes_per_s = (2 * 1024 * 4 * 256) as f64 / plan.spacing.as_secs_f64();
-        assert!(bytes_per_s <= LINK_SHARE * 20.0 * MBPS);
+        assert!(bytes_per_s <= pace.link.share() * 20.0 * MBPS);
 
         pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.5 });
         assert!(pace.plan(means(20.0, 1.0)).spacing > plan.spacing);
-    }
-
-    #[test]
-    fn a_trainer_that_has_backed_off_still_steps_every_few_seconds() {
-        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
-        for _ in 0..20 {
-            pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 1.0 });
-        }
-        assert!(pace.plan(means(10.0, 1.0)).spacing <= Duration::from_secs(8));
-    }
-
-    #[test]
-    fn steps_slow_down_if_the_link_is_full_on_average_and_not_for_their_own_bursts() {
-        let spacing_after = |readings: &[f64]| {
-            let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), Bits::Four, None);
-            readings.iter().for_each(|&used| pace.note_link(used));
-            pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.0 });
-            pace.plan(means(20.0, 1.0)).spacing
-        };
-        assert_eq!(spacing_after(&[0.3, 0.3, 1.0]), spacing_after(&[]));
-        assert!(spacing_after(&[0.8, 0.8, 0.8]) > spacing_after(&[]));
     }
 }

@@ -65,7 +65,7 @@ type BackwardCalls = (Calls<Receipt<Option<Packed>>>, Vec<Option<Ticket>>);
 
 impl Step<'_> {
     async fn call_forward(&mut self, mut pass: Pass) -> (Pass, Calls<Answer<Packed>>) {
-        let (client, bits) = (&self.trainer.client, self.trainer.bits);
+        let (client, bits) = (&self.trainer.client, self.trainer.precision.forward);
         let (width, routes) = (client.spec().expert_width, client.routes());
         let offered = routes.present();
         let (pass, calls): (_, Vec<_>) = self
@@ -105,7 +105,7 @@ impl Step<'_> {
 
     async fn call_backward(&mut self, mut pass: Pass, tickets: Vec<Option<Ticket>>) -> (Pass, BackwardCalls) {
         let (client, bits, sabotage) =
-            (&self.trainer.client, self.trainer.bits, self.trainer.sabotage.clone());
+            (&self.trainer.client, self.trainer.precision.backward, self.trainer.sabotage.clone());
         let width = client.spec().expert_width;
         let (pass, calls): (_, Vec<Option<Gradient>>) = self
             .compute(move || {

@@ -39,6 +39,11 @@ impl Engine {
         if class == Class::Control { up } else { up.max(self.link.down.wait(self.now)) }
     }
 
+    pub fn count_own_call(&mut self, request_bytes: usize, reply_bytes: usize) {
+        self.link.up_used.count_as_own(with_parity(request_bytes));
+        self.link.down_used.count_as_own(with_parity(reply_bytes));
+    }
+
     pub fn link_used(&self) -> f64 {
         self.link.used_share()
     }

@@ -5,6 +5,8 @@ use crate::limits::{TICK, TRANSFER_SHARE, USAGE_NEWEST_SHARE};
 pub struct Usage {
     calls: Rate,
     transfers: Rate,
+    /// Of `calls`, those that this node made to experts.
+    own: Rate,
 }
 
 #[derive(Default)]
@@ -25,17 +27,24 @@ impl Usage {
         self.transfers.bytes += bytes;
     }
 
+    /// Says that bytes which were counted belong to this node's own call to an expert.
+    pub fn count_as_own(&mut self, bytes: usize) {
+        self.own.bytes += bytes;
+    }
+
     /// Call it once a second.
     pub fn tick(&mut self) {
-        for rate in [&mut self.calls, &mut self.transfers] {
+        for rate in [&mut self.calls, &mut self.transfers, &mut self.own] {
             let newest = std::mem::take(&mut rate.bytes) as f64 / TICK.as_secs_f64();
             rate.bytes_per_s += USAGE_NEWEST_SHARE * (newest - rate.bytes_per_s);
         }
     }
 
+    /// What is left over for this node's own calls is found from this, so they don't count.
     /// Transfers count only up to the share that they are sure of. The rest they would give up to calls.
     pub fn share_of(&self, rate: f64) -> f64 {
-        (self.calls.bytes_per_s / rate + (self.transfers.bytes_per_s / rate).min(TRANSFER_SHARE)).min(1.0)
+        let others = (self.calls.bytes_per_s - self.own.bytes_per_s).max(0.0);
+        (others / rate + (self.transfers.bytes_per_s / rate).min(TRANSFER_SHARE)).min(1.0)
     }
 }
 

@@ -1,0 +1,78 @@
+//! How much of the link a trainer's own calls may take: whatever everything else leaves.
+//!
+//! Hosting, the trunk, saves and upkeep come first, since others depend on them. So a slow link mostly
+//! hosts, a fast one mostly trains, and both are about as full. `docs/network.md` has the whole budget.
+
+/// Calls come in bursts, and on a fuller link they overflow the router's queue.
+const LINK_USED_MAX: f64 = 0.8;
+/// The slowest link still trains a little, and no trainer takes more than the mean host could answer.
+const SHARE_RANGE: (f64, f64) = (0.08, 0.6);
+/// What a node hosts follows what others send, so the reading must move more slowly than a step takes.
+const NEWEST_READING_SHARE: f64 = 0.06;
+/// A step that loses more of its rows than this was too much for the hosts.
+const FAILED_SHARE_MAX: f32 = 0.15;
+
+pub struct LinkBudget {
+    /// The share of the link that all else has lately taken.
+    others: f64,
+    /// Falls when hosts refuse or miss calls, and creeps back to 1.
+    confidence: f64,
+}
+
+impl Default for LinkBudget {
+    /// In a swarm of equals, a node hosts as much as it sends.
+    fn default() -> Self {
+        Self { others: 0.6 * LINK_USED_MAX, confidence: 1.0 }
+    }
+}
+
+impl LinkBudget {
+    /// Call it once a second.
+    pub fn note_others(&mut self, used: f64) {
+        self.others += NEWEST_READING_SHARE * (used - self.others);
+    }
+
+    pub fn note_step(&mut self, failed_share: f32) {
+        let confidence =
+            if failed_share > FAILED_SHARE_MAX { self.confidence * 0.85 } else { self.confidence + 0.05 };
+        self.confidence = confidence.clamp(0.2, 1.0);
+    }
+
+    pub fn share(&self) -> f64 {
+        ((LINK_USED_MAX - self.others) * self.confidence).clamp(SHARE_RANGE.0, SHARE_RANGE.1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    #[test]
+    fn unequal_links_that_host_each_others_rows_half_a_minute_later_settle_equally_full() {
+        let (links, upkeep) = ([2.0, 3.0, 4.0], 0.3);
+        let mut budgets = links.map(|_| LinkBudget::default());
+        let (mut in_flight, mut used) = (VecDeque::from([0.0; 30]), [0.0; 3]);
+        for _ in 0..600 {
+            let own = [0, 1, 2].map(|node| budgets[node].share() * links[node]);
+            in_flight.push_back(own.iter().sum::<f64>() / 3.0);
+            let others = upkeep + in_flight.pop_front().unwrap();
+            for node in 0..3 {
+                budgets[node].note_others(others / links[node]);
+                used[node] = (own[node] + others) / links[node];
+            }
+        }
+        assert!(used.iter().all(|used| (used - LINK_USED_MAX).abs() < 0.02), "{used:?}");
+    }
+
+    #[test]
+    fn refusals_slow_a_trainer_down_and_it_recovers() {
+        let mut budget = LinkBudget::default();
+        let before = budget.share();
+        (0..50).for_each(|_| budget.note_step(0.5));
+        assert!(budget.share() < 0.3 * before && budget.share() > 0.0);
+        (0..16).for_each(|_| budget.note_step(0.0));
+        assert_eq!(budget.share(), before);
+    }
+}
