@@ -205,7 +205,8 @@ impl State {
         let (input_gradient, teaches) = match (&kept.input, gradient) {
             (None, Payload::Rows(_)) | (Some(_), Payload::Shard(_)) => return Err(Refusal::Invalid),
             (None, Payload::Shard(gradient)) => {
-                self.learner.add_gradient(gradient).map_err(|_| Refusal::Invalid)?;
+                let values = gradient.unpack(self.learner.weights().len()).map_err(|_| Refusal::Invalid)?;
+                self.learner.add_gradient(&values, gradient.tokens);
                 (None, gradient.tokens > 0)
             }
             (Some(input), Payload::Rows(gradient)) => {

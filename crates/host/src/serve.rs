@@ -155,7 +155,7 @@ impl Host {
             }
             (true, _, None) => Cost::default(),
             (false, Op::Forward, _) => Cost { flops: size as f64, reply_bytes: size },
-            (false, Op::Backward, _) => Cost { flops: 16.0 * size as f64, reply_bytes: 0 },
+            (false, Op::Backward, _) => Cost { flops: 48.0 * size as f64, reply_bytes: 0 },
         }
     }
 

@@ -11,7 +11,7 @@ use half::bf16;
 use serde::{Deserialize, Serialize};
 
 use crate::packed::{GROUP, largest};
-use crate::sparse::{Entry, Sparse, threshold};
+use crate::sparse::{Entry, Sparse};
 use crate::{Packed, UnpackError};
 
 /// A group's step, and then its counts.
@@ -99,6 +99,21 @@ pub(crate) fn follow(weights: &mut Packed, values: &[f32], target: &[f32], moves
         }
         round_to_step(group, &wanted);
     }
+}
+
+/// The size that about `count` of `len` numbers exceed, judged from a sample; zero if that is all of them.
+fn threshold(len: usize, count: usize, size: impl Fn(usize) -> f32) -> f32 {
+    /// With this many of the sample above the threshold, the count is right to about an eighth.
+    const SAMPLED_ABOVE: usize = 64;
+    /// A prime, so that the sample doesn't keep to a few columns of a matrix.
+    const STRIDE: u64 = 2_654_435_761;
+    if count >= len {
+        return 0.0;
+    }
+    let samples = (SAMPLED_ABOVE * len / count.max(1)).min(len);
+    let mut sizes: Vec<f32> =
+        (0..samples as u64).map(|at| size((at * STRIDE % len as u64) as usize)).collect();
+    *sizes.select_nth_unstable_by(count * samples / len, |a, b| b.total_cmp(a)).1
 }
 
 fn step(group: &[u8]) -> bf16 {

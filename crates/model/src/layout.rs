@@ -124,6 +124,11 @@ impl ModelSpec {
         self.blocks(part).iter().map(Block::len).sum()
     }
 
+    /// For each shard, the columns of the matrix that it is cut from.
+    pub fn shard_columns(&self) -> Vec<usize> {
+        self.shard_blocks().map(|block| block.columns).collect()
+    }
+
     /// For each stage of a pass, the shards that it uses.
     pub fn stages(&self) -> Vec<Vec<PartId>> {
         let mut stages = vec![Vec::new(); self.rounds + 1];

@@ -8,11 +8,11 @@ use hivemesh_ids::{Fingerprint, PartId};
 use crate::checkpoint::{Checkpoint, CheckpointError};
 use crate::expert::Expert;
 use crate::limits::STEP_INTERVAL_PER_WEIGHT;
-use crate::matrix::{root_mean_square, scale};
+use crate::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::{Optimizer, Pace};
 use crate::outliers::Outliers;
 use crate::recipe::{self, Recipe};
-use crate::{ModelSpec, Packed, SparseGradient, UnpackError, balance, delta};
+use crate::{ModelSpec, Packed, balance, delta};
 
 /// A part's weights and its optimizer.
 ///
@@ -92,24 +92,11 @@ impl Learner {
         &self.named.weights
     }
 
-    /// Keeps a shard's gradient for the next step.
-    pub fn add_gradient(&mut self, gradient: &SparseGradient) -> Result<(), UnpackError> {
-        let entries = gradient.entries(self.weights.len())?;
-        let squares: f32 = entries.iter().map(|(_, value)| value * value).sum();
-        let trust =
-            self.outliers.trust((squares / self.weights.len() as f32).sqrt() / gradient.tokens as f32);
-        if trust > 0.0 {
-            entries.into_iter().for_each(|(place, value)| self.gradient[place] += trust * value);
-            self.gradient_rows += gradient.tokens as f32;
-        }
-        Ok(())
-    }
-
-    /// The same for a whole gradient that this process computed, a sum over `tokens`.
-    pub fn add_own_gradient(&mut self, gradient: &[f32], tokens: u32) {
+    /// Keeps a shard's gradient, a sum over `tokens`, for the next step. It must be as long as the shard.
+    pub fn add_gradient(&mut self, gradient: &[f32], tokens: u32) {
         let trust = self.outliers.trust(root_mean_square(gradient) / tokens as f32);
         if trust > 0.0 {
-            crate::matrix::add_scaled(&mut self.gradient, trust, gradient);
+            add_scaled(&mut self.gradient, trust, gradient);
             self.gradient_rows += tokens as f32;
         }
     }

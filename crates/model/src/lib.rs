@@ -5,7 +5,7 @@
 //! - The owner of a part keeps a [`Learner`]: its weights and its optimizer.
 //! - A trainer keeps a [`Trunk`], and takes each [`Batch`] through a [`Pass`], which stops wherever
 //!   it needs experts. [`Routes`] says which of them the gate may choose.
-//! - Numbers travel as [`Packed`], changes to weights as a [`Delta`], and a shard's gradient as a [`SparseGradient`].
+//! - Numbers travel as [`Packed`], changes to weights as a [`Delta`], and a shard's gradient as a [`ShardGradient`].
 //! - A [`Model`] is all the parts in one process, for scoring, sampling and export.
 //!
 //! Researchers should start with `transformer.rs`, which is the whole forward computation.
@@ -50,7 +50,7 @@ pub use optimizer::Pace;
 pub use packed::{Bits, Packed, UnpackError};
 pub use pass::Pass;
 pub use processor::Processor;
-pub use push::{Feedback, SparseGradient};
+pub use push::{Feedback, ShardGradient};
 pub use routes::Routes;
 pub use skew::{Skew, SkewLayout};
 pub use spec::{ModelSpec, SpecError};

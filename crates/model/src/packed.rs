@@ -148,6 +148,10 @@ impl Packed {
         self.bytes.len().checked_div(Self::bytes_for(1, width, self.bits)).unwrap_or(0)
     }
 
+    pub fn width(&self) -> usize {
+        self.width as usize
+    }
+
     pub fn bits(&self) -> Bits {
         self.bits
     }

@@ -1,102 +1,159 @@
-//! A trainer's gradient for one shard, as it travels: only its largest entries (top-k sparsification).
+//! A trainer's gradient for one shard, as it travels: the product of two thin matrices, with error feedback
+//! for what that leaves out (PowerSGD, Vogels et al., 2019).
 
-use half::bf16;
-use half::slice::HalfFloatSliceExt;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::UnpackError;
 use crate::limits::MAGNITUDE_MAX;
-use crate::matrix::{add_scaled, dot};
+use crate::matrix::{add_product, add_scaled, dot, flush, product, scale, view};
 use crate::packed::largest;
-use crate::sparse::{Entry, Sparse, threshold};
+use crate::{Bits, Packed, UnpackError};
 
-/// The finest rounding, as a share of the entries' usual size. It is about what 4 bits a number give.
-const UNIT_MIN: f32 = 0.25;
+/// The share of what one push left out that is offered to the next. Under 1, so that nothing an owner
+/// is given is much older than the 32 versions that it allows.
+const FEEDBACK_KEPT: f32 = 0.97;
 
-/// The share of what was left out of one push that is offered to the next.
-const FEEDBACK_KEPT: f32 = 0.9;
+/// Exact enough that a row with no gradient, such as an unused token's embedding, gets none.
+const LEFT_BITS: Bits = Bits::Eight;
+const RIGHT_BITS: Bits = Bits::Three;
 
-/// The entries of a gradient that reach `unit`, each rounded to a multiple of it.
+/// Bounds the work that one push can ask of an owner.
+const RANK_MAX: usize = 64;
+
+/// A shard of one column is sent in rows of this width, if it can be.
+const VECTOR_ROW: usize = 64;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SparseGradient {
+pub struct ShardGradient {
     /// How many tokens the gradient sums over.
     pub tokens: u32,
-    unit: f32,
-    /// Sizes are rounded down, and this is the mean of what that took off, in units.
-    remainder: f32,
-    counts: Sparse,
+    numbers: Numbers,
 }
 
-impl SparseGradient {
-    /// About the `entries` largest of a gradient. Bad values are sent as they are, and refused on arrival.
-    pub fn of(gradient: &[f32], tokens: u32, entries: usize) -> Self {
-        Self::with_entries(gradient, tokens, entries).0
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Numbers {
+    /// In rows of any width.
+    Whole(Packed),
+    /// The gradient is `leftᵀ · right`, which are `[rank, rows]` and `[rank, columns]`.
+    LowRank { left: Packed, right: Packed },
+}
+
+impl ShardGradient {
+    pub fn whole(gradient: Packed, tokens: u32) -> Self {
+        Self { tokens, numbers: Numbers::Whole(gradient) }
     }
 
-    fn with_entries(gradient: &[f32], tokens: u32, entries: usize) -> (Self, Vec<Entry>) {
-        let used = gradient.iter().filter(|&&value| value != 0.0).count();
-        let usual = (dot(gradient, gradient) / used.max(1) as f32).sqrt();
-        let threshold = threshold(gradient.len(), entries, |at| gradient[at].abs());
-        // Written so that a NaN stays.
-        let unit = if threshold > UNIT_MIN * usual { threshold } else { UNIT_MIN * usual };
+    /// The best that fits in about `bytes`, for a matrix with so many `columns`.
+    fn within(bytes: usize, gradient: &[f32], columns: usize, tokens: u32) -> Self {
+        let (len, rows) = (gradient.len(), gradient.len() / columns);
+        let each_rank = Packed::bytes_for(1, rows, LEFT_BITS) + Packed::bytes_for(1, columns, RIGHT_BITS);
+        let rank = (bytes / each_rank).clamp(1, RANK_MAX);
+        let (width, bits) = match columns {
+            32.. => (columns, Bits::Four),
+            // The head's bias differs a thousandfold from token to token, and a rotation would drown the rare ones.
+            _ if len > bytes && len.is_multiple_of(VECTOR_ROW) => (VECTOR_ROW, Bits::Four),
+            _ => (len, Bits::Eight),
+        };
+        if Packed::bytes_for(len / width, width, bits) <= bytes || 2 * rank > rows.min(columns) {
+            return Self::whole(Packed::pack(gradient, width, bits), tokens);
+        }
 
-        let (mut counts, mut remainders) = (Vec::<Entry>::with_capacity(entries.min(used)), 0.0);
-        for (start, run) in
-            (0..).step_by(16).zip(gradient.chunks(16)).filter(|(_, run)| unit > 0.0 && largest(run) >= unit)
-        {
-            for (place, value) in (start..).zip(run).filter(|(_, value)| value.abs() >= unit) {
-                let units = value / unit;
-                counts.push((place, units as i32));
-                remainders += (units - units as i32 as f32).abs();
+        // One round of subspace iteration from a random start, which the gradient's own bits seed.
+        let matrix = view(gradient, columns);
+        let mut rng = ChaCha8Rng::seed_from_u64(dot(gradient, gradient).to_bits().into());
+        let mut left: Vec<f32> = (0..rank * columns).map(|_| rng.random_range(-1.0..1.0)).collect();
+        for factor in [matrix.transpose(), matrix, matrix.transpose()] {
+            left = product(view(&left, factor.nrows()), factor);
+            let size = largest(&left).max(f32::MIN_POSITIVE);
+            scale(&mut left, size.recip());
+        }
+        let basis = view(&left, rows).transpose().qr().compute_thin_Q();
+        let left: Vec<f32> = basis.col_iter().flat_map(|column| column.iter().copied()).collect();
+        let right = product(view(&left, rows), matrix);
+        let (left, right) = (Packed::pack(&left, rows, LEFT_BITS), Packed::pack(&right, columns, RIGHT_BITS));
+        Self { tokens, numbers: Numbers::LowRank { left, right } }
+    }
+
+    /// The whole gradient, if it is `len` numbers that are finite and of a sane size.
+    pub fn unpack(&self, len: usize) -> Result<Vec<f32>, UnpackError> {
+        let misshapen = UnpackError::Misshapen { width: len };
+        match &self.numbers {
+            Numbers::Whole(rows) if rows.rows(rows.width()) * rows.width() == len => {
+                rows.unpack(rows.width())
             }
+            Numbers::LowRank { left, right } if left.width().checked_mul(right.width()) == Some(len) => {
+                let rank = left.rows(left.width());
+                if rank > RANK_MAX || rank != right.rows(right.width()) {
+                    return Err(misshapen);
+                }
+                let (left_values, right_values) = (left.unpack(left.width())?, right.unpack(right.width())?);
+                let gradient =
+                    product(view(&left_values, left.width()).transpose(), view(&right_values, right.width()));
+                if largest(&gradient) <= MAGNITUDE_MAX { Ok(gradient) } else { Err(UnpackError::Enormous) }
+            }
+            _ => Err(misshapen),
         }
-        counts.retain(|&(_, count)| count != 0);
-        let remainder = remainders / counts.len().max(1) as f32;
-        (Self { tokens, unit, remainder, counts: Sparse::encode(&counts) }, counts)
-    }
-
-    /// Each entry's place and value, if they fit a shard of `len` weights and are of a sane size.
-    pub fn entries(&self, len: usize) -> Result<Vec<(usize, f32)>, UnpackError> {
-        if !(self.unit.is_finite() && (0.0..=1.0).contains(&self.remainder)) {
-            return Err(UnpackError::NotFinite);
-        }
-        let counts = self.counts.decode(len).ok_or(UnpackError::Misshapen { width: len })?;
-        // Judged as rounded down, so that rounding alone never has a gradient refused.
-        if counts.iter().any(|&(_, count)| (count as f32 * self.unit).abs() > MAGNITUDE_MAX) {
-            return Err(UnpackError::Enormous);
-        }
-        Ok(counts.into_iter().map(|(place, count)| (place as usize, self.value(count))).collect())
     }
 
     pub fn wire_bytes(&self) -> usize {
-        self.counts.wire_bytes() + 10
+        match &self.numbers {
+            Numbers::Whole(rows) => rows.wire_bytes(),
+            Numbers::LowRank { left, right } => left.wire_bytes() + right.wire_bytes(),
+        }
     }
 
-    fn value(&self, count: i32) -> f32 {
-        (count as f32 + self.remainder.copysign(count as f32)) * self.unit
+    /// Takes what this process made off the gradient that it was made from.
+    fn subtract_from(&self, gradient: &mut [f32]) {
+        match &self.numbers {
+            Numbers::Whole(rows) => add_scaled(gradient, -1.0, &rows.values()),
+            Numbers::LowRank { left, right } => {
+                add_product(
+                    gradient,
+                    -1.0,
+                    view(&left.values(), left.width()).transpose(),
+                    view(&right.values(), right.width()),
+                );
+            }
+        }
     }
 }
 
-/// What a trainer's pushes to one shard have left out so far (error feedback).
-#[derive(Clone, Debug, Default)]
+/// What a trainer's pushes to one shard have left out so far.
+#[derive(Clone, Debug)]
 pub struct Feedback {
-    unsent: Vec<bf16>,
+    columns: usize,
+    /// The high halves of floats, as in bfloat16, since there is one for every weight of the trunk.
+    unsent: Vec<u16>,
 }
 
 impl Feedback {
-    /// The push for a gradient that sums `tokens`. A gradient that no owner would take gives none,
-    /// since it would spoil every later push too.
-    pub fn push(&mut self, mut gradient: Vec<f32>, tokens: u32, entries: usize) -> Option<SparseGradient> {
+    /// For a shard whose matrix has so many `columns`.
+    pub fn new(columns: usize) -> Self {
+        Self { columns, unsent: Vec::new() }
+    }
+
+    /// A push of about `bytes` for a gradient that sums `tokens`. A gradient that no owner would take gives
+    /// none, since it would spoil every later push too.
+    pub fn push(&mut self, mut gradient: Vec<f32>, tokens: u32, bytes: usize) -> Option<ShardGradient> {
+        self.unsent.resize(gradient.len(), 0);
+        let widen = |unsent: u16| f32::from_bits(u32::from(unsent) << 16);
+        let unsent = &mut self.unsent;
+        gradient
+            .iter_mut()
+            .zip(&*unsent)
+            .for_each(|(value, &unsent)| *value += FEEDBACK_KEPT * widen(unsent));
         if largest(&gradient).partial_cmp(&MAGNITUDE_MAX).is_none_or(|order| order.is_gt()) {
+            unsent.fill(0);
             return None;
         }
-        self.unsent.resize(gradient.len(), bf16::ZERO);
-        add_scaled(&mut gradient, FEEDBACK_KEPT, &self.unsent.to_f32_vec());
-        let (push, counts) = SparseGradient::with_entries(&gradient, tokens, entries);
-        counts.into_iter().for_each(|(place, count)| gradient[place as usize] -= push.value(count));
+        let push = ShardGradient::within(bytes, &gradient, self.columns, tokens);
+        push.subtract_from(&mut gradient);
         // Cutting off the low bits is quick, and rounds toward zero, so that what decays reaches it.
-        let cut = |value: f32| bf16::from_bits((crate::matrix::flush(value).to_bits() >> 16) as u16);
-        self.unsent.iter_mut().zip(gradient).for_each(|(unsent, value)| *unsent = cut(value));
+        unsent
+            .iter_mut()
+            .zip(gradient)
+            .for_each(|(unsent, value)| *unsent = (flush(value).to_bits() >> 16) as u16);
         Some(push)
     }
 }

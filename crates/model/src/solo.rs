@@ -53,7 +53,7 @@ impl Solo {
             pass.absorb(returned.collect());
         }
         for (part, gradient) in pass.take_gradients() {
-            self.learners[part.0 as usize].add_own_gradient(&gradient, tokens);
+            self.learners[part.0 as usize].add_gradient(&gradient, tokens);
         }
         nats
     }

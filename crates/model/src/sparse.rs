@@ -134,21 +134,6 @@ impl Reader<'_> {
     }
 }
 
-/// The size that about `count` of `len` numbers exceed, judged from a sample; zero if that is all of them.
-pub(crate) fn threshold(len: usize, count: usize, size: impl Fn(usize) -> f32) -> f32 {
-    /// With this many of the sample above the threshold, the count is right to about an eighth.
-    const SAMPLED_ABOVE: usize = 64;
-    /// A prime, so that the sample doesn't keep to a few columns of a matrix.
-    const STRIDE: u64 = 2_654_435_761;
-    if count >= len {
-        return 0.0;
-    }
-    let samples = (SAMPLED_ABOVE * len / count.max(1)).min(len);
-    let mut sizes: Vec<f32> =
-        (0..samples as u64).map(|at| size((at * STRIDE % len as u64) as usize)).collect();
-    *sizes.select_nth_unstable_by(count * samples / len, |a, b| b.total_cmp(a)).1
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::collection::{btree_map, vec};

@@ -5,7 +5,7 @@
 
 use hivemesh_custody::Deed;
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
-use hivemesh_model::{Delta, Packed, SparseGradient};
+use hivemesh_model::{Delta, Packed, ShardGradient};
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -129,7 +129,7 @@ pub enum Payload {
     /// Of an expert's output.
     Rows(Packed),
     /// Of a shard's weights.
-    Shard(SparseGradient),
+    Shard(ShardGradient),
 }
 
 impl Payload {

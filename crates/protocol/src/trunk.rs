@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::calls::MESSAGE_BYTES_MAX;
 
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
-/// much, so this must suit the slowest link: it is an eighth of 10 Mbps.
-pub const DELTA_BYTES_PER_S: f64 = 150_000.0;
+/// much, so this must suit the slowest link: it is a sixth of 10 Mbps.
+pub const DELTA_BYTES_PER_S: f64 = 200_000.0;
 
 /// What a delta spends on each weight that moves, measured with about 1% of them moving.
 pub const BYTES_PER_MOVE: f64 = 1.5;

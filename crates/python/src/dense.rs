@@ -37,7 +37,7 @@ impl Dense {
         let shard = |part| {
             let range = end..end + spec.shard_len(part);
             end = range.end;
-            Shard { part, range, pulled: false, ticket: None, feedback: Feedback::default() }
+            Shard { part, range, pulled: false, ticket: None, feedback: Feedback::new(1) }
         };
         let shards = spec.shard_parts().map(shard).collect();
         Self { connection, shards, values: vec![0.0; end] }
@@ -70,7 +70,7 @@ impl Dense {
         let call = |shard: &mut Shard| {
             let ticket = shard.ticket.take()?;
             let push =
-                shard.feedback.push(gradient[shard.range.clone()].to_vec(), tokens, shard.range.len())?;
+                shard.feedback.push(gradient[shard.range.clone()].to_vec(), tokens, shard.range.len() / 2)?;
             Some(Gradient { ticket, payload: Payload::Shard(push) })
         };
         let calls = py.detach(|| self.shards.iter_mut().filter_map(call).collect());

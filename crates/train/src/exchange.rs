@@ -18,11 +18,11 @@ use crate::Sabotage;
 use crate::copies::ShardCopy;
 use crate::round;
 
-/// A step pushes one entry of the trunk's gradient for this many numbers that it sends to experts,
-/// so pushes are a steady share of its bytes on any link.
-const NUMBERS_PER_ENTRY: usize = 10;
-/// A small trunk is pushed whole, since that takes under 100 KB.
-const ENTRIES_MIN: usize = 160_000;
+/// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts,
+/// so pushes are a steady seventh of its bytes on any link.
+const NUMBERS_PER_PUSHED_BYTE: usize = 11;
+/// Enough for all of `tiny`'s trunk at 4 bits.
+const PUSHED_BYTES_MIN: usize = 96_000;
 
 /// A ticket is spent once, so a push is safe to send again.
 const PUSH_ATTEMPTS: usize = 3;
@@ -68,11 +68,21 @@ impl Exchange {
         let (spec, now) = (client.spec().clone(), client.world().now());
         let build = move || {
             let trunk = Trunk::initial(&spec);
-            let shard = |(part, share)| {
+            let shard = |(part, (share, columns))| {
                 let copy = Mutex::new(ShardCopy::initial(trunk.shard(part).clone(), now));
-                (part, Shard { len: spec.shard_len(part), share, copy, feedback: Mutex::default() })
+                (
+                    part,
+                    Shard { len: spec.shard_len(part), share, copy, feedback: Feedback::new(columns).into() },
+                )
             };
-            (spec.shard_parts().zip(spec.shard_shares()).map(shard).collect(), spec.stages(), trunk)
+            (
+                spec.shard_parts()
+                    .zip(spec.shard_shares().into_iter().zip(spec.shard_columns()))
+                    .map(shard)
+                    .collect(),
+                spec.stages(),
+                trunk,
+            )
         };
         let (shards, stages, trunk) = client.world().compute(build).await;
         Self { client, shards, stages, template: Mutex::new(trunk), valve, sabotage }
@@ -156,7 +166,7 @@ impl Exchange {
         }
     }
 
-    /// Sends the largest entries of a stage's gradients, which sum over `tokens`. The step doesn't wait for it.
+    /// Sends a stage's gradients, which sum over `tokens`. The step doesn't wait for it.
     pub fn push(
         self: &Arc<Self>,
         gradients: impl Iterator<Item = (PartId, Vec<f32>)> + Send + 'static,
@@ -164,12 +174,12 @@ impl Exchange {
         tokens: usize,
     ) {
         let (exchange, spec) = (self.clone(), self.client.spec());
-        let entries =
-            (tokens * spec.layers * spec.top_k * spec.expert_width / NUMBERS_PER_ENTRY).max(ENTRIES_MIN);
+        let numbers = tokens * spec.layers * spec.top_k * spec.expert_width;
+        let bytes = (numbers / NUMBERS_PER_PUSHED_BYTE).max(PUSHED_BYTES_MIN);
         let compress = move |(part, gradient): (PartId, Vec<f32>)| {
             let (ticket, shard) = (tickets.remove(&part)?, &exchange.shards[&part]);
-            let entries = (entries as f64 * shard.share) as usize;
-            let mut payload = Payload::Shard(shard.feedback.lock().push(gradient, tokens as u32, entries)?);
+            let bytes = (bytes as f64 * shard.share) as usize;
+            let mut payload = Payload::Shard(shard.feedback.lock().push(gradient, tokens as u32, bytes)?);
             exchange.sabotage.spoil(&mut payload, shard.len, shard.len);
             Some(Gradient { ticket, payload })
         };

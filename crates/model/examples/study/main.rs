@@ -75,9 +75,9 @@ struct Timing {
     /// How many of the trunk's weights may move each second; all of them unless given.
     #[arg(long)]
     moves_per_s: Option<f64>,
-    /// How many entries of the trunk's gradient a step pushes; all of them unless given.
+    /// How many bytes of the trunk's gradient a step pushes; all of it, at 4 bits, unless given.
     #[arg(long)]
-    entries: Option<f64>,
+    pushed_bytes: Option<f64>,
     /// The share of calls that fail.
     #[arg(long, default_value_t = 0.03)]
     lost: f64,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hivemesh_corpus::Tokens;
 use hivemesh_ids::PartId;
 use hivemesh_model::{
-    Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, SparseGradient, Trunk, Visit,
+    Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, ShardGradient, Trunk, Visit,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -26,7 +26,7 @@ pub struct Swarm<'a> {
     owners: Vec<Owner>,
     trainers: Vec<Trainer>,
     /// Pushes on their way: when each arrives, and the shard, ticket and gradient.
-    pushes: Vec<(f64, PartId, Ticket, SparseGradient)>,
+    pushes: Vec<(f64, PartId, Ticket, ShardGradient)>,
     visits: Vec<usize>,
     /// Each part's last checkpoint, if the saved model is the one scored.
     saved: Vec<Option<Vec<u8>>>,
@@ -43,7 +43,6 @@ struct Trainer {
     rounds: Vec<Vec<(Visit, Option<Ticket>)>>,
 }
 
-#[derive(Default)]
 struct Shard {
     ticket: Option<Ticket>,
     feedback: Feedback,
@@ -70,7 +69,11 @@ impl<'a> Swarm<'a> {
             Owner::new(learner, shard.is_some())
         };
         let trainer = |_| {
-            let shards = spec.shard_parts().map(|_| Shard::default()).collect();
+            let shards = spec
+                .shard_columns()
+                .into_iter()
+                .map(|columns| Shard { ticket: None, feedback: Feedback::new(columns) })
+                .collect();
             let due_s = rng.random::<f64>() * timing.round_s;
             Trainer {
                 due_s,
@@ -100,7 +103,9 @@ impl<'a> Swarm<'a> {
             for (_, part, ticket, gradient) in self.pushes.extract_if(.., |push| push.0 <= self.now_s) {
                 let owner = &mut self.owners[part.0 as usize];
                 if owner.spend(ticket, self.now_s) {
-                    owner.learner.add_gradient(&gradient).expect("training has not diverged");
+                    let values =
+                        gradient.unpack(owner.learner.weights().len()).expect("training has not diverged");
+                    owner.learner.add_gradient(&values, gradient.tokens);
                 }
             }
             self.owners.iter_mut().for_each(|owner| owner.step_if_due(self.now_s, self.timing.planned_s));
@@ -214,8 +219,8 @@ impl<'a> Swarm<'a> {
     fn finish(&mut self, trainer: &mut Trainer, mut pass: Pass) {
         let shards = trainer.shards.iter_mut().zip(self.spec.shard_shares());
         for ((part, gradient), (shard, share)) in pass.take_gradients().zip(shards) {
-            let entries = self.timing.entries.map_or(gradient.len(), |entries| (entries * share) as usize);
-            if let Some(push) = shard.feedback.push(gradient, self.timing.tokens as u32, entries)
+            let bytes = self.timing.pushed_bytes.map_or(usize::MAX, |bytes| (bytes * share) as usize);
+            if let Some(push) = shard.feedback.push(gradient, self.timing.tokens as u32, bytes)
                 && let Some(ticket) = shard.ticket.take().filter(|_| !self.rng.random_bool(self.timing.lost))
             {
                 self.pushes.push((self.now_s + PUSH_S, part, ticket, push));

@@ -3,7 +3,7 @@
 use hivemesh_ids::PartId;
 use hivemesh_model::limits::MAGNITUDE_MAX;
 use hivemesh_model::{
-    Bits, Delta, Learner, Model, ModelSpec, Packed, Routes, SparseGradient, Trunk, UnpackError,
+    Bits, Delta, Feedback, Learner, Model, ModelSpec, Packed, Routes, ShardGradient, Trunk, UnpackError,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -69,13 +69,17 @@ proptest! {
     }
 
     #[test]
-    fn a_damaged_gradient_or_delta(shard: Index, damage in Damage::any()) {
+    fn a_damaged_gradient_or_delta(shard: Index, bytes in 0..300usize, damage in Damage::any()) {
         let spec = small();
         let part = PartId(spec.experts() + shard.index(spec.shards() as usize) as u32);
         let (mut learner, len) = (Learner::initial(&spec, part), spec.shard_len(part));
-        let (mut weights, gradient) = (learner.packed().clone(), SparseGradient::of(&crate::noise(&mut crate::rng(1), len), 1, len / 4));
-        if let Ok(gradient) = postcard::from_bytes(&damage.done_to(postcard::to_stdvec(&gradient)?)) {
-            let _refused_or_taken = learner.add_gradient(&gradient);
+        let columns = spec.shard_columns()[(part.0 - spec.experts()) as usize];
+        let (mut weights, gradient) = (learner.packed().clone(), Feedback::new(columns).push(crate::noise(&mut crate::rng(1), len), 1, bytes).unwrap());
+        if let Ok(gradient) = postcard::from_bytes::<ShardGradient>(&damage.done_to(postcard::to_stdvec(&gradient)?))
+            && let Ok(values) = gradient.unpack(len)
+        {
+            prop_assert!(sane(&values) && values.len() == len);
+            learner.add_gradient(&values, gradient.tokens);
             learner.step(crate::PACE);
             prop_assert!(sane(learner.weights()));
         }

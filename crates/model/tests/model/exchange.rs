@@ -1,17 +1,11 @@
-//! Numbers on the wire: deltas down, sparse gradients up, and rotated rows.
+//! Numbers on the wire: deltas down, low-rank gradients up, and rotated rows.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_model::{Bits, Delta, Feedback, Learner, ModelSpec, Pace, Packed, SparseGradient};
+use hivemesh_model::{Bits, Delta, Feedback, Learner, ModelSpec, Pace, Packed};
 
 use crate::{PACE, dot, moved, noise, rng};
-
-fn dense(push: &SparseGradient, len: usize) -> Vec<f32> {
-    let mut values = vec![0.0; len];
-    push.entries(len).unwrap().into_iter().for_each(|(place, value)| values[place] = value);
-    values
-}
 
 #[test]
 fn deltas_give_exactly_the_owners_weights_while_they_grow_from_nothing_or_shrink() {
@@ -24,7 +18,7 @@ fn deltas_give_exactly_the_owners_weights_while_they_grow_from_nothing_or_shrink
             let before = owner.packed().clone();
             let gradient =
                 if step < 20 { moved(&drift, 1.0, &noise(&mut rng, len)) } else { owner.weights().to_vec() };
-            owner.add_own_gradient(&gradient, 10_000);
+            owner.add_gradient(&gradient, 10_000);
             owner.step(Pace { rate_scale: 4.0, ..PACE });
             Delta::between(&before, owner.packed()).apply(&mut copy).unwrap();
             assert!(copy == *owner.packed(), "{part:?} at step {step}");
@@ -42,7 +36,7 @@ fn weights_that_may_move_only_a_hundredth_at_a_step_keep_to_that_and_catch_up_in
     let (mut bytes, mut worst_lag) = (0, 0f32);
     for step in 0..150 {
         let before = owner.packed().clone();
-        owner.add_own_gradient(&noise(&mut rng, len), 10_000);
+        owner.add_gradient(&noise(&mut rng, len), 10_000);
         owner.step(Pace {
             elapsed: Duration::from_secs(1),
             rate_scale: if step < 30 { 1.0 } else { 0.0 },
@@ -57,29 +51,42 @@ fn weights_that_may_move_only_a_hundredth_at_a_step_keep_to_that_and_catch_up_in
 }
 
 #[test]
-fn a_push_has_the_largest_entries_and_about_as_many_as_were_asked_for() {
-    let (len, gradient) = (100_000, noise(&mut rng(3), 100_000));
-    let push = SparseGradient::of(&gradient, 1, 2000);
-    let (entries, sent) = (push.entries(len).unwrap(), dense(&push, len));
-    assert!((1500..2500).contains(&entries.len()) && push.wire_bytes() < 3 * entries.len() / 2);
-    let least_sent = entries.iter().map(|&(place, _)| gradient[place].abs()).fold(f32::MAX, f32::min);
-    assert!(gradient.iter().zip(&sent).all(|(value, &sent)| sent != 0.0 || value.abs() < least_sent));
-
-    let miss = moved(&gradient, -1.0, &dense(&SparseGradient::of(&gradient, 1, len), len));
-    assert!(dot(&miss, &miss) < 0.02 * dot(&gradient, &gradient));
+fn a_push_keeps_to_its_bytes_and_finds_what_a_gradient_mostly_is_at_any_scale() {
+    let (rows, columns, mut rng) = (128, 1024, rng(3));
+    for size in [1e-12, 1.0, 1e4] {
+        let mut gradient = moved(&vec![0.0; rows * columns], 0.1 * size, &noise(&mut rng, rows * columns));
+        for _ in 0..3 {
+            let (left, right) = (noise(&mut rng, rows), noise(&mut rng, columns));
+            gradient = moved(
+                &gradient,
+                size,
+                &left.iter().flat_map(|l| right.iter().map(move |r| l * r)).collect::<Vec<_>>(),
+            );
+        }
+        gradient[100 * columns..].fill(0.0);
+        let push = Feedback::new(columns).push(gradient.clone(), 1, 2600).unwrap();
+        let sent = push.unpack(rows * columns).unwrap();
+        let miss = moved(&gradient, -1.0, &sent);
+        assert!(
+            push.wire_bytes() <= 2600 && dot(&miss, &miss) < 0.06 * dot(&gradient, &gradient),
+            "at {size}"
+        );
+        assert!(sent[100 * columns..].iter().all(|&value| value == 0.0));
+    }
+    let nothing = Feedback::new(columns).push(vec![0.0; rows * columns], 1, 2600).unwrap();
+    assert!(nothing.unpack(rows * columns).unwrap().iter().all(|&value| value == 0.0));
 }
 
 #[test]
 fn feedback_gets_through_what_no_single_push_would_hold_and_forgets_a_bad_gradient() {
-    let (len, mut feedback) = (4096, Feedback::default());
-    let gradient: Vec<f32> = (0..len).map(|place| 1.0 + place as f32 / len as f32).collect();
-    assert!(feedback.push(vec![f32::NAN; len], 1, len).is_none());
-    let mut delivered = vec![0.0; len];
-    for _ in 0..40 {
-        delivered =
-            moved(&delivered, 1.0, &dense(&feedback.push(gradient.clone(), 1, len / 2).unwrap(), len));
-    }
-    assert!(delivered.iter().zip(&gradient).all(|(sum, value)| (20.0..41.0).contains(&(sum / value))));
+    let (len, mut feedback) = (32 * 256, Feedback::new(256));
+    let gradient = noise(&mut rng(5), len);
+    assert!(feedback.push(vec![f32::NAN; len], 1, 600).is_none());
+    let mut push = || feedback.push(gradient.clone(), 1, 600).unwrap().unpack(len).unwrap();
+    let cosine = |sent: &[f32]| dot(sent, &gradient) / (dot(sent, sent) * dot(&gradient, &gradient)).sqrt();
+    let first = push();
+    let all = (0..60).fold(first.clone(), |sum, _| moved(&sum, 1.0, &push()));
+    assert!(cosine(&first) < 0.5 && cosine(&all) > 0.98, "{} and then {}", cosine(&first), cosine(&all));
 }
 
 #[test]

@@ -2,7 +2,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::PartId;
-use hivemesh_model::{CheckpointError, Learner, ModelSpec, Pace, SparseGradient};
+use hivemesh_model::{CheckpointError, Learner, ModelSpec, Pace};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{PACE, dot, moved, noise, rng, small};
@@ -19,7 +19,7 @@ fn teach(expert: &mut Learner, rng: &mut ChaCha8Rng) -> f32 {
 }
 
 fn push(shard: &mut Learner, gradient: &[f32], tokens: u32) {
-    shard.add_gradient(&SparseGradient::of(gradient, tokens, gradient.len())).unwrap();
+    shard.add_gradient(gradient, tokens);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hivemesh_client::{CallError, Gradient, Payload};
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Packed, Pass, Routes, SparseGradient, Trunk};
+use hivemesh_model::{Batch, Bits, Learner, ModelSpec, Packed, Pass, Routes, ShardGradient, Trunk};
 use hivemesh_testbed::{Links, Testbed};
 
 use crate::harness::*;
@@ -153,18 +153,10 @@ fn bad_gradients_never_reach_the_weights() {
             for bad in
                 [f32::NAN, f32::INFINITY, 1e30].map(|value| vec![value; len]).into_iter().chain(misshapen)
             {
+                let bad = Packed::pack(&bad, len, Bits::Full);
                 let (asked, payload) = match input.clone() {
-                    Some(input) => (
-                        caller.client.forward_packed(vec![(part, input)]),
-                        Payload::Rows(Packed::pack(&bad, len, Bits::Full)),
-                    ),
-                    // A sparse gradient has no length of its own, so it is misshapen only if it is too long, or is rows.
-                    None if bad.len() < len => {
-                        (caller.client.pull([part]), Payload::Rows(Packed::pack(&bad, len, Bits::Full)))
-                    }
-                    None => {
-                        (caller.client.pull([part]), Payload::Shard(SparseGradient::of(&bad, 1, bad.len())))
-                    }
+                    Some(input) => (caller.client.forward_packed(vec![(part, input)]), Payload::Rows(bad)),
+                    None => (caller.client.pull([part]), Payload::Shard(ShardGradient::whole(bad, 1))),
                 };
                 let ticket = caller.run(asked.all()).await.remove(0).unwrap().ticket;
                 let gradient = Gradient { ticket, payload };
