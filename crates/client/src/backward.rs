@@ -42,19 +42,22 @@ impl Client {
 
     async fn send_backward(
         &self,
-        Message { to, calls, bytes }: Message<Gradient>,
+        Message { to, calls, .. }: Message<Gradient>,
         asked: Instant,
     ) -> Arrival<Receipt<Option<Packed>>> {
         let (host, deadline) = (calls[0].1.ticket.host, asked + GIVE_UP_AFTER);
+        let reply_bytes =
+            calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
         let describe = |(position, Gradient { ticket, payload })| {
             let Ticket { part, id, version, number, .. } = ticket;
             ((position, part, id), BackwardItem { part, version, ticket: number, gradient: payload })
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
+        let request = Backward { reply_bits: self.1.replies, items };
         let reply = async {
             match to {
-                Destination::Shards(_) => self.net().call(host, &Push(Backward { items }), deadline).await,
-                _ => self.net().call_expecting(host, &Backward { items }, bytes, deadline).await,
+                Destination::Shards(_) => self.net().call(host, &Push(request), deadline).await,
+                _ => self.net().call_expecting(host, &request, reply_bytes, deadline).await,
             }
         };
         let reply = self.world().unless_starved(deadline, reply).await;

@@ -18,7 +18,8 @@ pub(crate) struct Call {
     pub item: ForwardItem,
     /// The weights that a pull's deltas would apply to.
     pub base: Option<Arc<Packed>>,
-    pub reply_bytes: usize,
+    /// Of the rows, or of a pull's answer: what the call takes of the link's fuller direction.
+    pub bytes: usize,
 }
 
 impl Client {
@@ -34,7 +35,7 @@ impl Client {
         calls: Vec<(PartId, Packed)>,
     ) -> Replies<Answer<Packed>> {
         let call = |(part, rows): (PartId, Packed)| Call {
-            reply_bytes: rows.wire_bytes(),
+            bytes: rows.wire_bytes(),
             item: ForwardItem { part, input: Input::Rows(rows) },
             base: None,
         };
@@ -51,7 +52,7 @@ impl Client {
             let part = call.item.part;
             let owner = self.0.knowledge.lock().owner(part, now);
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
-            (to, call.reply_bytes, call)
+            (to, call.bytes, call)
         });
         self.send_all(valve, count, self.messages(addressed), Self::ask_forward)
     }
@@ -71,6 +72,8 @@ impl Client {
         asked: Instant,
     ) -> Arrival<Answer<Packed>> {
         let deadline = asked + GIVE_UP_AFTER;
+        let rows = calls.iter().map(|(_, call)| call.item.input.rows().map(|rows| self.reply_bytes(rows)));
+        let bytes = rows.sum::<Option<usize>>().unwrap_or(bytes);
         let describe =
             |(position, Call { item, base, .. })| ((position, item.part, self.output_len(&item), base), item);
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
@@ -158,6 +161,7 @@ impl Client {
             client: self.id(),
             first_number: 0,
             fair_rows: 0.0,
+            reply_bits: self.1.replies,
             items: Vec::new(),
             deeds_wanted: Vec::new(),
         }

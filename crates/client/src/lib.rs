@@ -25,7 +25,7 @@ use std::sync::{Arc, OnceLock};
 
 use hivemesh_dht::Dht;
 use hivemesh_ids::{CallId, ClientId, PeerId};
-use hivemesh_model::{Bits, ModelSpec, Routes};
+use hivemesh_model::{Bits, ModelSpec, Packed, Routes};
 use hivemesh_net::Net;
 use hivemesh_world::{Task, World};
 use parking_lot::Mutex;
@@ -44,7 +44,15 @@ use knowledge::Knowledge;
 
 /// Cheap to clone; clones share what they have seen.
 #[derive(Clone)]
-pub struct Client(Arc<Shared>, Bits);
+pub struct Client(Arc<Shared>, Precision);
+
+#[derive(Clone, Copy)]
+struct Precision {
+    /// Of plain numbers that the client packs itself.
+    sent: Bits,
+    /// The most that experts are asked to answer at.
+    replies: Bits,
+}
 
 struct Shared {
     id: ClientId,
@@ -77,12 +85,22 @@ impl Client {
             spec,
             organiser,
         };
-        Self(Arc::new(shared), Bits::Eight)
+        Self(Arc::new(shared), Precision { sent: Bits::Eight, replies: Bits::Full })
     }
 
     /// The same client, sending plain numbers at another precision. Hosts answer in kind.
     pub fn with_bits(&self, bits: Bits) -> Self {
-        Self(self.0.clone(), bits)
+        Self(self.0.clone(), Precision { sent: bits, ..self.1 })
+    }
+
+    /// The same client, asking experts to answer at no more than this precision.
+    pub fn with_reply_bits(&self, bits: Bits) -> Self {
+        Self(self.0.clone(), Precision { replies: bits, ..self.1 })
+    }
+
+    fn reply_bytes(&self, rows: &Packed) -> usize {
+        let width = self.spec().expert_width;
+        Packed::bytes_for(rows.rows(width), width, rows.bits().min(self.1.replies))
     }
 
     pub fn id(&self) -> ClientId {

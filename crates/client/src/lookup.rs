@@ -44,12 +44,12 @@ impl Client {
         self.0.watching.get_or_init(|| {
             let tree = Tree::new(self.spec());
             tree.keys().iter().for_each(|&key| self.0.dht.watch(key));
-            let (shared, bits) = (Arc::downgrade(&self.0), self.1);
+            let (shared, precision) = (Arc::downgrade(&self.0), self.1);
             let world = self.world().clone();
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
             self.world().spawn_owned(async move {
                 while let Some(shared) = shared.upgrade() {
-                    Self(shared, bits).refresh(&tree).await;
+                    Self(shared, precision).refresh(&tree).await;
                     world.sleep(interval).await;
                 }
             })

@@ -39,7 +39,7 @@ impl Client {
                 input: Input::Pull { held: held.as_ref().map(|held: &Held| held.fingerprint) },
             },
             base: held.map(|held| held.weights),
-            reply_bytes: expected_bytes,
+            bytes: expected_bytes,
         };
         self.forward_calls(valve, pulls.into_iter().map(call))
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_custody::{Deed, PartState};
 use hivemesh_ids::{CallId, Fingerprint, PartId, Version};
-use hivemesh_model::{Delta, Learner, Pace, Packed};
+use hivemesh_model::{Bits, Delta, Learner, Pace, Packed};
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{Body, Input, Payload, Refusal};
 use hivemesh_world::World;
@@ -164,11 +164,21 @@ impl Part {
 
 impl State {
     /// An expert's output, or what a caller lacks of a shard's weights.
-    pub fn forward(&mut self, input: &Input, width: usize, now: Instant) -> Result<Body, Refusal> {
+    pub fn forward(
+        &mut self,
+        input: &Input,
+        reply_bits: Bits,
+        width: usize,
+        now: Instant,
+    ) -> Result<Body, Refusal> {
         match (input, &mut self.log) {
             (Input::Rows(input), _) => {
                 let rows = input.unpack(width).map_err(|_| Refusal::Invalid)?;
-                Ok(Body::Whole(Packed::pack(&self.learner.forward(&rows), width, input.bits())))
+                Ok(Body::Whole(Packed::pack(
+                    &self.learner.forward(&rows),
+                    width,
+                    input.bits().min(reply_bits),
+                )))
             }
             (&Input::Pull { held: Some(held) }, Some(log)) => {
                 if let Some(deltas) = log.since(held) {
@@ -199,6 +209,7 @@ impl State {
         &mut self,
         kept: &Kept,
         gradient: &Payload,
+        reply_bits: Bits,
         width: usize,
         took: Duration,
     ) -> Result<Option<Packed>, Refusal> {
@@ -216,7 +227,11 @@ impl State {
                 let visits = rows.chunks(width).filter(|row| row.iter().any(|&value| value != 0.0)).count();
                 self.pending_visits += visits as u64;
                 (
-                    Some(Packed::pack(&self.learner.backward(&input, &rows), width, gradient.bits())),
+                    Some(Packed::pack(
+                        &self.learner.backward(&input, &rows),
+                        width,
+                        gradient.bits().min(reply_bits),
+                    )),
                     visits > 0,
                 )
             }

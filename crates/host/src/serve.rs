@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::{CallId, PartId, PeerId};
-use hivemesh_model::Packed;
+use hivemesh_model::{Bits, Packed};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::*;
 use hivemesh_world::history::{Event, Op};
@@ -43,14 +43,15 @@ impl Host {
 
     async fn forward(&self, caller: PeerId, message: Forward) -> ForwardReply {
         self.count_demand(&message);
-        let costs: Vec<Cost> = message.items.iter().map(|item| self.forward_cost(item)).collect();
+        let costs: Vec<Cost> =
+            message.items.iter().map(|item| self.forward_cost(item, message.reply_bits)).collect();
         let booking = self.admit(caller, Op::Forward, &costs);
 
         let mut results = Vec::with_capacity(costs.len());
         for (offset, (item, cost)) in (0..).zip(message.items.into_iter().zip(costs)) {
             let call = CallId { client: message.client, number: message.first_number.wrapping_add(offset) };
             let result = match booking {
-                Some(_) => self.forward_one(caller, call, item, cost).await,
+                Some(_) => self.forward_one(caller, call, item, message.reply_bits, cost).await,
                 None => Err(Refusal::Busy),
             };
             results.push(self.tally(result));
@@ -62,14 +63,14 @@ impl Host {
         let costs: Vec<Cost> = message
             .items
             .iter()
-            .map(|item| self.cost(item.part, Op::Backward, item.gradient.rows()))
+            .map(|item| self.cost(item.part, Op::Backward, item.gradient.rows(), message.reply_bits))
             .collect();
         let booking = self.admit(caller, Op::Backward, &costs);
 
         let mut results = Vec::with_capacity(costs.len());
         for (item, cost) in message.items.into_iter().zip(costs) {
             let result = match booking {
-                Some(_) => self.backward_one(caller, item, cost).await,
+                Some(_) => self.backward_one(caller, item, message.reply_bits, cost).await,
                 None => Err(Refusal::Busy),
             };
             results.push(self.tally(result));
@@ -82,6 +83,7 @@ impl Host {
         caller: PeerId,
         call: CallId,
         ForwardItem { part: id, input }: ForwardItem,
+        reply_bits: Bits,
         cost: Cost,
     ) -> Result<Output, Refusal> {
         let part = self.part(id).ok_or(Refusal::Moved)?;
@@ -95,7 +97,7 @@ impl Host {
 
         let (version, weights, width) = (state.version, state.weights, self.spec.expert_width);
         let now = self.world.now();
-        let job = move || (state.forward(&input, width, now), input);
+        let job = move || (state.forward(&input, reply_bits, width, now), input);
         let (body, input) = self.processor.run(cost.flops, job).await;
         let (body, input) = (body?, if let Input::Rows(rows) = input { Some(rows) } else { None });
 
@@ -110,6 +112,7 @@ impl Host {
         &self,
         caller: PeerId,
         item: BackwardItem,
+        reply_bits: Bits,
         cost: Cost,
     ) -> Result<Accepted, Refusal> {
         let part = self.part(item.part).ok_or(Refusal::Moved)?;
@@ -127,7 +130,7 @@ impl Host {
 
         let width = self.spec.expert_width;
         let took = now.saturating_duration_since(kept.issued);
-        let job = move || state.backward(&kept, &item.gradient, width, took);
+        let job = move || state.backward(&kept, &item.gradient, reply_bits, width, took);
         let input_gradient = self.processor.run(cost.flops, job).await?;
 
         part.work.notify_one();
@@ -136,22 +139,26 @@ impl Host {
         Ok(Accepted { staleness: staleness as u8, input_gradient })
     }
 
-    fn forward_cost(&self, item: &ForwardItem) -> Cost {
-        let whole = self.cost(item.part, Op::Forward, item.input.rows());
+    fn forward_cost(&self, item: &ForwardItem, reply_bits: Bits) -> Cost {
+        let whole = self.cost(item.part, Op::Forward, item.input.rows(), reply_bits);
         let Input::Pull { held: Some(held) } = item.input else { return whole };
         let deltas = self.part(item.part).and_then(|part| part.delta_bytes(held));
         deltas.map_or(whole, |reply_bytes| Cost { flops: reply_bytes as f64, reply_bytes })
     }
 
-    fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>) -> Cost {
+    fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>, reply_bits: Bits) -> Cost {
         let Some(size) = self.part(part).map(|part| part.len) else { return Cost::default() };
         match (self.spec.is_expert(part), op, rows) {
             (true, _, Some(rows)) => {
                 // Backward repeats the first half of forward, then does twice forward's work.
                 let flops_per_weight = if op == Op::Forward { 2.0 } else { 5.0 };
                 // Reading the weights at all costs about as much as eight rows.
-                let row_count = rows.rows(self.spec.expert_width) + 8;
-                Cost { flops: flops_per_weight * (size * row_count) as f64, reply_bytes: rows.wire_bytes() }
+                let (width, bits) = (self.spec.expert_width, rows.bits().min(reply_bits));
+                let row_count = rows.rows(width);
+                Cost {
+                    flops: flops_per_weight * (size * (row_count + 8)) as f64,
+                    reply_bytes: Packed::bytes_for(row_count, width, bits),
+                }
             }
             (true, _, None) => Cost::default(),
             (false, Op::Forward, _) => Cost { flops: size as f64, reply_bytes: size },

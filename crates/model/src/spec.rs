@@ -41,6 +41,10 @@ pub struct ModelSpec {
     pub shard_params: Option<usize>,
     /// The same for the embedding and the head.
     pub vocabulary_shard_params: Option<usize>,
+    /// The bits a number of an expert's input, its output, the output's gradient and the input's, as
+    /// trainers send and ask for them. See [`Self::precision`].
+    #[serde(default)]
+    pub row_bits: Option<[u8; 4]>,
 }
 
 /// Why a [`ModelSpec`] can't be trained.
@@ -52,6 +56,10 @@ pub enum SpecError {
     FirstAxisTooShort { axis: u16, layers: usize },
     #[error("the skew's expert_share and call_share must each be between 0 and 1")]
     Skew,
+    #[error(
+        "each of row_bits must be 1, 2, 3, 4, 8 or 32, with the second at most the first, and the fourth at most the third"
+    )]
+    RowBits,
 }
 
 impl ModelSpec {
@@ -74,6 +82,7 @@ impl ModelSpec {
             dense_params: None,
             shard_params: None,
             vocabulary_shard_params: None,
+            row_bits: None,
         }
     }
 
@@ -150,6 +159,9 @@ impl ModelSpec {
         within("vocabulary_shard_params", vocabulary, SHARD_PARAMS_MIN, EXPERT_PARAMS_MAX)?;
         // The DHT numbers shards in 16 bits.
         within("number of shards", self.shards() as usize, 0, 1 << 16)?;
+        if self.row_bits.is_some_and(|bits| crate::Precision::new(bits).is_none()) {
+            return Err(SpecError::RowBits);
+        }
         match self.skew {
             Some(skew) if !skew.is_valid() => Err(SpecError::Skew),
             _ => Ok(()),

@@ -5,7 +5,7 @@
 
 use hivemesh_custody::Deed;
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
-use hivemesh_model::{Delta, Packed, ShardGradient};
+use hivemesh_model::{Bits, Delta, Packed, ShardGradient};
 use hivemesh_net::{Class, Purpose, Rpc};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub struct Forward {
     /// The rows that an idle host's expert would have had from this trainer since its last message to this
     /// host, had the gate gone by appetites alone. Summed over trainers, it tells a host which experts run hot.
     pub fair_rows: f32,
+    /// Experts answer at this precision, or at that of the rows that they were sent if it is lower.
+    pub reply_bits: Bits,
     /// With no items, the message only asks for a [`Notice`].
     #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
     pub items: Vec<ForwardItem>,
@@ -110,6 +112,8 @@ impl Notice {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Backward {
+    /// As in [`Forward`].
+    pub reply_bits: Bits,
     #[serde(deserialize_with = "at_most::<ITEMS_MAX, _, _>")]
     pub items: Vec<BackwardItem>,
 }

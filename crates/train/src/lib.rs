@@ -30,7 +30,7 @@ use tokio::sync::{Notify, Semaphore};
 use budget::Budget;
 use exchange::Exchange;
 use limits::*;
-use pace::{Means, Pace, Plan, Precision};
+use pace::{Means, Pace, Plan};
 use sabotage::Sabotage;
 
 #[derive(Clone, Debug, Default)]
@@ -77,7 +77,6 @@ pub struct Trainer {
 struct Shared {
     client: Client,
     batches: Arc<dyn Batches>,
-    precision: Precision,
     pace: Mutex<Pace>,
     valve: Arc<Valve>,
     cores: Mutex<f32>,
@@ -90,9 +89,8 @@ struct Shared {
 impl Trainer {
     pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
         client.watch_all();
-        let precision = Precision::of(client.spec());
         let shared = Arc::new(Shared {
-            pace: Mutex::new(Pace::new(client.spec(), precision, config.step_tokens_max)),
+            pace: Mutex::new(Pace::new(client.spec(), config.step_tokens_max)),
             valve: Arc::default(),
             cores: Mutex::new(1.0),
             running: AtomicBool::new(false),
@@ -101,7 +99,6 @@ impl Trainer {
             status: Mutex::default(),
             client,
             batches,
-            precision,
         });
         let training = shared.client.world().spawn_owned(shared.clone().train());
         Self { shared, _training: Arc::new(training) }

@@ -2,32 +2,13 @@
 
 use std::time::Duration;
 
-use hivemesh_model::{Bits, ModelSpec, Packed};
+use hivemesh_model::{ModelSpec, Packed};
 
 use crate::limits::*;
 use crate::link_budget::LinkBudget;
 
-/// The precision of rows on their way to experts and back, and then of their gradients.
-#[derive(Clone, Copy)]
-pub struct Precision {
-    pub forward: Bits,
-    pub backward: Bits,
-}
-
 /// Of each direction of the link, headers, parity and acknowledgements add this much to a row.
 const WIRE_OVERHEAD: f64 = 1.13;
-
-impl Precision {
-    /// Wide rows fill the link long before the processor, so more tokens are worth rougher numbers.
-    /// A narrow row is small beside its share of a message's cost (journal/wire-precision.md).
-    pub fn of(spec: &ModelSpec) -> Self {
-        match spec.expert_width {
-            ..64 => Self { forward: Bits::Eight, backward: Bits::Eight },
-            64..256 => Self { forward: Bits::Four, backward: Bits::Three },
-            _ => Self { forward: Bits::Three, backward: Bits::Two },
-        }
-    }
-}
 
 /// What one finished step showed.
 pub struct Lesson {
@@ -59,7 +40,7 @@ pub struct Pace {
     context: usize,
     rounds: usize,
     experts: usize,
-    /// What one token sends in a round, as a mean of forward and backward. As much comes back.
+    /// What one token sends in a round, as a mean of forward and backward. No more comes back.
     token_bytes: f64,
     tokens_max: usize,
     token_computing: Duration,
@@ -68,13 +49,14 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(spec: &ModelSpec, precision: Precision, tokens_max: Option<usize>) -> Self {
+    pub fn new(spec: &ModelSpec, tokens_max: Option<usize>) -> Self {
+        let precision = spec.precision();
         let bytes = |bits| Packed::bytes_for(spec.layers * spec.top_k, spec.expert_width, bits) as f64;
         Self {
             context: spec.context,
             rounds: spec.rounds,
             experts: spec.experts() as usize,
-            token_bytes: (bytes(precision.forward) + bytes(precision.backward)) / 2.0,
+            token_bytes: (bytes(precision.input) + bytes(precision.output_gradient)) / 2.0,
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             token_computing: Duration::ZERO,
             link: LinkBudget::default(),
@@ -131,17 +113,13 @@ mod tests {
 
     const MBPS: f64 = 125_000.0;
 
-    fn both(bits: Bits) -> Precision {
-        Precision { forward: bits, backward: bits }
-    }
-
     fn means(mbps: f64, cores: f32) -> Means {
         Means { link_bytes_per_s: mbps * MBPS, cores, hosts: 16 }
     }
 
     #[test]
     fn among_many_hosts_steps_are_larger_and_rarer() {
-        let pace = Pace::new(&ModelSpec { grid: vec![16; 3], ..ModelSpec::tiny() }, both(Bits::Four), None);
+        let pace = Pace::new(&ModelSpec { grid: vec![16; 3], ..ModelSpec::tiny() }, None);
         let (few, many) = (pace.plan(means(10.0, 1.0)), pace.plan(Means { hosts: 1000, ..means(10.0, 1.0) }));
         assert!(many.sequences >= 2 * few.sequences);
         assert!(2000.0 / many.spacing.as_secs_f64() <= MESSAGES_PER_S);
@@ -150,7 +128,7 @@ mod tests {
     #[test]
     fn among_many_hosts_wide_rows_still_cross_the_slowest_link_within_a_calls_deadline() {
         let spec = ModelSpec::loom();
-        let pace = Pace::new(&spec, both(Bits::Four), None);
+        let pace = Pace::new(&spec, None);
         let plan = |mbps| pace.plan(Means { hosts: 4000, ..means(mbps, 1.0) });
         let round_bytes = (plan(10.0).sequences * spec.context / spec.rounds) as f64 * pace.token_bytes;
         assert!(round_bytes / (10.0 * MBPS) < hivemesh_protocol::CALL_DEADLINE.as_secs_f64());
@@ -161,7 +139,7 @@ mod tests {
 
     #[test]
     fn a_faster_link_gets_a_larger_step_unless_the_processor_is_slow() {
-        let mut pace = Pace::new(&ModelSpec::tiny(), both(Bits::Eight), None);
+        let mut pace = Pace::new(&ModelSpec::tiny(), None);
         let (slow, fast) = (pace.plan(means(10.0, 1.0)), pace.plan(means(50.0, 1.0)));
         assert!(slow.sequences * 2 < fast.sequences);
 
@@ -173,10 +151,10 @@ mod tests {
 
     #[test]
     fn full_size_steps_overlap_within_the_links_share_and_slow_down_when_refused() {
-        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), both(Bits::Four), None);
+        let mut pace = Pace::new(&ModelSpec::loom().with_layers(2), None);
         let plan = pace.plan(means(20.0, 1.0));
         assert_eq!(plan.sequences, 1);
-        let bytes_per_s = (2 * 1024 * 4 * 256) as f64 / plan.spacing.as_secs_f64();
+        let bytes_per_s = (1024 * 4 * (192 + 128)) as f64 / plan.spacing.as_secs_f64();
         assert!(bytes_per_s <= pace.link.share() * 20.0 * MBPS);
 
         pace.learn(&Lesson { tokens: 1024, computing: Duration::ZERO, failed_share: 0.5 });

@@ -65,7 +65,8 @@ type BackwardCalls = (Calls<Receipt<Option<Packed>>>, Vec<Option<Ticket>>);
 
 impl Step<'_> {
     async fn call_forward(&mut self, mut pass: Pass) -> (Pass, Calls<Answer<Packed>>) {
-        let (client, bits) = (&self.trainer.client, self.trainer.precision.forward);
+        let precision = self.trainer.client.spec().precision();
+        let (client, bits) = (self.trainer.client.with_reply_bits(precision.output), precision.input);
         let (width, routes) = (client.spec().expert_width, client.routes());
         let offered = routes.present();
         let (pass, calls): (_, Vec<_>) = self
@@ -104,8 +105,9 @@ impl Step<'_> {
     }
 
     async fn call_backward(&mut self, mut pass: Pass, tickets: Vec<Option<Ticket>>) -> (Pass, BackwardCalls) {
-        let (client, bits, sabotage) =
-            (&self.trainer.client, self.trainer.precision.backward, self.trainer.sabotage.clone());
+        let (precision, sabotage) = (self.trainer.client.spec().precision(), self.trainer.sabotage.clone());
+        let (client, bits) =
+            (self.trainer.client.with_reply_bits(precision.input_gradient), precision.output_gradient);
         let width = client.spec().expert_width;
         let (pass, calls): (_, Vec<Option<Gradient>>) = self
             .compute(move || {

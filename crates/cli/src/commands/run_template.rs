@@ -21,6 +21,10 @@ const MODEL_KEYS: &[(&str, &str)] = &[
     ("dense_params", "For PyTorch trainers: share this many parameters of their own, and no built-in trunk."),
     ("shard_params", "The most weights in a shard of the trunk [default: chosen from the sizes above]."),
     ("vocabulary_shard_params", "The same for the embedding and the head."),
+    (
+        "row_bits",
+        "Bits a number for an expert's input, output and their two gradients [default for `loom`: 3, 3, 2, 1].",
+    ),
 ];
 
 /// Every setting is written out, so that the file means the same if a preset changes.

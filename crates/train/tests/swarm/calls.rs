@@ -151,6 +151,7 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
             client: caller.client.id(),
             first_number: u64::MAX,
             fair_rows: f32::NAN,
+            reply_bits: Bits::One,
             items: items.into(),
             deeds_wanted: vec![PartId(u32::MAX)],
         };
@@ -161,7 +162,7 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
 
         let Output { version, ticket, .. } = *output;
         let items = vec![BackwardItem { part: EXPERT, version, ticket, gradient: Payload::Rows(no_rows) }];
-        caller.run(net.call(owner, &Backward { items }, deadline())).await.unwrap();
+        caller.run(net.call(owner, &Backward { reply_bits: Bits::Full, items }, deadline())).await.unwrap();
         bed.sleep(seconds(5)).await;
         assert_eq!(
             caller.run(caller.client.forward(EXPERT, &rows(1))).await.unwrap().weights,

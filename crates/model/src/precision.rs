@@ -1,0 +1,49 @@
+//! How many bits a number a trainer's rows have, on each of a visit's four trips.
+
+use crate::{Bits, ModelSpec};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Precision {
+    pub input: Bits,
+    pub output: Bits,
+    pub output_gradient: Bits,
+    pub input_gradient: Bits,
+}
+
+impl Precision {
+    /// From the bits of each, in that order. A reply can't have more than what it answers.
+    pub fn new(bits: [u8; 4]) -> Option<Self> {
+        let named = |count| match count {
+            1 => Some(Bits::One),
+            2 => Some(Bits::Two),
+            3 => Some(Bits::Three),
+            4 => Some(Bits::Four),
+            8 => Some(Bits::Eight),
+            32 => Some(Bits::Full),
+            _ => None,
+        };
+        let [Some(input), Some(output), Some(output_gradient), Some(input_gradient)] = bits.map(named) else {
+            return None;
+        };
+        (output <= input && input_gradient <= output_gradient).then_some(Self {
+            input,
+            output,
+            output_gradient,
+            input_gradient,
+        })
+    }
+}
+
+impl ModelSpec {
+    /// `row_bits`, or else what suits the width. Wide rows fill a link long before a processor, so more
+    /// tokens are worth rougher numbers. A narrow row is small beside its share of a message's cost.
+    /// `journal/wire-precision.md` has the runs.
+    pub fn precision(&self) -> Precision {
+        let usual = match self.expert_width {
+            ..64 => [8, 8, 8, 8],
+            64..256 => [4, 4, 3, 2],
+            _ => [3, 3, 2, 1],
+        };
+        Precision::new(self.row_bits.unwrap_or(usual)).expect("the spec has been validated")
+    }
+}
