@@ -8,6 +8,7 @@
 use half::bf16;
 
 use crate::matrix::root_mean_square;
+use crate::packed::largest;
 
 /// The positive half of the best levels for a Gaussian (Max, 1960), for 1, 2, 3 and 4 bits. They leave an
 /// error of 64%, 35%, 19% and 10% of a row's size.
@@ -34,7 +35,10 @@ pub(crate) fn pack<const BITS: usize>(rows: &[f32], width: usize, seed: u16, byt
         rotated[..width].copy_from_slice(row);
         flip_signs(&mut rotated[..width], seed, index, 1.0);
         hadamard(&mut rotated[..width]);
-        let size = root_mean_square(&rotated[..width]);
+        let size = match root_mean_square(&rotated[..width]) {
+            f32::INFINITY => largest(&rotated[..width]),
+            size => size,
+        };
         for ((code, rounded), value) in codes.iter_mut().zip(&mut rounded).zip(&rotated) {
             let (mut index, mut level) = (0, levels[0]);
             for pair in levels.windows(2) {

@@ -105,7 +105,10 @@ fn rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_thei
             let copies = Packed::pack(&row.repeat(400), width, bits).unpack(width).unwrap();
             let sum = copies.chunks(width).fold(vec![0.0; width], |sum, copy| moved(&sum, 1.0, copy));
             let cosine = dot(&sum, row) / (dot(&sum, &sum) * dot(row, row)).sqrt();
-            assert!(cosine > 0.998, "at {bits:?}, the errors of equal rows add up: {cosine}");
+            assert!(
+                (1.0 - cosine * cosine).max(0.0).sqrt() < error_max / 3.0,
+                "at {bits:?}, the errors of equal rows add up: {cosine}"
+            );
         }
     }
 }
