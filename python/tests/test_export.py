@@ -8,6 +8,7 @@ import subprocess
 import pytest
 import torch
 from conftest import DEVICE, ROOT, eventually
+from transformers import AutoModelForCausalLM
 
 import hivemesh
 from hivemesh.torch import load_export
@@ -52,6 +53,7 @@ def exported(binary, tmp_path_factory):
         with hivemesh.connect(invite) as swarm:
             eventually(lambda: (saved := swarm.saved("trunk.0")) and saved.version.step >= 40, timeout_s=300)
         run("export", "model", "--invite", invite, "--dtype", "f32")
+    run("export", "compact", "--from-folders", "founder", "second", "third", "--file-mb", "0.2")
     return folder / "model", run("eval", "model", "--held-out", HELD_OUT)["bits_per_token"]
 
 
@@ -62,8 +64,8 @@ def test_the_loss_in_pytorch_matches_eval(exported):
     assert model.bits_per_token(text) == pytest.approx(expected, abs=0.001)
 
     # The agreement is worth something only if the experts count.
-    for layer in model.layers:
-        layer.outputs = torch.nn.ParameterList(map(torch.zeros_like, layer.outputs))
+    for weights in model.experts.parameters():
+        weights.data.zero_()
     assert model.bits_per_token(text) != pytest.approx(expected, abs=0.01)
 
 
@@ -72,7 +74,61 @@ def test_the_loaded_model_can_be_trained_further(exported):
     logits = model(torch.randint(256, (2, 9), device=DEVICE))
     logits.logsumexp(2).sum().backward()
     assert logits.shape == (2, 9, 256)
-    assert model.embedding.grad.any() and model.layers[0].trunk["gate"].grad.any()
+    assert model.embedding.grad.any() and model.layers[0].gate.grad.any()
+
+
+def ours(binary, folder, prompt, *flags):
+    command = [binary, "generate", folder, "--prompt", prompt, *flags]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout
+
+
+def pretrained(folder, **options):
+    model, report = AutoModelForCausalLM.from_pretrained(
+        folder, trust_remote_code=True, output_loading_info=True, **options
+    )
+    assert not any(report.values()), report
+    return model.to(DEVICE)
+
+
+def ids(*texts):
+    return torch.tensor([list(text.encode()) for text in texts], device=DEVICE)
+
+
+@pytest.mark.parametrize("name", ["model", "compact"])
+def test_transformers_gives_our_logits(binary, exported, name):
+    folder, text = exported[0].with_name(name), "pub fn load(dir: &Path) -> Resul"
+    logits = pretrained(folder, dtype=torch.float32)(ids(text)).logits[0].cpu()
+    for length in (1, 2, 3, 4, 5, 17, len(text)):
+        expected = torch.tensor(json.loads(ours(binary, folder, text[:length], "--logits")))
+        assert expected.std() > 0.5
+        torch.testing.assert_close(logits[length - 1], expected, atol=1e-4, rtol=0)
+
+
+def test_the_default_export_runs_in_bf16_at_nearly_the_same_loss(exported):
+    folder, tokens = exported[0].with_name("compact"), ids(HELD_OUT.read_text()[:1024]).view(-1, 32)
+    model = pretrained(folder)
+    assert model.dtype == torch.bfloat16 and len(list(folder.glob("*.safetensors"))) > 2
+    exact = load_export(folder).to(DEVICE)(tokens)[:, :-1]
+    expected = torch.nn.functional.cross_entropy(exact.flatten(0, 1), tokens[:, 1:].flatten()).item()
+    assert model(tokens, labels=tokens).loss.item() == pytest.approx(expected, abs=0.02)
+
+
+def test_transformers_generates_our_text_with_its_cache_and_with_padding(binary, exported):
+    model, prompts = pretrained(exported[0]), ["let mut wei", "fn"]
+    padded = ids(*(prompt.rjust(len(prompts[0]), "\0") for prompt in prompts))
+    options = dict(attention_mask=(padded != 0).long(), max_new_tokens=20)
+    cached, uncached = (
+        model.generate(padded, use_cache=cache, output_logits=True, return_dict_in_generate=True, **options)
+        for cache in (True, False)
+    )
+    torch.testing.assert_close(cached.logits, uncached.logits, atol=1e-4, rtol=0)
+    for prompt, tokens in zip(prompts, cached.sequences.tolist(), strict=True):
+        expected = ours(binary, exported[0], prompt, "--tokens=20", "--temperature=0")
+        assert bytes(tokens).lstrip(b"\0") + b"\n" == expected
+
+    assert model.generation_config.top_k != 2
+    for sampling in (dict(do_sample=True), dict(num_beams=2)):
+        assert model.generate(ids("fn"), max_new_tokens=40, **sampling).shape == (1, 42)
 
 
 def test_a_folder_that_is_not_an_export_is_named(tmp_path):

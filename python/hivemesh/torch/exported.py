@@ -1,20 +1,25 @@
-"""An exported model in plain PyTorch, with no swarm and no native code.
+"""An exported model in plain PyTorch, with no swarm and no native code. Every export has a copy of this file.
 
-It computes what `crates/model/src/transformer.rs` does, and a test holds the two together. In the shapes,
-`B` is sequences, `T` their length, `N = B·T`, `W` the width, `H` heads, `D` the head width, `E` the
-experts' width and `K` the experts that a token visits.
+It computes what `crates/model/src/transformer.rs` does, and a test holds the two together. Parameters have
+the names of the export's tensors, and the config has every setting of the run's model. In the shapes, `B` is
+sequences, `T` their length, `S` that with the positions already seen, `N = B·T`, `W` the width, `H` heads,
+`D` the head width, `E` the experts' width and `K` the experts that a token visits.
 """
 
 from __future__ import annotations
 
+import itertools
 import json
 import math
+from collections.abc import Callable
 from os import PathLike
 from pathlib import Path
 from types import SimpleNamespace
+from typing import Any
 
 import torch
-from safetensors import SafetensorError, safe_open
+from safetensors import SafetensorError
+from safetensors.torch import load_file
 from torch import Tensor, nn
 from torch.nn import functional
 
@@ -24,53 +29,92 @@ BEAM_PER_CHOICE = 4
 # Where the channels of each of the last four tokens begin and end, in sixteenths of the width.
 LAG_EDGES = (0, 6, 11, 14, 16)
 
+# Appends keys and values `[B, _, T, _]` to a numbered slot, and returns all that the slot then has.
+Cache = Callable[[Tensor, Tensor, int], tuple[Tensor, Tensor]]
 
-def load_export(folder: str | PathLike[str]) -> ExportedModel:
+
+def no_cache(keys: Tensor, values: Tensor, slot: int) -> tuple[Tensor, Tensor]:
+    return keys, values
+
+
+def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> ExportedModel:
     """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
     try:
         config = SimpleNamespace(**json.loads(Path(folder, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
-        if config.dense_params is not None:
-            raise ValueError("its trainers brought a model of their own, which only their code can rebuild")
-        with safe_open(Path(folder, "model.safetensors"), "pt") as file:
-            return ExportedModel(config, {name: file.get_tensor(name) for name in file.keys()})
-    except (AttributeError, KeyError, OSError, SafetensorError, ValueError) as why:
+        config.experts_per_token = config.top_k
+        with torch.device("meta"):
+            model = ExportedModel(config)
+        tensors = {
+            name: tensor if name.startswith("routing.") else tensor.to(dtype)
+            for path in Path(folder).glob("model*.safetensors")
+            for name, tensor in load_file(path).items()
+        }
+        model.load_state_dict(tensors, assign=True)
+        return model
+    except (AttributeError, OSError, RuntimeError, SafetensorError, ValueError) as why:
         raise ValueError(f"can't load {folder}: {why}; give a folder that `hivemesh export` wrote") from why
 
 
 class ExportedModel(nn.Module):
-    """Hivemesh's causal transformer, with all its experts. Made by `load_export`."""
+    """Hivemesh's causal transformer, with all its experts. Its weights are unset until they are loaded."""
 
-    def __init__(self, config: SimpleNamespace, tensors: dict[str, Tensor]) -> None:
+    def __init__(self, config: Any) -> None:
         super().__init__()
         self.config = config
-        self.embedding = nn.Parameter(tensors["embedding"])
-        self.layers = nn.ModuleList(Layer(config, layer, tensors) for layer in range(config.layers))
-        self.head = nn.Parameter(tensors["head"])
-        self.head_bias = nn.Parameter(tensors["head_bias"].flatten())
+        self.embedding = matrix(config.vocab, config.width)
+        self.layers = nn.ModuleList(Layer(config, layer) for layer in range(config.layers))
+        self.experts = grid_of_experts(config, config.grid)
+        self.routing = Routing(config)
+        self.head = matrix(config.vocab, config.width)
+        self.head_bias = matrix(config.vocab, 1)
 
-    def forward(self, tokens: Tensor) -> Tensor:
-        """Token ids `[B, T]` to logits `[B, T, vocab]`."""
+    def forward(self, tokens: Tensor, mask: Tensor | None = None, cache: Cache = no_cache) -> Tensor:
+        """Token ids `[B, T]` to logits `[B, T, vocab]`. The `mask`, `[B, S]`, is zero for padding."""
+        return self.predict(self.transform(tokens, mask, cache))
+
+    def transform(self, tokens: Tensor, mask: Tensor | None, cache: Cache) -> Tensor:
+        """Token ids to the last residual stream, `[B, T, W]`."""
         layers, rounds = self.config.layers, self.config.rounds
         round_ends = {(index + 1) * layers // rounds for index in range(rounds)}
-        h = self.embed(tokens)
+        h, seen = self.embed(tokens, mask, cache)
+        penalty = self.attention_penalty(tokens.shape[1], seen, mask).to(h.dtype)
+        steer = (self.routing.bias + self.routing.skew).reshape(self.config.grid)
         replies = torch.zeros_like(h)
         for done, layer in enumerate(self.layers, start=1):
-            h, reply = layer(h)
+            h, reply = layer(h, penalty, cache, self.experts, steer)
             replies = replies + reply
             if done in round_ends:
                 h, replies = h + replies, torch.zeros_like(h)
-        return functional.linear(normalize(h), self.head, self.head_bias)
+        return h
 
-    def embed(self, tokens: Tensor) -> Tensor:
-        """Each position takes its channels from the embeddings of the last four tokens."""
-        length, width = tokens.shape[1], self.config.width
-        edges = [edge * width // 16 for edge in LAG_EDGES]
-        padded = functional.pad(functional.embedding(tokens, self.embedding), (0, 0, 4, 0))  # [B, 4 + T, W]
-        return torch.cat(
-            [padded[:, 4 - lag : 4 - lag + length, edges[lag] : edges[lag + 1]] for lag in range(4)], 2
-        )
+    def predict(self, h: Tensor) -> Tensor:
+        return functional.linear(normalize(h), self.head, self.head_bias.flatten())
+
+    def embed(self, tokens: Tensor, mask: Tensor | None, cache: Cache) -> tuple[Tensor, int]:
+        """Each position takes its channels from the embeddings of the last four tokens. Also returns `S`."""
+        embedded = functional.embedding(tokens, self.embedding)[:, None]
+        # The next tokens will need these, so the cache has one slot more than there are layers.
+        embedded = cache(embedded, embedded[..., :1], self.config.layers)[0][:, 0]  # [B, S, W]
+        if mask is not None:
+            embedded = embedded * mask[..., None].to(embedded.dtype)
+        length, edges = tokens.shape[1], [edge * self.config.width // 16 for edge in LAG_EDGES]
+        padded = functional.pad(embedded, (0, 0, 3, 0))[:, -3 - length :]  # [B, 3 + T, W]
+        lagged = [padded[:, 3 - lag : 3 - lag + length, edges[lag] : edges[lag + 1]] for lag in range(4)]
+        return torch.cat(lagged, 2), embedded.shape[1]
+
+    def attention_penalty(self, length: int, seen: int, mask: Tensor | None) -> Tensor:
+        """`[B or 1, H, T, S]`. ALiBi: each head pays its own price for every token that it looks back."""
+        heads, device = self.config.heads, self.embedding.device
+        positions = torch.arange(seen, device=device)
+        distance = positions[-length:, None] - positions
+        slopes = torch.exp2(-6 * torch.arange(heads, device=device) / heads)
+        hidden = ((distance < 0) | (distance >= self.config.context))[None, None]
+        if mask is not None:
+            # Padding still sees itself, since a softmax over nothing is not a number.
+            hidden = hidden | ((mask == 0)[:, None, None] & (distance != 0))
+        return torch.where(hidden, -math.inf, -(slopes[:, None, None] * distance).clamp(max=30))
 
     @torch.no_grad()
     def bits_per_token(self, tokens: Tensor) -> float:
@@ -82,57 +126,79 @@ class ExportedModel(nn.Module):
         return nats / (len(tokens) - 1) / math.log(2)
 
 
-class Layer(nn.Module):
+class Routing(nn.Module):
+    """What is added to each expert's score when experts are chosen."""
+
     bias: Tensor
+    skew: Tensor
 
-    def __init__(self, config: SimpleNamespace, layer: int, tensors: dict[str, Tensor]) -> None:
+    def __init__(self, config: Any) -> None:
         super().__init__()
-        self.heads, self.top_k = config.heads, config.top_k
-        names = ["query", "key", "value", "output", "gate"]
-        names += ["down", "up"] if config.expert_width != config.width else []
-        self.trunk = nn.ParameterDict(
-            {name: nn.Parameter(tensors[f"layers.{layer}.{name}"]) for name in names}
-        )
+        for name in ("bias", "skew"):
+            self.register_buffer(name, torch.zeros(math.prod(config.grid), 1, dtype=torch.float32))
 
+
+class Expert(nn.Module):
+    def __init__(self, config: Any) -> None:
+        super().__init__()
+        self.input = matrix(config.expert_hidden, config.expert_width)
+        self.output = matrix(config.expert_width, config.expert_hidden)
+
+    def forward(self, x: Tensor) -> Tensor:
+        return functional.linear(functional.linear(x, self.input).relu().square(), self.output)
+
+
+def grid_of_experts(config: Any, sides: list[int]) -> nn.Module:
+    """Nested lists, so that the expert at `3.0.15` has that name."""
+    if not sides:
+        return Expert(config)
+    return nn.ModuleList(grid_of_experts(config, sides[1:]) for _ in range(sides[0]))
+
+
+class Layer(nn.Module):
+    def __init__(self, config: Any, index: int) -> None:
+        super().__init__()
+        self.index, self.heads, self.top_k = index, config.heads, config.experts_per_token
         # The layer's slab of the grid.
-        first, end = (-(-index * config.grid[0] // config.layers) for index in (layer, layer + 1))
-        self.sides = [end - first, *config.grid[1:]]
-        places = torch.cartesian_prod(torch.arange(first, end), *map(torch.arange, config.grid[1:]))
-        experts = [".".join(map(str, place)) for place in places.reshape(len(places), -1).tolist()]
-        self.inputs = nn.ParameterList(tensors[f"experts.{name}.input"] for name in experts)
-        self.outputs = nn.ParameterList(tensors[f"experts.{name}.output"] for name in experts)
-        bias = tensors["routing.bias"] + tensors["routing.skew"]
-        self.register_buffer("bias", bias.reshape(config.grid)[first:end].flatten())
+        first, end = (-(-layer * config.grid[0] // config.layers) for layer in (index, index + 1))
+        self.slab, self.sides = slice(first, end), [end - first, *config.grid[1:]]
+        places = itertools.product(range(first, end), *map(range, config.grid[1:]))
+        self.expert_names = [".".join(map(str, place)) for place in places]
 
-    def forward(self, h: Tensor) -> tuple[Tensor, Tensor]:
+        width, attention_width = config.width, config.heads * config.head_width
+        self.query, self.key, self.value = (matrix(attention_width, width) for _ in range(3))
+        self.output = matrix(width, attention_width)
+        self.gate = matrix(sum(self.sides), width)
+        self.down = matrix(config.expert_width, width) if config.expert_width != width else None
+        self.up = matrix(width, config.expert_width) if config.expert_width != width else None
+
+    def forward(
+        self, h: Tensor, penalty: Tensor, cache: Cache, experts: nn.Module, steer: Tensor
+    ) -> tuple[Tensor, Tensor]:
         """The stream after attention, and the experts' reply to it; both `[B, T, W]`."""
-        h = h + self.attend(normalize(h))
+        h = h + self.attend(normalize(h), penalty, cache)
         x = normalize(h).flatten(0, 1)
-        experts, scores = self.choose(self.project("gate", x))
-        x, weights = self.project("down", x), scores.softmax(1)
-        mixed = torch.zeros_like(x)  # [N, E]
-        for expert in experts.unique().tolist():
-            rows, ranks = (experts == expert).nonzero(as_tuple=True)
-            hidden = functional.linear(x[rows], self.inputs[expert]).relu().square()
-            mixed.index_add_(
-                0, rows, weights[rows, ranks, None] * functional.linear(hidden, self.outputs[expert])
-            )
-        return h, self.project("up", mixed).view_as(h)
-
-    def attend(self, x: Tensor) -> Tensor:
-        query, key, value = (
-            self.project(name, x).unflatten(2, (self.heads, -1)).transpose(1, 2)  # [B, H, T, D]
-            for name in ("query", "key", "value")
+        chosen, scores = self.choose(
+            functional.linear(x.float(), self.gate.float()), steer[self.slab].flatten()
         )
-        # ALiBi: each head pays its own price for every token that it looks back.
-        positions = torch.arange(x.shape[1], device=x.device)
-        distance = positions[:, None] - positions
-        slopes = torch.exp2(-6 * torch.arange(self.heads, device=x.device) / self.heads)
-        penalty = -(slopes[:, None, None] * distance).clamp(max=30).masked_fill(distance < 0, math.inf)
-        seen = functional.scaled_dot_product_attention(query, key, value, penalty.to(x.dtype))
-        return self.project("output", seen.transpose(1, 2).flatten(2))
+        x, weights = project(x, self.down), scores.softmax(1).to(x.dtype)
+        mixed = torch.zeros_like(x)  # [N, E]
+        for expert in chosen.unique().tolist():
+            rows, ranks = (chosen == expert).nonzero(as_tuple=True)
+            reply = experts.get_submodule(self.expert_names[expert])(x[rows])
+            mixed.index_add_(0, rows, weights[rows, ranks, None] * reply)
+        return h, project(mixed, self.up).view_as(h)
 
-    def choose(self, gate: Tensor) -> tuple[Tensor, Tensor]:
+    def attend(self, x: Tensor, penalty: Tensor, cache: Cache) -> Tensor:
+        query, key, value = (
+            project(x, weight).unflatten(2, (self.heads, -1)).transpose(1, 2)  # [B, H, T, D]
+            for weight in (self.query, self.key, self.value)
+        )
+        key, value = cache(key, value, self.index)  # [B, H, S, D]
+        seen = functional.scaled_dot_product_attention(query, key, value, penalty)
+        return project(seen.transpose(1, 2).flatten(2), self.output)
+
+    def choose(self, gate: Tensor, steer: Tensor) -> tuple[Tensor, Tensor]:
         """Beam search, one axis at a time: each token's experts and their scores, both `[N, K]`."""
         prefixes, scores = gate.new_zeros(len(gate), 1, dtype=torch.long), gate.new_zeros(len(gate), 1)
         for axis, (side, axis_scores) in enumerate(
@@ -140,15 +206,21 @@ class Layer(nn.Module):
         ):
             prefixes = (prefixes[:, :, None] * side + torch.arange(side, device=gate.device)).flatten(1)
             scores = (scores[:, :, None] + axis_scores[:, None]).flatten(1)
-            best_bias = self.bias.view(math.prod(self.sides[:axis]), -1).amax(1)
+            best_bias = steer.view(math.prod(self.sides[:axis]), -1).amax(1)
             beam = self.top_k * (1 if axis == len(self.sides) else BEAM_PER_CHOICE)
             kept = (scores + best_bias[prefixes]).topk(min(beam, scores.shape[1])).indices
             prefixes, scores = prefixes.gather(1, kept), scores.gather(1, kept)
         return prefixes, scores
 
-    def project(self, name: str, x: Tensor) -> Tensor:
-        return functional.linear(x, self.trunk[name]) if name in self.trunk else x
+
+def matrix(outputs: int, inputs: int) -> nn.Parameter:
+    return nn.Parameter(torch.empty(outputs, inputs))
+
+
+def project(x: Tensor, weight: Tensor | None) -> Tensor:
+    return x if weight is None else functional.linear(x, weight)
 
 
 def normalize(h: Tensor) -> Tensor:
-    return h * (h.square().mean(-1, keepdim=True) + NORM_EPSILON).rsqrt()
+    wide = h.float()
+    return (wide * (wide.square().mean(-1, keepdim=True) + NORM_EPSILON).rsqrt()).to(h.dtype)

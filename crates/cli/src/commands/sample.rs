@@ -47,6 +47,9 @@ pub struct GenerateArgs {
     /// The same seed gives the same text
     #[arg(long)]
     seed: Option<u64>,
+    /// Sample nothing, and print the next token's logits as JSON, to compare with another implementation
+    #[arg(long)]
+    logits: bool,
 }
 
 fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
@@ -109,6 +112,11 @@ pub fn generate(args: GenerateArgs) -> Result<()> {
     let mut rng = args.seed.map_or_else(Rng::from_os_rng, Rng::seed_from_u64);
     let mut tokens = tokenizer.encode(args.prompt.as_bytes())?;
     let threads = std::thread::available_parallelism()?.get();
+    if args.logits {
+        ensure!(!tokens.is_empty(), "give a --prompt for the logits to follow");
+        println!("{}", serde_json::json!(model.next_logits(&tokens, threads)?));
+        return Ok(());
+    }
     tokens.extend(model.generate_on(&tokens, args.tokens, args.temperature, &mut rng, threads)?);
     // An untrained model says anything, including what steers a terminal.
     let printable = |&c: &char| !c.is_control() || c == '\n' || c == '\t';

@@ -6,22 +6,39 @@ use std::path::Path;
 use hivemesh_ids::Version;
 use serde_json::{Map, Value, json};
 
-use super::{FileError, Versions, read};
+use super::{FileError, Precision, Versions, read};
 use crate::{FORMAT, ModelSpec};
 
 pub const CONFIG: &str = "config.json";
 pub const VERSIONS: &str = "versions.json";
 
+/// The files with which `transformers` runs an export. Without the last it would sample by the gate's `top_k`.
+pub const TRANSFORMERS_FILES: [(&str, &str); 3] = [
+    ("exported.py", include_str!("../../../../python/hivemesh/torch/exported.py")),
+    ("modeling_hivemesh.py", include_str!("../../../../python/hivemesh/torch/modeling_hivemesh.py")),
+    ("generation_config.json", "{\"use_cache\": true}\n"),
+];
+
 type NamedVersions = BTreeMap<String, (u32, u32, u64)>;
 
-/// What `config.json` holds beside the spec.
-fn extras() -> Map<String, Value> {
-    Map::from_iter([("format".into(), json!(FORMAT))])
+/// What `config.json` holds beside the spec. All but the format are for `transformers`.
+fn extras(precision: Precision) -> [(&'static str, Value); 5] {
+    let classes = json!({
+        "AutoConfig": "modeling_hivemesh.HivemeshConfig",
+        "AutoModelForCausalLM": "modeling_hivemesh.HivemeshForCausalLM",
+    });
+    [
+        ("format", json!(FORMAT)),
+        ("model_type", json!("hivemesh")),
+        ("architectures", json!(["HivemeshForCausalLM"])),
+        ("auto_map", classes),
+        ("dtype", json!(if precision == Precision::F32 { "float32" } else { "bfloat16" })),
+    ]
 }
 
-pub fn config_json(spec: &ModelSpec) -> Value {
+pub fn config_json(spec: &ModelSpec, precision: Precision) -> Value {
     let mut config = json!(spec);
-    extras().into_iter().for_each(|(key, value)| config[key] = value);
+    extras(precision).into_iter().for_each(|(key, value)| config[key] = value);
     config
 }
 
@@ -31,7 +48,7 @@ pub fn read_spec(dir: &Path) -> Result<ModelSpec, FileError> {
         if config.get("format") != Some(&FORMAT.into()) {
             return Err(format!("its format is not {FORMAT}, so another version of hivemesh wrote it").into());
         }
-        extras().keys().for_each(|key| _ = config.remove(key));
+        extras(Precision::F32).into_iter().for_each(|(key, _)| _ = config.remove(key));
         let spec: ModelSpec = serde_json::from_value(config.into())?;
         spec.validate()?;
         match spec.dense_params {

@@ -11,8 +11,8 @@ use std::path::{Path, PathBuf};
 use hivemesh_ids::{PartId, Version};
 use serde_json::json;
 
-use super::config::{self, CONFIG, VERSIONS};
-use super::tensors::{self, BIAS, INDEX, Place, Plan, SKEW, Storage};
+use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
+use super::tensors::{self, BIAS, INDEX, Place, Plan, Precision, SKEW, Storage};
 use super::{FileError, Versions};
 use crate::ModelSpec;
 use crate::checkpoint::Checkpoint;
@@ -26,6 +26,7 @@ const UNSYNCED_BYTES_MAX: usize = 32 << 20;
 pub struct Writer {
     dir: PathBuf,
     spec: ModelSpec,
+    precision: Precision,
     plan: Plan,
     files: Vec<File>,
     journal: File,
@@ -56,7 +57,7 @@ impl Writer {
     ) -> Result<Self, FileError> {
         let (drafts, plan) = (dir.join(DRAFTS), Plan::new(spec, storage));
         let mut identity = blake3::Hasher::new();
-        identity.update(json!([source, config::config_json(spec)]).to_string().as_bytes());
+        identity.update(json!([source, spec]).to_string().as_bytes());
         plan.files.iter().for_each(|file| _ = identity.update(&file.header));
         let identity = identity.finalize().to_string();
 
@@ -74,6 +75,7 @@ impl Writer {
         Ok(Self {
             dir: dir.into(),
             spec: spec.clone(),
+            precision: storage.precision,
             plan,
             files,
             journal,
@@ -143,11 +145,12 @@ impl Writer {
         }
         self.write(self.plan.places[SKEW], &self.spec.skew_biases())?;
         self.sync()?;
-        let small_files = [
+        let mut small_files = TRANSFORMERS_FILES.map(|(name, text)| (name, text.to_owned())).to_vec();
+        small_files.extend([
             (INDEX, self.plan.index_json().to_string()),
             (VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()),
-            (CONFIG, format!("{:#}", config::config_json(&self.spec))),
-        ];
+            (CONFIG, format!("{:#}", config::config_json(&self.spec, self.precision))),
+        ]);
         // Windows moves no file that is open.
         drop((self.files, self.journal));
         publish(&self.dir, &self.plan, &small_files)

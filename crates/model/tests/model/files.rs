@@ -49,7 +49,7 @@ fn a_model_in_many_files_of_bf16_scores_from_disk_as_it_did_in_memory() {
     assert_eq!(exact, model.bits_per_token(&text));
 
     files::save(folder.path(), &model, &Versions::new(), IN_PIECES).unwrap();
-    assert!(!folder.path().join("model.safetensors").exists() && contents(folder.path()).len() > 6);
+    assert!(!folder.path().join("model.safetensors").exists() && contents(folder.path()).len() > 9);
     let rounded = Export::open(folder.path()).unwrap().bits_per_token_on(&text, 2).unwrap();
     assert!(rounded != exact && (rounded - exact).abs() < 1e-3, "{rounded} against {exact}");
 }
