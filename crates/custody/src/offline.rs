@@ -79,6 +79,14 @@ impl OfflineArchive {
         (0..self.councils).filter(|council| !is_confirmed(council)).collect()
     }
 
+    /// The parts that a rollback had not yet reached when the nodes stopped, though it had reached others.
+    pub fn awaiting_rollback(&self) -> Vec<PartId> {
+        let lines =
+            || self.logs.values().flat_map(|log| &log.ledger.lines).filter(|(_, line)| !line.in_census);
+        let last = lines().map(|(_, line)| line.rollback).max();
+        lines().filter(|(_, line)| Some(line.rollback) < last).map(|(&part, _)| part).collect()
+    }
+
     pub fn find(&self, part: PartId) -> Found {
         self.choose(part).0
     }

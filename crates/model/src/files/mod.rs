@@ -41,7 +41,7 @@ pub fn save(dir: &Path, model: &Model, versions: &Versions, storage: Storage) ->
     for part in (0..model.spec().parts()).map(PartId) {
         writer.put_weights(part, &model.weights(part), model.bias(part), versions.get(&part).copied())?;
     }
-    writer.finish().map(drop)
+    writer.finish(&[]).map(drop)
 }
 
 /// Reads a whole model into memory, at four bytes a weight.

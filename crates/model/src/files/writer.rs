@@ -137,7 +137,8 @@ impl Writer {
     }
 
     /// Gives initial weights to every part that was not put, and replaces the folder's earlier export.
-    pub fn finish(mut self) -> Result<Versions, FileError> {
+    /// The `attachments` are other files to put in with the weights. One that is empty is removed instead.
+    pub fn finish(mut self, attachments: &[(&str, &[u8])]) -> Result<Versions, FileError> {
         for part in (0..self.spec.parts()).map(PartId) {
             if !self.written.contains(&part) {
                 self.put_weights(part, &self.spec.initial_weights(part).values(), 0.0, None)?;
@@ -145,12 +146,14 @@ impl Writer {
         }
         self.write(self.plan.places[SKEW], &self.spec.skew_biases())?;
         self.sync()?;
-        let mut small_files = TRANSFORMERS_FILES.map(|(name, text)| (name, text.to_owned())).to_vec();
-        small_files.extend([
+        let described = [
             (INDEX, self.plan.index_json().to_string()),
             (VERSIONS, config::versions_json(&self.spec, &self.versions).to_string()),
             (CONFIG, format!("{:#}", config::config_json(&self.spec, self.precision))),
-        ]);
+        ];
+        let mut small_files = attachments.to_vec();
+        small_files.extend(TRANSFORMERS_FILES.map(|(name, text)| (name, text.as_bytes())));
+        small_files.extend(described.iter().map(|(name, text)| (*name, text.as_bytes())));
         // Windows moves no file that is open.
         drop((self.files, self.journal));
         publish(&self.dir, &self.plan, &small_files)
@@ -185,26 +188,26 @@ fn create_drafts(drafts: &Path, identity: &str, plan: &Plan) -> io::Result<()> {
         file.write_all(&planned.header)?;
         file.set_len(planned.header.len() as u64 + planned.data_bytes)?;
     }
-    write_synced(&drafts.join(JOURNAL), identity)
+    write_synced(&drafts.join(JOURNAL), identity.as_bytes())
 }
 
 /// The config goes first and comes last, so that a crash in between leaves nothing that passes for a model.
-fn publish(dir: &Path, plan: &Plan, small_files: &[(&str, String)]) -> io::Result<()> {
+fn publish(dir: &Path, plan: &Plan, small_files: &[(&str, &[u8])]) -> io::Result<()> {
     let drafts = dir.join(DRAFTS);
-    small_files.iter().try_for_each(|(name, text)| write_synced(&drafts.join(name), text))?;
-    let old = names(dir);
-    let old_config = old.iter().filter(|name| *name == CONFIG);
-    for name in old_config.chain(old.iter().filter(|name| tensors::is_weights_file(name))) {
-        fs::remove_file(dir.join(name))?;
-    }
-    for name in plan.files.iter().map(|file| &*file.name).chain(small_files.iter().map(|&(name, _)| name)) {
+    let present = || small_files.iter().filter(|(_, bytes)| !bytes.is_empty());
+    present().try_for_each(|(name, bytes)| write_synced(&drafts.join(name), bytes))?;
+    let mut old = names(dir);
+    old.retain(|name| tensors::is_weights_file(name) || small_files.iter().any(|(small, _)| small == name));
+    old.sort_by_key(|name| name != CONFIG);
+    old.into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))?;
+    for name in plan.files.iter().map(|file| &*file.name).chain(present().map(|&(name, _)| name)) {
         fs::rename(drafts.join(name), dir.join(name))?;
     }
     fs::remove_dir_all(drafts)
 }
 
-fn write_synced(path: &Path, text: &str) -> io::Result<()> {
+fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let mut file = File::create(path)?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes)?;
     file.sync_all()
 }

@@ -72,7 +72,7 @@ fn an_export_that_was_cut_off_goes_on_from_what_it_had_synced() {
         |name, source| Writer::open(&folder.path().join(name), &spec, IN_PIECES, Some(source)).unwrap();
     let mut whole = open("whole", "a");
     put(&mut whole, 0..spec.parts());
-    whole.finish().unwrap();
+    whole.finish(&[]).unwrap();
 
     files::save(&folder.path().join("cut"), &Model::initial(&spec), &Versions::new(), IN_PIECES).unwrap();
     let earlier = contents(&folder.path().join("cut"));
@@ -90,7 +90,7 @@ fn an_export_that_was_cut_off_goes_on_from_what_it_had_synced() {
     let mut resumed = open("cut", "a");
     assert_eq!(resumed.versions().len(), 3);
     put(&mut resumed, 3..spec.parts());
-    resumed.finish().unwrap();
+    resumed.finish(&[]).unwrap();
     assert!(contents(&folder.path().join("cut")) == contents(&folder.path().join("whole")));
 }
 

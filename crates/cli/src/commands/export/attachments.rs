@@ -1,16 +1,15 @@
 //! The files that travel with a run's corpus, and go into its export.
 
-use std::fs;
-use std::path::Path;
-
-use anyhow::Result;
 use hivemesh_corpus::{Attachment, Manifest};
 use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
 
 use super::source::Source;
-use crate::files;
 
 pub const HELD_OUT_FILE: &str = "held-out.txt";
+
+/// With this, `transformers.AutoTokenizer` takes the tokenizer as it is.
+const TOKENIZER_CONFIG: &str =
+    r#"{"tokenizer_class": "PreTrainedTokenizerFast", "model_input_names": ["input_ids", "attention_mask"]}"#;
 
 /// Each is empty if the run has none, or if it can't be had.
 #[derive(Default)]
@@ -35,17 +34,12 @@ impl Attachments {
         }
     }
 
-    pub fn save(&self, out: &Path) -> Result<()> {
-        for (name, file) in [(TOKENIZER_FILE, &self.tokenizer), (HELD_OUT_FILE, &self.held_out)] {
-            let path = out.join(name);
-            match file[..] {
-                // One from an earlier export would be taken for this model's.
-                [] if path.exists() => fs::remove_file(&path),
-                [] => Ok(()),
-                _ => fs::write(&path, file),
-            }
-            .map_err(|error| files::unwritable(&path, error))?;
-        }
-        Ok(())
+    pub fn files(&self) -> [(&str, &[u8]); 3] {
+        let tokenizer_config = if self.tokenizer.is_empty() { "" } else { TOKENIZER_CONFIG };
+        [
+            (TOKENIZER_FILE, &self.tokenizer),
+            ("tokenizer_config.json", tokenizer_config.as_bytes()),
+            (HELD_OUT_FILE, &self.held_out),
+        ]
     }
 }

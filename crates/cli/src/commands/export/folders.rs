@@ -55,6 +55,13 @@ impl Folders {
             words::some(missing.len(), "part"),
             words::list(&missing)
         );
+        let behind = folders.archive.awaiting_rollback().len();
+        ensure!(
+            partial || behind == 0,
+            "a rollback had not reached {} when these nodes stopped; start them again to finish it, \
+             or add --partial to take the mixture",
+            words::some(behind, "part")
+        );
         let unconfirmed: Vec<_> = folders.archive.unconfirmed_councils().iter().map(u16::to_string).collect();
         if !unconfirmed.is_empty() {
             eprintln!(

@@ -110,7 +110,6 @@ async fn export(source: &impl Source, args: &Args) -> Result<Outcome> {
     // Even after a failure, so that the next attempt needn't fetch these parts again.
     writer.sync()?;
     fetched?;
-    // Before the weights are in place, since without a tokenizer they would be taken for a model of bytes.
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
         ensure!(
@@ -119,8 +118,7 @@ async fn export(source: &impl Source, args: &Args) -> Result<Outcome> {
         );
         eprintln!("Warning: the run's tokenizer can't be had; copy it in yourself.");
     }
-    outcome.saved = writer.finish()?.len() - outcome.older.len();
-    attachments.save(&args.out)?;
+    outcome.saved = writer.finish(&attachments.files())?.len() - outcome.older.len();
     Ok(outcome)
 }
 
