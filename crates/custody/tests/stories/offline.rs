@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use hivemesh_custody::{Found, OfflineArchive, Rollback, Warrant};
+use hivemesh_custody::{Found, OfflineArchive, Warrant};
 use hivemesh_ids::Version;
 use hivemesh_testbed::run;
 use hivemesh_world::Disk;
@@ -66,23 +66,22 @@ fn after_a_recovery_the_saves_of_the_council_that_was_cut_off_are_passed_over() 
 fn after_a_rollback_the_snapshots_weights_are_taken_though_higher_versions_are_on_the_disks() {
     run(75, async |bed| {
         let mut swarm = Swarm::training(bed, 10, 12).await;
-        let (snapshot, states) = swarm.take_snapshot().await;
+        let snapshot = swarm.take_snapshot().await;
         swarm.save_all(30).await;
         swarm.rest().await;
-        let ruined = open(&swarm, 0..10).await;
-        // With nobody to run a part, the old weights are not saved again under a new version.
-        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_parts_max(Some(0)));
-        swarm.orders.rollback = Some(Rollback { number: 1, snapshot, partial: false });
-        swarm.spread_orders();
+        // Only the leader hears the order, so no other owner saves the old weights under a new version.
+        swarm.sign_rollback(&snapshot, false);
+        swarm.life(swarm.voters()[0]).custody.set_orders(swarm.orders);
         swarm.wait(20).await;
         swarm.kill(&swarm.up());
 
-        let archive = open(&swarm, 0..10).await;
-        assert!(archive.awaiting_rollback().is_empty());
-        for (part, state) in states {
-            assert!(ruined.fetch(part).await.unwrap().version > state.version);
-            assert_eq!(archive.fetch(part).await, Some(state));
+        let (archive, mut below_the_last_save) = (open(&swarm, 0..10).await, 0);
+        for (part, state) in snapshot.1 {
+            let taken = archive.fetch(part).await.unwrap();
+            assert_eq!(taken.bytes, state.bytes);
+            below_the_last_save += usize::from(Some(taken.version) < swarm.saved(part));
         }
+        assert!(below_the_last_save > 0 && archive.awaiting_rollback().is_empty());
     });
 }
 
@@ -92,11 +91,10 @@ fn a_rollback_that_has_reached_only_one_council_is_noticed() {
         let mut swarm = Swarm::new(bed, 12);
         swarm.config.councils = 2;
         let mut swarm = swarm.trained_by(10).await;
-        let (snapshot, _) = swarm.take_snapshot().await;
+        let snapshot = swarm.take_snapshot().await;
         let leaders = swarm.leaders();
         assert_ne!(leaders[0].0, leaders[1].0);
-        swarm.orders.rollback = Some(Rollback { number: 1, snapshot, partial: false });
-        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_parts_max(Some(0)));
+        swarm.sign_rollback(&snapshot, false);
         swarm.life(leaders[0].0).custody.set_orders(swarm.orders);
         swarm.wait(20).await;
         swarm.kill(&swarm.up());

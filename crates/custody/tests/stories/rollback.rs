@@ -20,7 +20,7 @@ async fn ruined(bed: Testbed, nodes: usize) -> (Swarm, Snapshot) {
 
 impl Swarm {
     /// No node has heard of it yet.
-    fn sign_rollback(&mut self, (id, states): &Snapshot, partial: bool) {
+    pub fn sign_rollback(&mut self, (id, states): &Snapshot, partial: bool) {
         let number = self.orders.rollback.map_or(1, |last| last.number + 1);
         self.orders.rollback = Some(Rollback { number, snapshot: *id, partial });
         for (part, history) in self.referee.lock().iter_mut() {
