@@ -1,10 +1,12 @@
 //! Measures custody alone, on virtual time and home links: `cargo run -p hivemesh-custody --example figures -- WHAT`.
 //!
 //! `swarm NODES PARTS` forms a swarm and counts its bytes. `failover`, `election`, `replacement` and
-//! `blackout` each time one fault over many seeds. `exodus GAP_S` and `siege GAP_S` count the seeds in which a
-//! council outlives a run of deaths.
+//! `blackout` each time one fault over many seeds. `exodus`, `siege`, `leaders` and `founders`, each with the
+//! seconds between deaths, count the seeds in which a council outlives a run of them.
 #![allow(clippy::unwrap_used, dead_code, reason = "it borrows the stories' swarm")]
 
+#[path = "../tests/stories/deaths.rs"]
+mod deaths;
 #[path = "../tests/stories/referee.rs"]
 mod referee;
 #[path = "../tests/stories/swarm.rs"]
@@ -14,10 +16,10 @@ mod tenant;
 
 use hivemesh_testbed::{Testbed, run};
 use rand::Rng as _;
-use rand::seq::IndexedRandom;
 use swarm::Swarm;
 
 const SEEDS: u64 = 60;
+const THREADS: usize = 6;
 const FOUNDERS: usize = 12;
 
 fn main() {
@@ -42,17 +44,12 @@ fn main() {
                 swarm.wait(gap_s.parse().unwrap()).await;
             }
         }),
-        ["siege", gap_s] => survivals(async |swarm| {
-            let mut voters = swarm.voters();
-            for _ in 0..FOUNDERS {
-                if !swarm.leaders().is_empty() {
-                    voters = swarm.voters();
-                }
-                voters.retain(|voter| swarm.up().contains(voter));
-                swarm.kill(voters.choose(&mut swarm.bed.rng()).map_or(&[], std::slice::from_ref));
-                swarm.wait(gap_s.parse().unwrap()).await;
-            }
+        [what @ ("siege" | "leaders"), gap_s] => survivals(async |swarm| {
+            deaths::kill_voters(swarm, FOUNDERS, gap_s.parse().unwrap(), what == "leaders", |_| true).await;
         }),
+        ["founders", gap_s] => {
+            count_survivals(async |bed| deaths::founders_die_leader_first(bed, gap_s.parse().unwrap()).await)
+        }
         ["blackout"] => over_seeds("power back to all served", async |swarm| {
             let everyone = swarm.up();
             swarm.kill(&everyone);
@@ -65,26 +62,42 @@ fn main() {
     }
 }
 
-fn over_seeds(name: &str, measure: impl AsyncFn(&mut Swarm) -> f64) {
+fn over_seeds(name: &str, measure: impl AsyncFn(&mut Swarm) -> f64 + Sync) {
     let trial = async |bed: Testbed| {
         let mut swarm = Swarm::training(bed.clone(), 16, 32).await;
         bed.sleep(std::time::Duration::from_millis(bed.rng().random_range(10_000..20_000))).await;
         measure(&mut swarm).await
     };
-    summarise(&format!("{name}, s"), (0..SEEDS).map(|seed| run(seed, trial)).collect());
+    summarise(&format!("{name}, s"), each_seed(trial));
 }
 
 /// The founders are joined by twice as many, and a minute later the deaths begin.
-fn survivals(deaths: impl AsyncFn(&mut Swarm)) {
-    let trial = async |bed: Testbed| {
+fn survivals(deaths: impl AsyncFn(&mut Swarm) + Sync) {
+    count_survivals(async |bed| {
         let mut swarm = Swarm::training(bed, FOUNDERS, 36).await;
         swarm.grow(2 * FOUNDERS).await;
         swarm.wait(60).await;
         deaths(&mut swarm).await;
+        swarm
+    });
+}
+
+fn count_survivals(ordeal: impl AsyncFn(Testbed) -> Swarm + Sync) {
+    let survived = each_seed(async |bed| {
+        let swarm = ordeal(bed).await;
         swarm.wait(60).await;
         swarm.has_whole_council()
-    };
-    println!("survived: {} of {SEEDS}", (0..SEEDS).filter(|&seed| run(seed, trial)).count());
+    });
+    println!("survived: {} of {SEEDS}", survived.into_iter().filter(|&survived| survived).count());
+}
+
+fn each_seed<T: Send>(trial: impl AsyncFn(Testbed) -> T + Sync) -> Vec<T> {
+    let share =
+        |first| (first..SEEDS).step_by(THREADS).map(|seed| run(seed, |bed| trial(bed))).collect::<Vec<_>>();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS as u64).map(|first| scope.spawn(move || share(first))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
 }
 
 async fn costs(bed: Testbed, nodes: usize, parts: u32) {
