@@ -12,7 +12,8 @@ use hivemesh_corpus::Text;
 use hivemesh_weather::{Overrides, Scenario};
 use parking_lot::Mutex;
 
-use crate::{Outcome, Trial, draw};
+use crate::draw::{Draw, draw};
+use crate::{Outcome, Trial};
 
 /// Runs the real node code in one process on virtual time. The same seed gives the same history.
 #[derive(Debug, clap::Args)]
@@ -79,11 +80,14 @@ impl Args {
 
     fn trial(&self, seed: u64, text: &Text) -> Result<Trial, Box<dyn Error>> {
         let overrides = Overrides { seed: Some(seed), sets: self.sets.clone(), calm: self.calm };
-        let scenario = match &self.scenario {
-            Some(path) => Scenario::load(path, &overrides)?,
-            None => Scenario::parse(&draw::text(seed), &overrides)?,
+        let (scenario, drawn) = match &self.scenario {
+            Some(path) => (Scenario::load(path, &overrides)?, None),
+            None => {
+                let Draw { scenario, extras } = draw(seed);
+                (Scenario::parse(&scenario, &overrides)?, Some(extras))
+            }
         };
-        Ok(Trial { scenario, text: text.clone(), drawn: self.scenario.is_none() })
+        Ok(Trial { scenario, text: text.clone(), drawn })
     }
 
     /// Among many drawn seeds, only failures are of interest.

@@ -2,18 +2,27 @@
 //!
 //! It is written as an ordinary scenario file, so a failing seed can be read, edited and run on real processes.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
-use hivemesh_weather::{Overrides, Scenario};
 use hivemesh_world::Rng;
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
 /// Faults begin within this time. More than a minute, so that a stale disk can hold something.
 const LAST_FAULT_S: u32 = 90;
-/// And last, or keep a node down, at most this long: more than a lease and a record's life.
+/// And all but a long absence last at most this long: more than a lease and a record's life.
 const FAULT_LENGTH_MAX_S: u32 = 45;
 const SPREAD_MAX_S: u32 = 10;
+/// From the last fault's start until every fault is over.
+const AFTERMATH_S: u32 = SPREAD_MAX_S + FAULT_LENGTH_MAX_S + 2;
+
+/// Seeds with a long absence cost about three times what the others do.
+const LONG_ABSENCE_SHARE: f64 = 0.2;
+/// Drawn evenly on a logarithmic scale, since a timer of any length may be wrong.
+const IDLE_S: RangeInclusive<f64> = 120.0..=3.0 * 3600.0;
+/// The absent return within this time of the idle stretch's end, and more faults begin.
+const RETURN_S: u32 = 30;
 
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
 const NODES_TO_LOSE_ONE: u32 = 9;
@@ -21,26 +30,33 @@ const NODES_TO_LOSE_ONE: u32 = 9;
 /// Enough parts for a second council make a seed several times as dear.
 const TWO_COUNCILS_EVERY: u64 = 50;
 
-pub fn scenario(seed: u64) -> Scenario {
-    Scenario::parse(&text(seed), &Overrides::default()).expect("every drawn scenario is valid")
+pub struct Draw {
+    /// The text of a scenario file.
+    pub scenario: String,
+    pub extras: Extras,
 }
 
-pub fn text(seed: u64) -> String {
+/// What a seed has drawn that a scenario file can't say.
+#[derive(Clone, Debug, Default)]
+pub struct Extras {
+    /// The middle of a long absence, in which nobody trains or calls. That makes it a tenth as dear.
+    pub idle: Range<Duration>,
+}
+
+pub fn draw(seed: u64) -> Draw {
     let mut dice = Dice(Rng::seed_from_u64(seed));
     let nodes = dice.number(6..=12);
-    let mut text = dice.swarm(seed, nodes);
-    let mut at_s = 0;
-    for _ in 0..dice.number(2..=7) {
-        // Most bugs need one fault to land while the swarm is still dealing with another.
-        let soon_after = at_s + dice.number(0..=12);
-        at_s = if soon_after <= LAST_FAULT_S && dice.chance(0.5) {
-            soon_after
-        } else {
-            dice.number(3..=LAST_FAULT_S)
-        };
-        text += &format!("\n[[faults]]\nat_s = {at_s}.{:03}\n{}\n", dice.number(0..=999), dice.fault(nodes));
+    let mut faults = dice.faults(2..=7, 3..=LAST_FAULT_S, nodes);
+    let (mut last_fault_s, mut extras) = (LAST_FAULT_S, Extras::default());
+    if dice.chance(LONG_ABSENCE_SHARE) {
+        let from_s = LAST_FAULT_S + AFTERMATH_S;
+        let until_s = from_s + dice.0.random_range(IDLE_S.start().ln()..IDLE_S.end().ln()).exp() as u32;
+        extras.idle = Duration::from_secs(from_s.into())..Duration::from_secs(until_s.into());
+        last_fault_s = until_s + RETURN_S;
+        faults += &dice.absence(until_s..=last_fault_s);
+        faults += &dice.faults(0..=3, until_s..=last_fault_s, nodes);
     }
-    text
+    Draw { scenario: dice.swarm(seed, nodes, last_fault_s + AFTERMATH_S) + &faults, extras }
 }
 
 struct Dice(Rng);
@@ -58,8 +74,7 @@ impl Dice {
         *choices.choose(&mut self.0).expect("there is always a choice")
     }
 
-    fn swarm(&mut self, seed: u64, nodes: u32) -> String {
-        let train_s = LAST_FAULT_S + SPREAD_MAX_S + FAULT_LENGTH_MAX_S + 2;
+    fn swarm(&mut self, seed: u64, nodes: u32, train_s: u32) -> String {
         let train_share = f64::from(self.number(2..=3)) / f64::from(nodes);
         let grid = self.pick(&["[2, 3]", "[2, 2, 2]", "[3, 4]"]);
         let grid = if (seed + 1).is_multiple_of(TWO_COUNCILS_EVERY) { "[2, 16, 32]" } else { grid };
@@ -102,28 +117,66 @@ join_probe_every_s = 25
         )
     }
 
+    fn faults(&mut self, count: RangeInclusive<u32>, begin_s: RangeInclusive<u32>, nodes: u32) -> String {
+        let (mut text, mut at_s) = (String::new(), *begin_s.start());
+        for _ in 0..self.number(count) {
+            // Most bugs need one fault to land while the swarm is still dealing with another.
+            let soon_after = at_s + self.number(0..=12);
+            let is_soon = begin_s.contains(&soon_after) && self.chance(0.5);
+            at_s = if is_soon { soon_after } else { self.number(begin_s.clone()) };
+            let keys = self.fault(nodes);
+            text += &self.table(at_s, &keys);
+        }
+        text
+    }
+
+    fn table(&mut self, at_s: u32, keys: &str) -> String {
+        format!("\n[[faults]]\nat_s = {at_s}.{:03}\n{keys}\n", self.number(0..=999))
+    }
+
+    /// Some nodes are off, asleep or out of reach from among the first faults until `back_s`.
+    fn absence(&mut self, back_s: RangeInclusive<u32>) -> String {
+        let at_s = self.number(20..=LAST_FAULT_S);
+        let lasts = format!("[{}, {}]", back_s.start() - at_s, back_s.end() - at_s);
+        let select = match self.number(0..=5) {
+            0..=2 => "{ role = \"holders\" }".into(),
+            3 => format!("{{ role = \"voters\", count = {} }}", self.number(2..=6)),
+            _ => format!("{{ share = {:?} }}", self.pick(&[0.3, 0.5, 0.7, 0.9, 1.0])),
+        };
+        let keys = match self.number(0..=5) {
+            0..=3 => self.crash(&lasts),
+            4 => format!("{}\nfor_s = {lasts}", self.pause()),
+            _ => format!("{}\nfor_s = {lasts}", self.partition()),
+        };
+        self.table(at_s, &format!("{keys}\nselect = {select}"))
+    }
+
+    fn crash(&mut self, lasts: &str) -> String {
+        let (kind, disk) = (self.pick(&["kill", "power_loss"]), self.pick(&["own", "own", "stale", "empty"]));
+        let spread_s = self.pick(&[0, 0, SPREAD_MAX_S]);
+        format!("kind = {kind:?}\nspread_s = {spread_s}\nrestart_after_s = {lasts}\ndisk = {disk:?}")
+    }
+
+    fn pause(&mut self) -> String {
+        format!("kind = \"pause\"\nfreeze_clock = {}", self.chance(0.5))
+    }
+
+    fn partition(&mut self) -> String {
+        format!("kind = \"partition\"\nblocked = {:?}", self.pick(&["both", "inbound", "outbound"]))
+    }
+
     fn fault(&mut self, nodes: u32) -> String {
         let (select, lasts) = (self.selection(), self.lasting());
         let lasting = |keys: String| format!("{keys}\nselect = {select}\nfor_s = {lasts}");
         match self.number(0..=21) {
-            0..=5 => {
-                let (kind, disk) =
-                    (self.pick(&["kill", "power_loss"]), self.pick(&["own", "own", "stale", "empty"]));
-                let spread_s = self.pick(&[0, 0, SPREAD_MAX_S]);
-                format!(
-                    "kind = {kind:?}\nselect = {select}\nspread_s = {spread_s}\nrestart_after_s = {lasts}\ndisk = {disk:?}"
-                )
-            }
+            0..=5 => format!("{}\nselect = {select}", self.crash(&lasts)),
             6 if nodes >= NODES_TO_LOSE_ONE => {
                 let role = self.pick(&["founders", "holders", "voters"]);
                 format!("kind = \"kill\"\nselect = {{ role = {role:?}, count = 1 }}\ndisk = \"never\"")
             }
             6..=8 => format!("kind = \"power_loss\"\nselect = {{ share = 1.0 }}\nrestart_after_s = {lasts}"),
-            9..=11 => lasting(format!("kind = \"pause\"\nfreeze_clock = {}", self.chance(0.5))),
-            12..=14 => lasting(format!(
-                "kind = \"partition\"\nblocked = {:?}",
-                self.pick(&["both", "inbound", "outbound"])
-            )),
+            9..=11 => lasting(self.pause()),
+            12..=14 => lasting(self.partition()),
             15 => {
                 let worse = [
                     "loss = [0.05, 0.4]",
@@ -176,9 +229,18 @@ join_probe_every_s = 25
 mod tests {
     use std::collections::BTreeSet;
 
+    use crate::Trial;
+
     #[test]
     fn a_few_hundred_seeds_draw_all_twelve_kinds_of_fault() {
-        let faults = (0..300).flat_map(|seed| super::scenario(seed).faults);
+        let faults = (0..300).flat_map(|seed| Trial::drawn(seed).scenario.faults);
         assert_eq!(faults.map(|fault| fault.kind.name()).collect::<BTreeSet<_>>().len(), 12);
+    }
+
+    #[test]
+    fn some_of_them_keep_all_of_a_parts_holders_away_for_over_an_hour() {
+        let is_long = |draw: &super::Draw| (draw.extras.idle.end - draw.extras.idle.start).as_secs() > 3600;
+        let mut long = (0..300).map(super::draw).filter(is_long);
+        assert!(long.any(|draw| draw.scenario.contains("select = { role = \"holders\" }")));
     }
 }

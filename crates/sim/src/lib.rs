@@ -17,6 +17,7 @@ mod trial;
 use hivemesh_corpus::Text;
 
 pub use command::{Args, main};
+pub use draw::Extras;
 pub use swarm::Swarm;
 pub use trial::{Outcome, Trial};
 

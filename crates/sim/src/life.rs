@@ -1,5 +1,6 @@
 //! One life of one node or probe: what its process would do in the lab.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use hivemesh_weather::{Member, Role, Scenario, Storm, probe};
 use hivemesh_witness::{Scribe, Witness};
 use hivemesh_world::{Socket, World};
 use parking_lot::Mutex;
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use crate::limits::{LOOK_EVERY, TOY_STEP_TOKENS, TOY_WIDTH};
 
@@ -23,8 +24,29 @@ pub struct Stage {
     pub organiser: Organiser,
     pub witness: Witness,
     pub text: Bytes,
-    /// Set at time 0.
-    pub begun: SetOnce<()>,
+    /// Whether trainers train and probes call: from time 0, but not through an idle stretch.
+    pub working: Switch,
+}
+
+/// A flag that can be waited for. A `watch` channel would wake its receivers in a random order.
+#[derive(Default)]
+pub struct Switch {
+    on: AtomicBool,
+    flipped: Notify,
+}
+
+impl Switch {
+    pub fn set(&self, on: bool) {
+        if self.on.swap(on, Relaxed) != on {
+            self.flipped.notify_waiters();
+        }
+    }
+
+    async fn until(&self, on: bool) {
+        while self.on.load(Relaxed) != on {
+            self.flipped.notified().await;
+        }
+    }
 }
 
 pub struct Life {
@@ -57,9 +79,15 @@ impl Life {
             Role::Probe => {
                 let client = self.watcher().await;
                 let experts = (0..client.spec().experts()).map(PartId);
-                let recorded = experts.filter(|&part| self.stage.witness.is_recorded(part)).collect();
-                self.stage.begun.wait().await;
-                probe::steady(client, self.stage.scenario.traffic.probes, recorded).await;
+                let recorded: Vec<_> = experts.filter(|&part| self.stage.witness.is_recorded(part)).collect();
+                loop {
+                    self.stage.working.until(true).await;
+                    tokio::select! {
+                        biased;
+                        () = self.stage.working.until(false) => {}
+                        () = probe::steady(client.clone(), self.stage.scenario.traffic.probes, recorded.clone()) => {}
+                    }
+                }
             }
             Role::StormClient => {
                 probe::storm(self.watcher().await, self.inbox.storm.wait().await.clone()).await
@@ -74,7 +102,7 @@ impl Life {
     }
 
     async fn volunteer(&self, trains: bool) -> Result<(), String> {
-        let Stage { scenario, organiser, witness, text, begun } = &*self.stage;
+        let Stage { scenario, organiser, witness, text, .. } = &*self.stage;
         let spec = &witness.setup().spec;
         let run = RunFile { train_s: Some(scenario.train_s), ..RunFile::new(&scenario.name, spec.clone()) };
         let cpu_cores = scenario.swarm.cores_per_node.map(|cores| cores as f32);
@@ -94,9 +122,12 @@ impl Life {
             let node = self.inbox.node.get_or_init(|| node);
             let sabotage = *self.inbox.sabotage.lock();
             self.set_sabotage(sabotage);
-            begun.wait().await;
-            node.set_training(true);
-            std::future::pending().await
+            loop {
+                for working in [true, false] {
+                    self.stage.working.until(working).await;
+                    node.set_training(working);
+                }
+            }
         };
         tokio::select! {
             biased;

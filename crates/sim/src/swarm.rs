@@ -54,7 +54,7 @@ impl Swarm {
         let witness = Witness::in_memory(&setup, Arc::new(move || clock.now().as_secs_f64()));
         let (log, view) = (witness.log(0).expect(IN_MEMORY), Mutex::new(View::new(&setup)));
         let organiser = Organiser::generate(&mut bed.rng());
-        let stage = Arc::new(Stage { scenario, organiser, witness, text, begun: Default::default() });
+        let stage = Arc::new(Stage { scenario, organiser, witness, text, working: Default::default() });
         let seat =
             |key| Seat { machine: bed.machine(), id: Identity::from_seed(key).id(), state: Mutex::default() };
         let seats = plan.members.iter().map(|member| seat(member.key)).collect();
@@ -66,7 +66,12 @@ impl Swarm {
     pub fn begin(&self) {
         tracing::info!("time 0");
         self.witness().begin(self.bed().now().as_secs_f64());
-        let _only_once = self.0.stage.begun.set(());
+        self.set_working(true);
+    }
+
+    /// Starts or stops all training and all steady probes. Nothing else stops with them.
+    pub fn set_working(&self, working: bool) {
+        self.0.stage.working.set(working);
     }
 
     pub fn obey(&self, order: Order) {

@@ -4,18 +4,19 @@ use std::fmt;
 use std::time::Duration;
 
 use hivemesh_corpus::{Text, Token};
-use hivemesh_weather::{Director, Plan, Scenario};
+use hivemesh_weather::{Director, Order, Overrides, Plan, Role, Scenario};
 use hivemesh_witness::{Gathered, Report, Scorer, View, Witness};
 
 use crate::bound::{self, Bound};
+use crate::draw::{Draw, Extras, draw};
 use crate::limits::{HEALING_MAX, LOOK_EVERY, SAMPLE_EVERY, SCORE_EVERY};
-use crate::{Swarm, draw, logging};
+use crate::{Swarm, logging};
 
 pub struct Trial {
     pub scenario: Scenario,
     pub text: Text,
     /// A drawn scenario is kept within the design's bound, and ends healed, so it must then make progress.
-    pub drawn: bool,
+    pub drawn: Option<Extras>,
 }
 
 pub struct Outcome {
@@ -29,7 +30,10 @@ pub struct Outcome {
 
 impl Trial {
     pub fn drawn(seed: u64) -> Self {
-        Self { scenario: draw::scenario(seed), text: crate::small_text(), drawn: true }
+        let Draw { scenario, extras } = draw(seed);
+        let scenario =
+            Scenario::parse(&scenario, &Overrides::default()).expect("every drawn scenario is valid");
+        Self { scenario, text: crate::small_text(), drawn: Some(extras) }
     }
 
     pub fn run(&self) -> Outcome {
@@ -51,20 +55,25 @@ impl Trial {
         let scorer = Scorer::new(&swarm.witness().setup().spec, &Token::of_bytes(&self.text.held_out), 1);
         let (bed, zero, length) = (swarm.bed(), swarm.bed().now(), self.scenario.length());
         let (mut bound, mut view) = (Bound::default(), View::new(swarm.witness().setup()));
+        let Extras { idle } = self.drawn.clone().unwrap_or_default();
         let mut look = Duration::ZERO;
         while look <= length {
             while let Some(due) = director.next_due().filter(|&due| due < look) {
                 bed.sleep_until(zero + due).await;
-                let orders = director.orders(due, swarm).into_iter();
-                let tempered = orders
-                    .filter_map(|order| if self.drawn { bound.temper(swarm, order) } else { Some(order) });
+                let mut orders = director.orders(due, swarm);
+                orders.retain(|order| !(idle.contains(&due) && starts_a_join_probe(swarm, order)));
+                let tempered = (orders.into_iter()).filter_map(|order| {
+                    if self.drawn.is_some() { bound.temper(swarm, order) } else { Some(order) }
+                });
                 tempered.for_each(|order| swarm.obey(order));
             }
             bed.sleep_until(zero + look).await;
             bound.review(swarm);
+            swarm.set_working(!idle.contains(&look));
             tracing::trace!("\n{}", swarm.describe());
             let every = |period: Duration| {
-                look.as_secs().is_multiple_of(period.as_secs()) || look + LOOK_EVERY > length
+                let is_due = look.as_secs().is_multiple_of(period.as_secs()) && !idle.contains(&look);
+                is_due || look + LOOK_EVERY > length
             };
             if every(SAMPLE_EVERY) {
                 swarm.lives().for_each(|life| life.sample());
@@ -75,8 +84,12 @@ impl Trial {
             look += LOOK_EVERY;
         }
         swarm.log().callable(swarm.roll_call().await);
-        if self.drawn { demand_progress(swarm).await } else { Ok(()) }
+        if self.drawn.is_some() { demand_progress(swarm).await } else { Ok(()) }
     }
+}
+
+fn starts_a_join_probe(swarm: &Swarm, order: &Order) -> bool {
+    matches!(order, Order::Start(host, _) if swarm.plan().member(*host).role == Role::JoinProbe)
 }
 
 async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> Result<(), String> {
