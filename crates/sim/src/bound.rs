@@ -5,9 +5,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hivemesh_custody::Warrant;
 use hivemesh_links::Host;
-use hivemesh_weather::{DiskLeft, Member, Order};
+use hivemesh_weather::{DiskLeft, Order};
 
 use crate::Swarm;
 use crate::limits::{FORGETFUL_MAX, WHOLE_FOR};
@@ -52,30 +51,4 @@ impl Bound {
             now - *last_lacking < WHOLE_FOR
         });
     }
-}
-
-/// After a blackout a council waits for a majority and two more. If several voters have gone for good, and
-/// left fewer than that, the design calls for the organiser's key. Returns whether it was used.
-pub async fn refound_hopeless_councils(swarm: &Swarm) -> bool {
-    let mut refounded = false;
-    for council in 0..swarm.councils() {
-        let is_hopeless = |member: &&Member| {
-            swarm.seat(member.host, council).is_some_and(|seat| {
-                let hosts = || seat.voters.iter().map(|&id| swarm.host(id));
-                let running = hosts().filter(|&host| swarm.machine(host).is_up()).count();
-                let sure =
-                    hosts().filter(|&host| swarm.seat(host, council).is_some_and(|seat| seat.votes)).count();
-                let (gone, majority) = (seat.voters.len() - running, seat.voters.len() / 2 + 1);
-                gone > 1 && sure < majority && running < majority + FORGETFUL_MAX
-            })
-        };
-        let stranded =
-            swarm.plan().members.iter().find(is_hopeless).filter(|_| swarm.leader(council).is_none());
-        if let Some(node) = stranded.and_then(|member| swarm.node(member.host)) {
-            let generation = node.custody().generation(council) + 1;
-            let warrant = Warrant::recovery(swarm.organiser().identity(), council, generation);
-            refounded |= node.custody().recover(warrant).await.is_ok();
-        }
-    }
-    refounded
 }

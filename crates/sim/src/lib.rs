@@ -11,6 +11,7 @@ mod health;
 mod life;
 mod limits;
 mod logging;
+mod organiser;
 mod swarm;
 mod trial;
 

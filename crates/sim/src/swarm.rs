@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use hivemesh_ids::PeerId;
 use hivemesh_links::{Host, Nat};
-use hivemesh_net::Identity;
+use hivemesh_net::{Identity, Net};
 use hivemesh_node::Node;
 use hivemesh_run::Organiser;
 use hivemesh_testbed::{DiskSnapshot, Machine, Testbed};
@@ -215,6 +215,11 @@ impl Swarm {
     /// `None` unless it is up and has joined.
     pub fn node(&self, host: Host) -> Option<Node> {
         self.life(host)?.inbox.node.get().cloned()
+    }
+
+    /// Of a node or a probe, once it has got in.
+    pub fn net(&self, host: Host) -> Option<Net> {
+        Some(self.life(host)?.client()?.net().clone())
     }
 
     pub fn machine(&self, host: Host) -> &Machine {

@@ -7,7 +7,7 @@ use hivemesh_corpus::{Text, Token};
 use hivemesh_weather::{Director, Order, Overrides, Plan, Role, Scenario};
 use hivemesh_witness::{Gathered, Report, Scorer, View, Witness};
 
-use crate::bound::{self, Bound};
+use crate::bound::Bound;
 use crate::draw::{Draw, Extras, draw};
 use crate::limits::{HEALING_MAX, LOOK_EVERY, SAMPLE_EVERY, SCORE_EVERY};
 use crate::{Swarm, logging};
@@ -112,7 +112,7 @@ async fn demand_progress(swarm: &Swarm) -> Result<(), String> {
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
-    if result.is_err() && bound::refound_hopeless_councils(swarm).await {
+    if result.is_err() && swarm.refound_hopeless_councils().await {
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     if result.is_err() && swarm.give_up_waiting_parts().await {

@@ -1,6 +1,9 @@
 //! The known races, each told as a story on whole nodes. The witness judges every one of them afterwards.
 #![allow(clippy::unwrap_used)]
 
+mod councils;
+mod heirs;
+mod joins;
 mod stage;
 
 use hivemesh_client::CallError;
@@ -9,7 +12,7 @@ use hivemesh_ids::{PartId, Version};
 use hivemesh_links::Host;
 use hivemesh_weather::{DiskLeft, Ending, Order, Roles};
 
-use stage::{PART, ROW, race, race_with_a_newcomer};
+use stage::{PART, ROW, race};
 
 #[test]
 fn a_paused_owner_wakes_after_its_successor_has_saved() {
@@ -162,6 +165,7 @@ fn a_leader_that_goes_deaf_deposes_nobody() {
             swarm.bed().block(&others[..leader.index()], &[swarm.machine(leader)]);
             swarm.bed().block(&others[leader.index() + 1..], &[swarm.machine(leader)]);
             swarm.wait(30).await;
+            assert_ne!(swarm.leader(0).unwrap().0, leader);
             for part in parts {
                 let epoch = |version: Option<Version>| version.unwrap().epoch;
                 assert_eq!(epoch(swarm.saved_versions()[part.0 as usize]), epoch(before[part.0 as usize]));
@@ -189,7 +193,7 @@ fn an_owner_goes_on_answering_while_its_council_has_no_majority() {
 #[test]
 fn a_newcomer_reaches_an_owner_that_wakes_to_the_polls_of_a_deaf_leader() {
     for freeze_clock in [false, true] {
-        let outcome = race_with_a_newcomer(async |swarm| {
+        let outcome = race(async |swarm| {
             let (mut voters, mut others) = (swarm.voters(), swarm.nodes());
             let majority = voters.len() / 2 + 1;
             let leader = voters.remove(0);

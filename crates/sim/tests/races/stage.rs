@@ -1,5 +1,7 @@
 //! A formed, training swarm that a test mistreats by hand.
 
+use std::cell::Cell;
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -7,14 +9,19 @@ use hivemesh_client::{Answer, Client};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_links::{Host, Nat};
 use hivemesh_sim::{Outcome, Swarm, small_text};
+use hivemesh_testbed::Machine;
 use hivemesh_weather::{
-    Condition, Director, DiskLeft, Ending, Order, Overrides, Plan, Role, Scenario, Start,
+    Condition, Director, DiskLeft, Ending, Order, Overrides, Plan, Role, Roles, Scenario, Start,
 };
-use hivemesh_witness::Fault;
+use hivemesh_witness::{Fault, Witness};
 use hivemesh_world::Disk;
+use serde_json::Value;
 
 pub const PART: PartId = PartId(0);
 pub const ROW: [f32; 8] = [0.5; 8];
+
+/// A council with nobody to spare.
+pub const NINE_NODES: &str = "swarm.nodes=9";
 
 const SCENARIO: &str = r#"
 name = "race"
@@ -23,36 +30,52 @@ swarm = { nodes = 12, train_share = 0.17 }
 model = { width = 8, layers = 1, heads = 1, head_width = 8, context = 8, grid = [2, 3], expert_width = 8, expert_hidden = 8 }
 links = { rtt_ms = [100, 1000], jitter_ms = 10, loss = 0.005 }
 traffic.probes = { clients = 2, calls_per_s = 2, backward_share = 0.5, resend_share = 0.3 }
+traffic.join_probe_every_s = 1000
 "#;
 
-pub struct Stage(Swarm);
+pub struct Stage {
+    swarm: Swarm,
+    newcomers: Cell<usize>,
+}
 
 impl Deref for Stage {
     type Target = Swarm;
 
     fn deref(&self) -> &Swarm {
-        &self.0
+        &self.swarm
     }
 }
 
 /// Plays `story` on a swarm that has trained and saved for a while. Afterwards every promise must have held.
 pub fn race(story: impl AsyncFn(&Stage)) -> Outcome {
-    race_with(Overrides::default(), story)
+    race_in(&[], story)
 }
 
-/// With a machine to spare for [`Stage::join`].
-pub fn race_with_a_newcomer(story: impl AsyncFn(&Stage)) -> Outcome {
-    race_with(
-        Overrides { sets: vec!["traffic.join_probe_every_s=1800".into()], ..Overrides::default() },
-        story,
-    )
+/// The usual swarm, but for some keys.
+pub fn scenario(sets: &[&str]) -> Scenario {
+    let sets = sets.iter().map(|&set| set.into()).collect();
+    // A story forces its case, so it should hold on other links and with other luck too.
+    let seed = std::env::var("HIVEMESH_STORY_SEED").map_or(1, |seed| seed.parse().unwrap());
+    Scenario::parse(SCENARIO, &Overrides { sets, seed: Some(seed), ..Overrides::default() }).unwrap()
 }
 
-fn race_with(overrides: Overrides, story: impl AsyncFn(&Stage)) -> Outcome {
-    let scenario = Scenario::parse(SCENARIO, &overrides).unwrap();
-    let outcome = hivemesh_testbed::run(1, async |bed| {
+/// The history's lines of one kind, in the order of their times.
+pub fn events(witness: &Witness, kind: &str) -> Vec<Value> {
+    let (files, tag) = (witness.files(), format!(r#""ev":"{kind}""#));
+    let history = files.iter().filter(|(name, _)| name.starts_with("history"));
+    let lines = history.flat_map(|(_, bytes)| str::from_utf8(bytes).unwrap().lines());
+    let mut events: Vec<Value> =
+        lines.filter(|line| line.contains(&tag)).map(|line| line.parse().unwrap()).collect();
+    events.sort_by(|a, b| a["t"].as_f64().partial_cmp(&b["t"].as_f64()).unwrap());
+    events
+}
+
+/// As [`race`], in a [`scenario`] with these keys. Its faults aren't played, but a crowd gives [`Stage::spares`].
+pub fn race_in(sets: &[&str], story: impl AsyncFn(&Stage)) -> Outcome {
+    let scenario = scenario(sets);
+    let outcome = hivemesh_testbed::run(scenario.seed, async |bed| {
         let plan = Plan::new(&scenario);
-        let stage = Stage(Swarm::new(&bed, &plan, small_text().train));
+        let stage = Stage { swarm: Swarm::new(&bed, &plan, small_text().train), newcomers: Cell::new(0) };
         stage.form(&mut Director::new(&plan)).await.unwrap();
         stage.begin();
         stage.recovers().await;
@@ -93,8 +116,53 @@ impl Stage {
         self.saved()
     }
 
+    pub fn events(&self, kind: &str) -> Vec<Value> {
+        events(self.witness(), kind)
+    }
+
     pub fn nodes(&self) -> Vec<Host> {
-        self.plan().members.iter().filter(|member| member.is_node()).map(|member| member.host).collect()
+        let nodes = self.plan().members.iter().filter(|member| member.is_node());
+        nodes.filter(|member| member.brought_by.is_none()).map(|member| member.host).collect()
+    }
+
+    /// Nodes that are not started until a story does so.
+    pub fn spares(&self) -> Vec<Host> {
+        self.plan()
+            .members
+            .iter()
+            .filter(|member| member.brought_by.is_some())
+            .map(|member| member.host)
+            .collect()
+    }
+
+    /// A running node that a stranger can reach.
+    pub fn bystander(&self, not: &[Host]) -> Host {
+        let is_open =
+            |&host: &Host| self.node(host).is_some() && self.machine(host).access().nat == Nat::Open;
+        self.nodes().into_iter().filter(is_open).find(|host| !not.contains(host)).unwrap()
+    }
+
+    pub fn machines(&self, hosts: &[Host]) -> Vec<&Machine> {
+        hosts.iter().map(|&host| self.machine(host)).collect()
+    }
+
+    pub fn experts(&self) -> Vec<PartId> {
+        (0..self.witness().setup().spec.experts()).map(PartId).collect()
+    }
+
+    pub fn parts_on(&self, host: Host) -> Vec<PartId> {
+        self.node(host).unwrap().custody().status().owned
+    }
+
+    pub fn serves(&self, host: Host, part: PartId) -> bool {
+        self.node(host).unwrap().host().status().parts.iter().any(|held| held.part == part && held.serving)
+    }
+
+    pub async fn stays_leaderless(&self, seconds: u64) {
+        for _ in 0..seconds {
+            self.wait(1).await;
+            assert!(self.leader(0).is_none());
+        }
     }
 
     pub fn client(&self) -> Client {
@@ -115,24 +183,75 @@ impl Stage {
         hosts.iter().for_each(|&host| self.obey(Order::Stop(host, Ending::Kill, disk)));
     }
 
+    /// Kills voters, the leader first, until no majority is left.
+    pub fn kill_a_majority(&self, spared: &[Host]) -> Vec<Host> {
+        let mut voters = self.voters();
+        let minority = (voters.len() - 1) / 2;
+        voters.retain(|&voter| self.machine(voter).is_up());
+        let too_many = voters.len() - minority;
+        voters.retain(|voter| !spared.contains(voter));
+        self.kill(&voters[..too_many], DiskLeft::Own);
+        voters[..too_many].to_vec()
+    }
+
+    pub fn blackout(&self) {
+        let running =
+            self.nodes().into_iter().chain(self.spares()).filter(|&host| self.machine(host).is_up());
+        running.for_each(|host| self.obey(Order::Stop(host, Ending::PowerLoss, DiskLeft::Own)));
+    }
+
+    pub fn start(&self, host: Host, invited_by: Vec<(Host, SocketAddr)>) {
+        let condition = Condition::healthy(self.plan().member(host).access);
+        self.obey(Order::Start(host, Start { life: 1, condition, invited_by }));
+    }
+
     pub fn restart(&self, hosts: &[Host]) {
         for &host in hosts {
             let mut others = self.nodes();
             others.retain(|&other| other != host && self.machine(other).access().nat == Nat::Open);
             others.sort_by_key(|&other| self.node(other).is_none());
-            let invited_by =
-                others.iter().take(4).map(|&other| (other, self.machine(other).address())).collect();
-            let condition = Condition::healthy(self.plan().member(host).access);
-            self.obey(Order::Start(host, Start { life: 1, condition, invited_by }));
+            self.start(
+                host,
+                others.iter().take(4).map(|&other| (other, self.machine(other).address())).collect(),
+            );
         }
+    }
+
+    /// The machine that the next [`Stage::join`] will use.
+    pub fn next_newcomer(&self) -> Host {
+        let mut probes = self.plan().members.iter().filter(|member| member.role == Role::JoinProbe);
+        probes.nth(self.newcomers.get()).unwrap().host
     }
 
     /// Starts a newcomer with one address. The witness times its calls to every expert.
     pub fn join(&self, bootstrap: Host) {
-        let probe = self.plan().members.iter().find(|member| member.role == Role::JoinProbe).unwrap();
-        let invited_by = vec![(bootstrap, self.machine(bootstrap).address())];
-        let start = Start { life: 0, condition: Condition::healthy(probe.access), invited_by };
-        self.obey(Order::Start(probe.host, start));
+        let (host, invited_by) = (self.next_newcomer(), vec![(bootstrap, self.machine(bootstrap).address())]);
+        self.newcomers.update(|count| count + 1);
+        let condition = Condition::healthy(self.plan().member(host).access);
+        self.obey(Order::Start(host, Start { life: 0, condition, invited_by }));
+    }
+
+    /// The experts that answer within the promised 10 s, while the story does `meanwhile`.
+    pub async fn parts_that_a_newcomer_reaches(
+        &self,
+        bootstrap: Host,
+        meanwhile: impl Future,
+    ) -> Vec<PartId> {
+        let newcomer = self.id(self.next_newcomer()).to_string();
+        self.join(bootstrap);
+        futures::future::join(self.wait(11), meanwhile).await;
+        let mut joins = self.events("join");
+        joins.retain(|line| line["node"] == newcomer.as_str() && line["outcome"] == "ok");
+        let spec = &self.witness().setup().spec;
+        joins.iter().map(|line| spec.parse_part(line["part"].as_str().unwrap()).unwrap()).collect()
+    }
+
+    pub async fn a_newcomer_reaches(&self, parts: &[PartId], bootstrap: Host) {
+        let reached = self.parts_that_a_newcomer_reaches(bootstrap, async {}).await;
+        assert!(
+            !parts.is_empty() && parts.iter().all(|part| reached.contains(part)),
+            "{reached:?} of {parts:?}"
+        );
     }
 
     /// As if someone had deleted them, and left the councils' logs alone.
