@@ -38,11 +38,10 @@ class Founders(Plan):
         self.callers.start_joiner(crowd)
 
     def founders_die(self):
-        """The one who founded the run goes first, and the rest by lot or with each new leader in front."""
-        order = self.voters if self.options.hunt_leader else lambda: self.those(lambda _: True)
-        while founders := [node for node in order() if node.index < self.FOUNDERS]:
+        """The leader goes whenever it is a founder, then the voters, so the council loses all that it can."""
+        while founders := [node for node in self.voters() if node.index < self.FOUNDERS]:
             due = time.time() + self.options.gap_s
-            (self.nodes[0] if self.nodes[0].exists else founders[0]).destroy()
+            founders[0].destroy()
             time.sleep(max(0, due - time.time()))
 
     def look_at_disks(self):

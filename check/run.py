@@ -28,7 +28,6 @@ def parse():
     parser.add_argument("--data", help="text to train on; without it, only the recorders' gradients move the weights")
     parser.add_argument("--form", choices=FORMS, default="faults")
     parser.add_argument("--gap-s", type=float, default=5, help="between the deaths of two founders")
-    parser.add_argument("--hunt-leader", action="store_true", help="a founder that leads is always the next to die")
     parser.add_argument("--settle-s", type=float, default=0, help="more calm: before the founders die, or at the end")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
