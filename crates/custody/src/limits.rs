@@ -41,8 +41,6 @@ pub const SECOND_OPINION_WAIT: Duration = seconds(12);
 pub const VOTER_AWAITED: Duration = seconds(45);
 /// Learners that are kept ready to vote. Each takes about 5 s to replace, and costs the leader what a voter does.
 pub const STANDBYS: usize = 3;
-/// A member must have run this long to displace a voter by lot, so that passers-by don't. A guess.
-pub const MEMBER_SEASONED: Duration = seconds(30);
 /// Nodes that started closer than this are one crowd, and nothing is gained by exchanging them. Two polls.
 pub const ARRIVALS_APART: Duration = seconds(4);
 /// Voters, and those who are learning to be.
@@ -56,7 +54,7 @@ pub const MEMBERS_MAX: usize = 1024;
 
 pub const TICK: Duration = millis(250);
 pub const HEARTBEAT_TICKS: usize = 4;
-/// Three heartbeats and a round trip.
+/// How long a leader waits to hear a majority, and a candidate for its votes: three heartbeats and a round trip.
 pub const ELECTION_TICKS: usize = 16;
 /// Voters stand one after another, far enough apart for one's request to reach the next.
 pub const ELECTION_STAGGER_TICKS: usize = 3;

@@ -9,7 +9,7 @@ use hivemesh_ids::PeerId;
 
 use super::members::Members;
 use super::placement::lot;
-use crate::limits::{ARRIVALS_APART, MEMBER_SEASONED};
+use crate::limits::ARRIVALS_APART;
 
 /// The best comes first in order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,7 +29,6 @@ impl Claim {
     /// Whether it is worth a change of roster to have this member in the other's seat.
     pub fn displaces(&self, other: &Self) -> bool {
         let came_apart = self.running_for.abs_diff(other.running_for) >= ARRIVALS_APART;
-        let adds_variety = self.running_for >= MEMBER_SEASONED && came_apart;
-        self < other && (adds_variety || self.behind_router != other.behind_router)
+        self < other && (came_apart || self.behind_router != other.behind_router)
     }
 }

@@ -150,8 +150,13 @@ impl Chair {
         }
     }
 
-    pub fn plan_seats(&mut self, roster: &Roster, keeps_up: impl Fn(SeatId) -> bool) -> Option<Move> {
-        let next = self.seating.plan(roster, &self.members, &keeps_up);
+    pub fn plan_seats(
+        &mut self,
+        roster: &Roster,
+        keeps_up: impl Fn(SeatId) -> bool,
+        is_missing: impl Fn(SeatId) -> bool,
+    ) -> Option<Move> {
+        let next = self.seating.plan(roster, &self.members, &keeps_up, is_missing);
         self.seated = next.is_none() && roster.seats().all(|(seat, ..)| keeps_up(seat));
         next
     }

@@ -51,13 +51,14 @@ impl Seating {
         roster: &Roster,
         members: &Members,
         keeps_up: impl Fn(SeatId) -> bool,
+        is_missing: impl Fn(SeatId) -> bool,
     ) -> Option<Move> {
         let now = members.now;
         let since = |seat| self.kept_up.get(&seat).copied().filter(|_| !keeps_up(seat)).unwrap_or(now);
         self.kept_up = roster.seats().map(|(seat, ..)| (seat, since(seat))).collect();
         self.failed.retain(|_, since| now - *since < LEARNER_RESTED);
 
-        let mut roll = self.call_roll(roster, members, &keeps_up);
+        let mut roll = self.call_roll(roster, members, &keeps_up, is_missing);
         let mut reseat = Reseat::default();
         for (claim, seat) in roll.failed.drain(..) {
             self.failed.insert(claim.peer, now);
@@ -78,7 +79,13 @@ impl Seating {
         self.kept_up.get(&seat).map_or(Duration::ZERO, |&since| members.now - since)
     }
 
-    fn call_roll(&self, roster: &Roster, members: &Members, keeps_up: impl Fn(SeatId) -> bool) -> Roll {
+    fn call_roll(
+        &self,
+        roster: &Roster,
+        members: &Members,
+        keeps_up: impl Fn(SeatId) -> bool,
+        is_missing: impl Fn(SeatId) -> bool,
+    ) -> Roll {
         let mut seats: Vec<_> = roster
             .seats()
             .map(|(seat, peer, role)| (Claim::of(peer, members, self.salt), seat, role))
@@ -90,15 +97,13 @@ impl Seating {
             let is_fit = members.stays(peer)
                 && report.is_none_or(|report| report.writable)
                 && self.lag(seat, members) < LEARNER_PATIENCE;
-            // A new leader needn't wait as long for one that it has never heard, such as its predecessor.
-            let patience = if report.is_some() || keeps_up(seat) { MEMBER_DOUBTED } else { POLL_EVERY };
             let list = match role {
                 Role::Learner if !is_fit => &mut roll.failed,
-                Role::Learner if keeps_up(seat) && report.is_some() && silence < MEMBER_LATE => {
-                    &mut roll.standing_by
-                }
+                Role::Learner if keeps_up(seat) && silence < MEMBER_LATE => &mut roll.standing_by,
                 Role::Learner => &mut roll.learning,
-                _ if peer == self.me || (is_fit && silence < patience) => &mut roll.present,
+                _ if peer == self.me || (is_fit && silence < MEMBER_DOUBTED && !is_missing(seat)) => {
+                    &mut roll.present
+                }
                 _ => &mut roll.absent,
             };
             list.push((claim, seat));

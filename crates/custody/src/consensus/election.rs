@@ -1,10 +1,17 @@
 //! Standing for election: when, and which votes to believe.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::quorum::{self, Standing};
 use super::{Roster, SeatId};
-use crate::limits::{ELECTION_STAGGER_TICKS, ELECTION_TICKS};
+use crate::limits::{ELECTION_STAGGER_TICKS, ELECTION_TICKS, HEARTBEAT_TICKS};
+
+/// A follower gives its leader up after two heartbeats. That can be short, because PreVote deposes
+/// nobody unless a majority has missed them.
+pub const LEADER_SILENT_TICKS: usize = 2 * HEARTBEAT_TICKS;
+
+/// The longest planned round trip, and a tick.
+const ANSWER_TICKS: usize = 5;
 
 /// Ticks without a leader before `seat` stands.
 ///
@@ -41,5 +48,32 @@ impl Tally {
             return Vec::new();
         }
         std::mem::take(&mut self.granted).into_keys().filter(|&seat| seat != candidate.0).collect()
+    }
+}
+
+/// Who has answered since a seat stood for election. An election asks every voter twice, so its winner
+/// knows who is gone, and can replace them before it might be lost too.
+#[derive(Default)]
+pub struct Turnout {
+    ticks: usize,
+    silent: BTreeSet<SeatId>,
+}
+
+impl Turnout {
+    pub fn new(roster: &Roster, candidate: SeatId) -> Self {
+        let others = roster.voters().map(|(seat, _)| seat).filter(|&seat| seat != candidate);
+        Self { ticks: 0, silent: others.collect() }
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks += 1;
+    }
+
+    pub fn hear(&mut self, seat: SeatId) {
+        self.silent.remove(&seat);
+    }
+
+    pub fn is_missing(&self, seat: SeatId) -> bool {
+        self.ticks >= ANSWER_TICKS && self.silent.contains(&seat)
     }
 }

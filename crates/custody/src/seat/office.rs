@@ -13,7 +13,8 @@ use super::snapshots::Snapshots;
 use super::{Seat, State};
 use crate::chair::{Brief, Chair, Findings, Move, Summons, Task};
 use crate::codec::encode;
-use crate::ledger::{Command, Copies, Effect, Line};
+use crate::consensus::Replica;
+use crate::ledger::{Command, Copies, Effect, Ledger, Line};
 use crate::limits::*;
 use crate::warrant::{Deed, Mandate};
 use crate::wire::{Poll, Polled, Search};
@@ -55,7 +56,7 @@ impl Office {
 
 impl Seat {
     /// Opens or closes the office as the replica's role changes, and reports what it has applied.
-    pub(super) fn follow_office(&self, state: &mut State, mut effects: Vec<Effect>) {
+    pub(super) fn follow_office(self: &Arc<Self>, state: &mut State, mut effects: Vec<Effect>) {
         let State { replica, office, .. } = state;
         let term = replica.term_led();
         if office.take_if(|office| Some(office.mandate.term) != term).is_some() {
@@ -79,6 +80,9 @@ impl Seat {
                 planned: None,
                 next_search: Some(Duration::ZERO),
             });
+            // The first tick comes at once, since whatever killed the last leader may be about to kill this one.
+            let seat = self.clone();
+            self.world().spawn(async move { _ = seat.with(|state| seat.tick_office(state)) });
             // The last leader may have died between a commit and its report.
             effects.retain(|effect| matches!(effect, Effect::Lost { .. }));
             effects.extend(
@@ -133,10 +137,14 @@ impl Seat {
             self.world().spawn(async move { _ = directory.look_up(council).await });
         }
         office.ticks += 1;
-        if !office.ticks.is_multiple_of(BATCH_TICKS) {
-            return;
+        if office.ticks.is_multiple_of(BATCH_TICKS) {
+            self.propose_batch(replica, office);
         }
+        self.tend_roster(replica, &mut office.chair);
+    }
 
+    fn propose_batch(self: &Arc<Self>, replica: &mut Replica<Ledger>, office: &mut Office) {
+        let Some((roster, ledger)) = replica.state() else { return };
         office.planned.take_if(|planned| planned.try_recv() != Ok(None));
         let hears = office.chair.hears_a_majority(roster);
         if hears && office.planned.is_none() {
@@ -154,16 +162,21 @@ impl Seat {
                 ));
             }
         }
-        let next_move = (hears && replica.can_reseat())
-            .then(|| office.chair.plan_seats(roster, |seat| replica.keeps_up(seat)));
-
         if !office.batch_waiters.is_empty() {
             office.batch_bytes = 0;
             let (index, waiters) =
                 (replica.propose(&std::mem::take(&mut office.batch)), office.batch_waiters.drain(..));
             office.waiters.extend(waiters.filter_map(|waiter| Some((index?, waiter))));
         }
-        match next_move.flatten() {
+    }
+
+    /// A change of roster waits for no batch.
+    fn tend_roster(&self, replica: &mut Replica<Ledger>, chair: &mut Chair) {
+        let Some((roster, _)) = replica.state() else { return };
+        if !(chair.hears_a_majority(roster) && replica.can_reseat()) {
+            return;
+        }
+        match chair.plan_seats(roster, |seat| replica.keeps_up(seat), |seat| replica.is_missing(seat)) {
             Some(Move::Reseat(reseat)) => {
                 tracing::debug!(council = self.council, ?reseat, "changing the roster");
                 replica.reseat(&reseat);

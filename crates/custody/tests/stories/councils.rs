@@ -2,6 +2,7 @@
 
 use hivemesh_testbed::run;
 
+use crate::deaths;
 use crate::swarm::Swarm;
 
 fn votes(swarm: &Swarm, node: usize) -> bool {
@@ -180,6 +181,25 @@ fn a_council_outlives_a_voters_death_every_five_seconds() {
             swarm.kill(&[voter]);
             swarm.wait(5).await;
         }
+        swarm.until("the council is whole", 40, Swarm::has_whole_council).await;
+    });
+}
+
+#[test]
+fn a_council_outlives_founders_that_die_leader_first_soon_after_a_crowd_has_come() {
+    for seed in 100..103 {
+        run(seed, async |bed| {
+            let swarm = deaths::founders_die_leader_first(bed, 3).await;
+            swarm.until("the council is whole", 40, Swarm::has_whole_council).await;
+        });
+    }
+}
+
+#[test]
+fn a_council_outlives_ten_leaders_that_die_eight_seconds_apart() {
+    run(103, async |bed| {
+        let swarm = Swarm::training(bed, 24, 24).await;
+        deaths::kill_voters(&swarm, 10, 8, true, |_| true).await;
         swarm.until("the council is whole", 40, Swarm::has_whole_council).await;
     });
 }

@@ -30,7 +30,7 @@ pub async fn kill_voters(
     }
 }
 
-/// As in the outside check: 15 join 9 founders, and before any has a seat the founders die, the leader first.
+/// As in the outside check: 15 join 9 founders, and 24 s later the founders die, the leader first.
 pub async fn founders_die_leader_first(bed: Testbed, gap_s: u64) -> Swarm {
     let mut swarm = Swarm::training(bed, 9, 36).await;
     swarm.grow(15).await;

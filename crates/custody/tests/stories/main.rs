@@ -4,6 +4,7 @@
 mod chaos;
 mod copies;
 mod councils;
+mod deaths;
 mod failover;
 mod fetching;
 mod founding;

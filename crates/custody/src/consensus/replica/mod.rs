@@ -7,9 +7,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use hivemesh_ids::PeerId;
-use raft::{Config, RawNode, SnapshotStatus};
+use raft::{Config, RawNode, SnapshotStatus, StateRole};
 
-use super::election::{Tally, patience_ticks};
+use super::election::{LEADER_SILENT_TICKS, Tally, Turnout, patience_ticks};
 use super::log::Log;
 use super::probation::Probation;
 use super::quorum::Standing;
@@ -23,6 +23,7 @@ pub struct Replica<M: Machine> {
     sure: bool,
     second_opinion: Option<u64>,
     tally: Tally,
+    turnout: Turnout,
     /// The term that this seat leads, if it does.
     led: Option<u64>,
     probation: Probation,
@@ -70,6 +71,7 @@ impl<M: Machine> Replica<M> {
             sure: false,
             second_opinion: None,
             tally: Tally::default(),
+            turnout: Turnout::default(),
             led: None,
             probation: Probation::default(),
             unsynced: [(0, Vec::new())].into(),
@@ -114,6 +116,11 @@ impl<M: Machine> Replica<M> {
         is_sure && behind.is_some_and(|behind| behind <= APPENDS_IN_FLIGHT_MAX as u64)
     }
 
+    /// On the leader: whether `seat` has said nothing since the election began, though it has had time to.
+    pub fn is_missing(&self, seat: SeatId) -> bool {
+        self.turnout.is_missing(seat)
+    }
+
     pub fn take_output(&mut self) -> Output<M::Effect> {
         mem::take(&mut self.output)
     }
@@ -133,7 +140,21 @@ impl<M: Machine> Replica<M> {
         !self.needs_second_opinion() || self.second_opinion.is_some_and(|newest| newest <= roster.edition())
     }
 
+    fn watch_leader(&mut self) {
+        self.turnout = self.state().map(|(roster, _)| Turnout::new(roster, self.seat())).unwrap_or_default();
+        // The library has one timeout for all purposes, so a follower skips the rest of it.
+        let raft = &mut self.node.raft;
+        if raft.leader_id != raft::INVALID_ID && raft.election_elapsed >= LEADER_SILENT_TICKS {
+            raft.election_elapsed = raft.election_elapsed.max(ELECTION_TICKS);
+        }
+    }
+
     pub fn tick(&mut self) {
+        if self.node.raft.state == StateRole::Follower {
+            self.watch_leader();
+        } else {
+            self.turnout.tick();
+        }
         if self.led.is_some() {
             self.node.tick();
         } else if let Some((roster, _)) = self.state().filter(|_| self.unsynced.is_empty()) {

@@ -16,6 +16,7 @@ impl<M: Machine> Replica<M> {
         let swamped = self.unsynced.len() >= WRITES_PENDING_MAX
             || self.unsynced.back().is_some_and(|(_, waiting)| waiting.len() >= WRITES_PENDING_MAX);
         if envelope.to == self.seat() && envelope.is_sound() && !swamped {
+            self.turnout.hear(envelope.from);
             self.sift(envelope);
             self.settle();
         }
