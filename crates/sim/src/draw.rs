@@ -45,10 +45,13 @@ pub struct Extras {
 
 pub fn draw(seed: u64) -> Draw {
     let mut dice = Dice(Rng::seed_from_u64(seed));
-    let nodes = dice.number(6..=12);
+    let has_long_absence = dice.chance(LONG_ABSENCE_SHARE);
+    // In a smaller swarm, a part's holders are most of its council, and that would be all that was tested.
+    let fewest = if has_long_absence && dice.chance(0.7) { 10 } else { 6 };
+    let nodes = dice.number(fewest..=12);
     let mut faults = dice.faults(2..=7, 3..=LAST_FAULT_S, nodes);
     let (mut last_fault_s, mut extras) = (LAST_FAULT_S, Extras::default());
-    if dice.chance(LONG_ABSENCE_SHARE) {
+    if has_long_absence {
         let from_s = LAST_FAULT_S + AFTERMATH_S;
         let until_s = from_s + dice.0.random_range(IDLE_S.start().ln()..IDLE_S.end().ln()).exp() as u32;
         extras.idle = Duration::from_secs(from_s.into())..Duration::from_secs(until_s.into());
@@ -170,6 +173,9 @@ join_probe_every_s = 25
         let lasting = |keys: String| format!("{keys}\nselect = {select}\nfor_s = {lasts}");
         match self.number(0..=21) {
             0..=5 => format!("{}\nselect = {select}", self.crash(&lasts)),
+            6 if nodes >= NODES_TO_LOSE_ONE && self.chance(0.4) => {
+                "kind = \"kill\"\nselect = { role = \"holders\" }\ndisk = \"never\"".into()
+            }
             6 if nodes >= NODES_TO_LOSE_ONE => {
                 let role = self.pick(&["founders", "holders", "voters"]);
                 format!("kind = \"kill\"\nselect = {{ role = {role:?}, count = 1 }}\ndisk = \"never\"")

@@ -109,24 +109,6 @@ impl Swarm {
             .or((callable < 1.0).then(|| format!("only {:.0}% of the experts answer", callable * 100.0)))
     }
 
-    /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.
-    pub async fn give_up_waiting_parts(&self) -> bool {
-        let running = |host| Some((host, self.node(host)?));
-        let Some((host, node)) = self.plan().members.iter().map(|member| member.host).find_map(running)
-        else {
-            return false;
-        };
-        let (archive, mut hopeless) = (node.archive(), Vec::new());
-        for waiting in
-            self.machine(host).run(archive.waiting()).await.and_then(Result::ok).unwrap_or_default()
-        {
-            let is_gone = |&holder: &PeerId| !self.machine(self.host(holder)).is_up();
-            hopeless.extend(waiting.holders.iter().all(is_gone).then_some(waiting.part));
-        }
-        let given_up = self.machine(host).run(archive.give_up(self.organiser().identity(), &hopeless)).await;
-        given_up.and_then(Result::ok).is_some_and(|parts| !parts.is_empty())
-    }
-
     /// A line for each running node, to begin a diagnosis with.
     pub fn describe(&self) -> String {
         let describe = |host: Host| {

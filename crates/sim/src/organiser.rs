@@ -1,6 +1,7 @@
 //! What a run's organiser does when the design calls for its key.
 
 use hivemesh_custody::Warrant;
+use hivemesh_ids::PeerId;
 use hivemesh_weather::Member;
 
 use crate::Swarm;
@@ -32,5 +33,23 @@ impl Swarm {
             }
         }
         refounded
+    }
+
+    /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.
+    pub async fn give_up_waiting_parts(&self) -> bool {
+        let running = |host| Some((host, self.node(host)?));
+        let Some((host, node)) = self.plan().members.iter().map(|member| member.host).find_map(running)
+        else {
+            return false;
+        };
+        let (archive, mut hopeless) = (node.archive(), Vec::new());
+        for waiting in
+            self.machine(host).run(archive.waiting()).await.and_then(Result::ok).unwrap_or_default()
+        {
+            let is_gone = |&holder: &PeerId| !self.machine(self.host(holder)).is_up();
+            hopeless.extend(waiting.holders.iter().all(is_gone).then_some(waiting.part));
+        }
+        let given_up = self.machine(host).run(archive.give_up(self.organiser().identity(), &hopeless)).await;
+        given_up.and_then(Result::ok).is_some_and(|parts| !parts.is_empty())
     }
 }
