@@ -26,9 +26,13 @@ const RETURN_S: u32 = 30;
 
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
 const NODES_TO_LOSE_ONE: u32 = 9;
+/// So many always stay, since fewer than three could save nothing.
+const SURVIVORS_MIN: u32 = 4;
+/// An expert's owner, and the holders of a save that its predecessor made.
+const HOLDERS_MAX: u32 = 5;
 
-/// Enough parts for a second council make a seed several times as dear.
-const TWO_COUNCILS_EVERY: u64 = 50;
+/// A thousand experts make a seed several times as dear.
+const MANY_EXPERTS_EVERY: u64 = 50;
 
 pub struct Draw {
     /// The text of a scenario file.
@@ -44,43 +48,49 @@ pub struct Extras {
 }
 
 pub fn draw(seed: u64) -> Draw {
-    let mut dice = Dice(Rng::seed_from_u64(seed));
+    let mut dice = Dice { rng: Rng::seed_from_u64(seed), expendable: 0 };
     let has_long_absence = dice.chance(LONG_ABSENCE_SHARE);
     // In a smaller swarm, a part's holders are most of its council, and that would be all that was tested.
     let fewest = if has_long_absence && dice.chance(0.7) { 10 } else { 6 };
     let nodes = dice.number(fewest..=12);
-    let mut faults = dice.faults(2..=7, 3..=LAST_FAULT_S, nodes);
+    dice.expendable = if nodes >= NODES_TO_LOSE_ONE { nodes - SURVIVORS_MIN } else { 0 };
+    let mut faults = dice.faults(2..=7, 3..=LAST_FAULT_S);
     let (mut last_fault_s, mut extras) = (LAST_FAULT_S, Extras::default());
     if has_long_absence {
         let from_s = LAST_FAULT_S + AFTERMATH_S;
-        let until_s = from_s + dice.0.random_range(IDLE_S.start().ln()..IDLE_S.end().ln()).exp() as u32;
+        let until_s = from_s + dice.rng.random_range(IDLE_S.start().ln()..IDLE_S.end().ln()).exp() as u32;
         extras.idle = Duration::from_secs(from_s.into())..Duration::from_secs(until_s.into());
         last_fault_s = until_s + RETURN_S;
         faults += &dice.absence(until_s..=last_fault_s);
-        faults += &dice.faults(0..=3, until_s..=last_fault_s, nodes);
+        faults += &dice.faults(0..=3, until_s..=last_fault_s);
     }
     Draw { scenario: dice.swarm(seed, nodes, last_fault_s + AFTERMATH_S) + &faults, extras }
 }
 
-struct Dice(Rng);
+struct Dice {
+    rng: Rng,
+    /// How many more nodes may go for good.
+    expendable: u32,
+}
 
 impl Dice {
     fn number(&mut self, range: RangeInclusive<u32>) -> u32 {
-        self.0.random_range(range)
+        self.rng.random_range(range)
     }
 
     fn chance(&mut self, probability: f64) -> bool {
-        self.0.random_bool(probability)
+        self.rng.random_bool(probability)
     }
 
     fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
-        *choices.choose(&mut self.0).expect("there is always a choice")
+        *choices.choose(&mut self.rng).expect("there is always a choice")
     }
 
     fn swarm(&mut self, seed: u64, nodes: u32, train_s: u32) -> String {
         let train_share = f64::from(self.number(2..=3)) / f64::from(nodes);
         let grid = self.pick(&["[2, 3]", "[2, 2, 2]", "[3, 4]"]);
-        let grid = if (seed + 1).is_multiple_of(TWO_COUNCILS_EVERY) { "[2, 16, 32]" } else { grid };
+        let grid = if (seed + 1).is_multiple_of(MANY_EXPERTS_EVERY) { "[2, 16, 32]" } else { grid };
+        let councils = self.pick(&[1, 1, 1, 2, 2, 3]);
         let rtt_ms = self.pick(&["[100, 1000]", "[100, 1000]", "[20, 200]"]);
         let (loss, disorder) = (self.pick(&[0.0, 0.005, 0.01]), self.pick(&[0.0, 0.02]));
         let behind_nat = "{ open = 0.6, port_restricted = 0.3, symmetric = 0.1 }";
@@ -94,6 +104,7 @@ target_bpb = 2.0
 [swarm]
 nodes = {nodes}
 train_share = {train_share:.3}
+councils = {councils}
 
 [model]
 width = 8
@@ -120,14 +131,14 @@ join_probe_every_s = 25
         )
     }
 
-    fn faults(&mut self, count: RangeInclusive<u32>, begin_s: RangeInclusive<u32>, nodes: u32) -> String {
+    fn faults(&mut self, count: RangeInclusive<u32>, begin_s: RangeInclusive<u32>) -> String {
         let (mut text, mut at_s) = (String::new(), *begin_s.start());
         for _ in 0..self.number(count) {
             // Most bugs need one fault to land while the swarm is still dealing with another.
             let soon_after = at_s + self.number(0..=12);
             let is_soon = begin_s.contains(&soon_after) && self.chance(0.5);
             at_s = if is_soon { soon_after } else { self.number(begin_s.clone()) };
-            let keys = self.fault(nodes);
+            let keys = self.fault();
             text += &self.table(at_s, &keys);
         }
         text
@@ -168,15 +179,17 @@ join_probe_every_s = 25
         format!("kind = \"partition\"\nblocked = {:?}", self.pick(&["both", "inbound", "outbound"]))
     }
 
-    fn fault(&mut self, nodes: u32) -> String {
+    fn fault(&mut self) -> String {
         let (select, lasts) = (self.selection(), self.lasting());
         let lasting = |keys: String| format!("{keys}\nselect = {select}\nfor_s = {lasts}");
         match self.number(0..=21) {
             0..=5 => format!("{}\nselect = {select}", self.crash(&lasts)),
-            6 if nodes >= NODES_TO_LOSE_ONE && self.chance(0.4) => {
+            6 if self.expendable >= HOLDERS_MAX && self.chance(0.4) => {
+                self.expendable -= HOLDERS_MAX;
                 "kind = \"kill\"\nselect = { role = \"holders\" }\ndisk = \"never\"".into()
             }
-            6 if nodes >= NODES_TO_LOSE_ONE => {
+            6 if self.expendable > 0 => {
+                self.expendable -= 1;
                 let role = self.pick(&["founders", "holders", "voters"]);
                 format!("kind = \"kill\"\nselect = {{ role = {role:?}, count = 1 }}\ndisk = \"never\"")
             }

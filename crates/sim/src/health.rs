@@ -15,7 +15,8 @@ use crate::limits::{COPIES_MIN, FORMING_MAX, LOOK_EVERY};
 
 impl Swarm {
     pub fn councils(&self) -> u16 {
-        hivemesh_run::default_councils(self.witness().setup().spec.parts())
+        let default = || hivemesh_run::default_councils(self.witness().setup().spec.parts());
+        self.plan().scenario.swarm.councils.unwrap_or_else(default)
     }
 
     /// Starts whatever is there before time 0, and waits until every part runs and every caller knows where.

@@ -104,7 +104,11 @@ impl Life {
     async fn volunteer(&self, trains: bool) -> Result<(), String> {
         let Stage { scenario, organiser, witness, text, .. } = &*self.stage;
         let spec = &witness.setup().spec;
-        let run = RunFile { train_s: Some(scenario.train_s), ..RunFile::new(&scenario.name, spec.clone()) };
+        let run = RunFile {
+            train_s: Some(scenario.train_s),
+            councils: scenario.swarm.councils,
+            ..RunFile::new(&scenario.name, spec.clone())
+        };
         let cpu_cores = scenario.swarm.cores_per_node.map(|cores| cores as f32);
         let disk_bytes = scenario.swarm.disk_mb.map(|mb| (mb * 1e6) as u64);
         let config = NodeConfig {

@@ -8,9 +8,16 @@ use crate::Swarm;
 use crate::limits::FORGETFUL_MAX;
 
 impl Swarm {
-    /// After a blackout a council waits for a majority and two more. If several voters have gone for good, and
-    /// left fewer than that, the design calls for the organiser's key. Returns whether it was used.
-    pub async fn refound_hopeless_councils(&self) -> bool {
+    /// After a blackout a council waits for a majority and two more. If voters have gone for good, and left
+    /// fewer than that, the design calls for the organiser's key. Returns whether it was used.
+    ///
+    /// One voter's death may do that only to a council that has had reason to shrink: a `long_absence`, or
+    /// other deaths.
+    pub async fn refound_hopeless_councils(&self, long_absence: bool) -> bool {
+        let founders =
+            self.plan().members.iter().filter(|member| member.is_node() && member.brought_by.is_none());
+        let deaths = founders.filter(|member| !self.machine(member.host).is_up()).count();
+        let gone_min = if long_absence || deaths > 1 { 1 } else { 2 };
         let mut refounded = false;
         for council in 0..self.councils() {
             let is_hopeless = |member: &&Member| {
@@ -21,7 +28,7 @@ impl Swarm {
                         .filter(|&host| self.seat(host, council).is_some_and(|seat| seat.votes))
                         .count();
                     let (gone, majority) = (seat.voters.len() - running, seat.voters.len() / 2 + 1);
-                    gone > 1 && sure < majority && running < majority + FORGETFUL_MAX
+                    gone >= gone_min && sure < majority && running < majority + FORGETFUL_MAX
                 })
             };
             let stranded =

@@ -84,7 +84,7 @@ impl Trial {
             look += LOOK_EVERY;
         }
         swarm.log().callable(swarm.roll_call().await);
-        if self.drawn.is_some() { demand_progress(swarm).await } else { Ok(()) }
+        if self.drawn.is_some() { demand_progress(swarm, !idle.is_empty()).await } else { Ok(()) }
     }
 }
 
@@ -108,11 +108,11 @@ async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> R
     (bits_per_byte < 16.0).then_some(()).ok_or_else(wrecked)
 }
 
-async fn demand_progress(swarm: &Swarm) -> Result<(), String> {
+async fn demand_progress(swarm: &Swarm, long_absence: bool) -> Result<(), String> {
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
-    if result.is_err() && swarm.refound_hopeless_councils().await {
+    if result.is_err() && swarm.refound_hopeless_councils(long_absence).await {
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     if result.is_err() && swarm.give_up_waiting_parts().await {

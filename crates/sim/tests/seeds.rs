@@ -38,6 +38,11 @@ fn seeds_with_many_short_faults_pass() {
 }
 
 #[test]
+fn seeds_with_three_councils_pass() {
+    pass_those(3, |trial| trial.scenario.swarm.councils == Some(3) && idle_s(trial) == 0);
+}
+
+#[test]
 fn seeds_with_an_absence_of_a_quarter_of_an_hour_to_an_hour_pass() {
     pass_those(3, |trial| (900..3600).contains(&idle_s(trial)));
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use hivemesh_ids::PeerId;
 use hivemesh_links::Host;
-use hivemesh_run::default_councils;
 
 use crate::talk::{Pulse, Punctuality};
 
@@ -54,8 +53,8 @@ impl Census {
         self.running().map(|(_, pulse)| pulse.parts_owned).sum()
     }
 
-    pub fn is_formed(&self, parts: u32) -> bool {
-        self.voters.len() == usize::from(default_councils(parts))
+    pub fn is_formed(&self, parts: u32, councils: u16) -> bool {
+        self.voters.len() == usize::from(councils)
             && self.parts_owned() == parts as usize
             && self.running().all(|(_, pulse)| pulse.settled)
     }

@@ -103,7 +103,7 @@ impl<'a> Performance<'a> {
         // Slices can't agree on anything but what the plan and the clock tell them all.
         let mut zero_s = launched_s + form_s;
         let (alone, parts) = (stage.switchboard.machines.len() == 1, stage.witness.setup().spec.parts());
-        let is_formed = || !alone || stage.census.lock().is_formed(parts);
+        let is_formed = || !alone || stage.census.lock().is_formed(parts, stage.councils());
         let mut pulses_formed = 0;
         while stage.clock.now_s() < zero_s - FORMING_PULSE.as_secs_f64() - BEGIN_NOTICE_S {
             self.wait_until(stage.clock.now_s() + FORMING_PULSE.as_secs_f64()).await;

@@ -3,7 +3,6 @@
 use hivemesh_custody::council_of;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_links::Host;
-use hivemesh_run::default_councils;
 use hivemesh_weather::{Order, Roles};
 use hivemesh_witness::View;
 use parking_lot::Mutex;
@@ -63,8 +62,7 @@ impl Roles for Scene<'_> {
     }
 
     fn voters(&self) -> Vec<Host> {
-        let council =
-            council_of(self.busiest_expert(), default_councils(self.stage.witness.setup().spec.parts()));
+        let council = council_of(self.busiest_expert(), self.stage.councils());
         self.hosts(self.stage.census.lock().voters.get(&council).cloned().unwrap_or_default())
     }
 }

@@ -83,6 +83,11 @@ impl Stage {
         self.hosts.get(&peer).copied()
     }
 
+    pub fn councils(&self) -> u16 {
+        let default = || hivemesh_run::default_councils(self.witness.setup().spec.parts());
+        self.plan.scenario.swarm.councils.unwrap_or_else(default)
+    }
+
     pub fn is_local(&self, host: Host) -> bool {
         self.switchboard.machine_of(host) == self.machine
     }

@@ -43,7 +43,11 @@ async fn volunteer(machine: &Machine, trains: bool, joined: &OnceLock<Joined>) -
     let brief @ Brief { member, start, setup, folder, .. } = &machine.brief;
     let founding = (member.host.0 == 0 && start.life == 0).then(|| Founding {
         organiser: Organiser::from_seed(brief.organiser_key),
-        run: RunFile { train_s: Some(setup.train_s), ..RunFile::new(&setup.name, setup.spec.clone()) },
+        run: RunFile {
+            train_s: Some(setup.train_s),
+            councils: brief.swarm.councils,
+            ..RunFile::new(&setup.name, setup.spec.clone())
+        },
     });
     let cpu_cores = brief.swarm.cores_per_node.map(|cores| cores as f32);
     let config = NodeConfig {

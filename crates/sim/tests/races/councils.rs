@@ -80,7 +80,7 @@ fn the_organiser_revives_a_council_that_voters_left_during_a_blackout() {
         swarm.restart(&voters[3..]);
         swarm.stays_leaderless(60).await;
 
-        assert!(swarm.refound_hopeless_councils().await);
+        assert!(swarm.refound_hopeless_councils(false).await);
         swarm.recovers().await;
         assert!(swarm.saved().generation > saved.generation);
     });

@@ -58,6 +58,8 @@ pub struct Swarm {
     pub train_share: f64,
     pub cores_per_node: Option<f64>,
     pub disk_mb: Option<f64>,
+    /// As in a run file.
+    pub councils: Option<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
