@@ -137,6 +137,7 @@ fn a_newcomer_reaches_an_owner_whose_relay_dies_in_their_handshake() {
             let (part, owner, open) = a_relayed_expert(swarm);
             let newcomer = swarm.next_newcomer();
             let a_relay_dies = async {
+                swarm.machine(newcomer).set_nat(Nat::Symmetric);
                 let has_shaken_hands =
                     || swarm.net(newcomer).is_some_and(|net| net.is_connected(swarm.id(owner)));
                 swarm.until("the newcomer's half of the handshake is over", 8, has_shaken_hands).await;

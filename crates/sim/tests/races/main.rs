@@ -224,7 +224,10 @@ fn a_newcomer_reaches_an_owner_that_wakes_to_the_polls_of_a_deaf_leader() {
 #[test]
 fn a_part_answers_forward_calls_all_through_a_handover() {
     race(async |swarm| {
-        let (client, old) = (swarm.client(), swarm.answer().await.version);
+        // A client that makes no other calls, whose answers could overtake these and outdate them.
+        let mut idle = swarm.nodes();
+        idle.retain(|&host| !swarm.plan().member(host).trains() && Some(host) != swarm.owner(PART));
+        let (client, old) = (swarm.node(idle[0]).unwrap().client().clone(), swarm.answer().await.version);
         swarm.node(swarm.owner(PART).unwrap()).unwrap().custody().set_parts_max(Some(0));
         for _ in 0..100 {
             match client.forward(PART, &ROW).await {

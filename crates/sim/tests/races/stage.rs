@@ -159,6 +159,7 @@ impl Stage {
     }
 
     pub async fn stays_leaderless(&self, seconds: u64) {
+        self.until("the leader steps down", 10, || self.leader(0).is_none()).await;
         for _ in 0..seconds {
             self.wait(1).await;
             assert!(self.leader(0).is_none());
