@@ -10,7 +10,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::DialError;
 
 use crate::JoinError;
-use crate::limits::{CALL_LIMIT, DIAL_GAP, DOORS_MAX, KNOCKS_PER_DOOR, TICK};
+use crate::limits::{CALL_LIMIT, DIAL_GAP, DOORS_MAX, KNOCKS_PER_DOOR, NEIGHBOURS_MAX, TICK};
 use crate::shared::Shared;
 use crate::wire::Role;
 
@@ -22,6 +22,7 @@ pub(crate) struct Doors(VecDeque<Door>);
 struct Door {
     address: SocketAddr,
     knocks_left: u8,
+    has_answered: bool,
     /// A second dial would replace the connection that the first makes, and its calls would be sent again.
     busy_until: Instant,
 }
@@ -30,7 +31,12 @@ impl Doors {
     fn add(&mut self, addresses: &[SocketAddr], now: Instant) {
         self.0.retain(|door| !addresses.contains(&door.address));
         for &address in addresses.iter().rev() {
-            self.0.push_front(Door { address, knocks_left: KNOCKS_PER_DOOR, busy_until: now + CALL_LIMIT });
+            self.0.push_front(Door {
+                address,
+                knocks_left: KNOCKS_PER_DOOR,
+                has_answered: false,
+                busy_until: now + CALL_LIMIT,
+            });
         }
         self.0.truncate(DOORS_MAX);
     }
@@ -39,10 +45,13 @@ impl Doors {
         self.0.is_empty()
     }
 
-    /// The next address in turn. A node that is cut off never gives up on one.
-    pub fn next(&mut self, cut_off: bool, now: Instant) -> Option<SocketAddr> {
-        let index =
-            self.0.iter().position(|door| door.busy_until <= now && (cut_off || door.knocks_left > 0))?;
+    /// The next address in turn, for a node that has lately heard this many `peers`. With none it never gives
+    /// up on an address. With few it may be on an island, and gives up only on those that have answered.
+    pub fn next(&mut self, peers: usize, now: Instant) -> Option<SocketAddr> {
+        let is_worth_trying = |door: &Door| {
+            peers == 0 || (!door.has_answered && (peers < NEIGHBOURS_MAX || door.knocks_left > 0))
+        };
+        let index = self.0.iter().position(|door| door.busy_until <= now && is_worth_trying(door))?;
         let mut door = self.0.remove(index)?;
         door.knocks_left = door.knocks_left.saturating_sub(1);
         let address = door.address;
@@ -55,7 +64,7 @@ impl Doors {
     }
 
     fn answered(&mut self, address: SocketAddr) {
-        self.0.iter_mut().filter(|door| door.address == address).for_each(|door| door.knocks_left = 0);
+        self.0.iter_mut().filter(|door| door.address == address).for_each(|door| door.has_answered = true);
     }
 }
 

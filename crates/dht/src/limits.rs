@@ -99,11 +99,11 @@ pub const VOUCHED_RETRY_EVERY: Duration = seconds(10);
 pub const EXPLORE_EVERY: Duration = seconds(60);
 /// A peer heard this recently is taken to be alive.
 pub const HEARD_LATELY: Duration = seconds(60);
-/// A peer silent this long is forgotten, unless we are cut off from everybody.
+/// A peer silent this long is forgotten, unless it is a neighbour or we are cut off from everybody.
 pub const FORGET_AFTER: Duration = seconds(900);
 /// Addresses to join through: an invite's and those remembered from the last life.
 pub const DOORS_MAX: usize = 64;
-/// Tries of each such address after another has answered. They span the time that a street takes to boot.
+/// Tries of each such address by a node that has all its neighbours. They span the time that a street takes to boot.
 pub const KNOCKS_PER_DOOR: u8 = 8;
 /// Between the first dials of a join, so that a list of live addresses costs only a few handshakes.
 pub const DIAL_GAP: Duration = Duration::from_millis(150);

@@ -1,7 +1,7 @@
 //! Kademlia's routing table, without I/O.
 //!
 //! Beyond the paper's buckets it remembers the keepers of every key in use, so that a lookup is made once.
-//! Peers that fall silent stay for a while and are tried again: that is how a partition heals.
+//! Peers that fall silent stay and are tried again: that is how a partition heals.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -221,8 +221,15 @@ impl Table {
         if self.is_cut_off(now) {
             return;
         }
-        self.entries
-            .retain(|_, entry| entry.silence.is_none_or(|silence| now < silence.since + FORGET_AFTER));
+        // Neighbours are never given up on, or a long partition would split the swarm for good. Others are,
+        // or the whole swarm would keep dialling the address of each one who has left.
+        let here = Key::at(self.me);
+        let farthest = self.keepers(here, NEIGHBOURS_MAX).get(NEIGHBOURS_MAX - 1).copied();
+        let radius = farthest.map_or(u64::MAX, |peer| here.distance(peer));
+        self.entries.retain(|&peer, entry| {
+            here.distance(peer) <= radius
+                || entry.silence.is_none_or(|silence| now < silence.since + FORGET_AFTER)
+        });
         let spared: BTreeSet<_> = in_use.flat_map(|key| self.keepers(key, SHORTLIST)).collect();
         let mut ranked: Vec<_> = self.entries.iter().map(|(peer, entry)| (*peer, *entry)).collect();
         ranked.sort_by_key(|(_, entry)| Reverse(entry.heard));

@@ -74,9 +74,9 @@ impl Upkeep<'_> {
         peers.extend(state.table.due_greetings(now));
         if is_due(&mut self.retry_at, now, if cut_off { TICK } else { RETRY_EVERY }) {
             peers.extend(state.table.next_retry());
-            self.jobs.extend(
-                state.doors.next(cut_off, now).map(|address| shared.knock(address).map(drop).boxed()),
-            );
+            let heard = state.table.heard_lately(now).count();
+            self.jobs
+                .extend(state.doors.next(heard, now).map(|address| shared.knock(address).map(drop).boxed()));
         }
         peers.dedup();
         for peer in peers.into_iter().take(GREETINGS_IN_FLIGHT_MAX.saturating_sub(self.jobs.len())) {

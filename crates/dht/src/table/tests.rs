@@ -60,3 +60,13 @@ fn a_dead_keepers_successor_counts_itself_near_only_once_the_writers_have_had_ti
     assert!(!table.is_near(Key(FAR), now + SETTLED_AFTER / 2));
     assert!(table.is_near(Key(FAR), now + SETTLED_AFTER));
 }
+
+#[test]
+fn a_peer_that_stays_silent_is_forgotten_only_if_enough_live_ones_are_nearer() {
+    let (mut table, start) = table_of([far(0), far(15)]);
+    [0, 15].map(far).into_iter().for_each(|peer| table.unanswered(peer, start));
+    let later = start + FORGET_AFTER;
+    (1..=NEIGHBOURS_MAX as u64).for_each(|index| table.heard(far(index), Role::Keeper, later));
+    table.prune([].into_iter(), later);
+    assert!(table.contains(far(0)) && !table.contains(far(15)));
+}

@@ -1,6 +1,7 @@
 //! The known races, each told as a story on whole nodes. The witness judges every one of them afterwards.
 #![allow(clippy::unwrap_used)]
 
+mod absences;
 mod councils;
 mod heirs;
 mod joins;
