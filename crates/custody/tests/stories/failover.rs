@@ -1,5 +1,6 @@
 //! Owners that die, or only seem to.
 
+use hivemesh_custody::Tenant;
 use hivemesh_testbed::run;
 
 use crate::swarm::Swarm;
@@ -144,8 +145,8 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
             swarm.restart(holder).await;
         }
         swarm.wait(20).await;
-        let leader_is_heir = swarm.history(part).epochs.len() > epochs;
-        if leader_is_heir {
+        // An heir that has its copy may have its council's word too, and then rightly begins.
+        if swarm.up().into_iter().any(|node| swarm.life(node).learner.version(part).is_some()) {
             return false;
         }
 
