@@ -79,12 +79,21 @@ impl<M: Machine> Log<M> {
             self.file_room_bytes = room_bytes;
             return Write::Append(addition);
         }
-        let Self { generation, seat, applied, .. } = *self;
-        let unapplied = self.entries.iter().filter(|entry| entry.index > applied.index);
-        let tail = self.tail(applied.index + 1, unapplied);
-        let image = Image { generation, seat, applied, state: self.state.clone(), tail }.to_file();
+        let image = self.image().to_file();
         self.file_room_bytes = image.len() + LOG_GROWTH_BYTES;
         Write::Replace(image)
+    }
+
+    pub fn image(&self) -> Image<M> {
+        let Self { generation, seat, applied, .. } = *self;
+        let unapplied = self.entries.iter().filter(|entry| entry.index > applied.index);
+        Image {
+            generation,
+            seat,
+            applied,
+            state: self.state.clone(),
+            tail: self.tail(applied.index + 1, unapplied),
+        }
     }
 
     fn tail<'a>(&self, first_index: u64, entries: impl Iterator<Item = &'a RaftEntry>) -> Tail {

@@ -128,8 +128,9 @@ impl Seat {
         self.state.lock().office.is_some()
     }
 
+    /// As it would be if the whole log were committed. A dead leader may have known that it was.
     pub fn ledger(&self) -> Option<Ledger> {
-        self.state.lock().replica.state().map(|(_, ledger)| ledger.clone())
+        self.state.lock().replica.replay()
     }
 
     pub fn status(&self) -> SeatStatus {

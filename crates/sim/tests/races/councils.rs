@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hivemesh_weather::{DiskLeft, Ending, Order, Roles};
 
-use crate::stage::{NINE_NODES, race, race_in};
+use crate::stage::{NINE_NODES, PART, race, race_in};
 
 #[test]
 fn a_council_with_blank_voters_gets_a_leader_that_can_commit() {
@@ -160,4 +160,27 @@ fn a_swarm_that_has_lost_every_trainer_still_keeps_its_trunk() {
         assert!(trunk.iter().all(Option::is_some));
         assert_eq!(swarm.saved_versions()[experts..], trunk);
     });
+}
+
+#[test]
+fn a_recovery_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
+    let outcome = race(async |swarm| {
+        // The leader dies before it can tell the others that the entry is committed, with all who hold the save.
+        let leader = swarm.voters()[0];
+        let saved = swarm.next_save().await;
+        let mut dead = swarm.keepers(PART);
+        dead.extend((!dead.contains(&leader)).then_some(leader));
+        let mut voters = swarm.voters();
+        voters.retain(|voter| !dead.contains(voter));
+        dead.extend(voters.iter().skip(4));
+        swarm.kill(&dead, DiskLeft::Own);
+        swarm.stays_leaderless(20).await;
+
+        assert!(swarm.refound_hopeless_councils(false).await);
+        swarm.wait(90).await;
+        let asker = swarm.bystander(&[]);
+        let waiting = swarm.machine(asker).run(swarm.node(asker).unwrap().archive().waiting()).await;
+        assert!(waiting.unwrap().unwrap().iter().any(|line| (line.part, line.saved) == (PART, Some(saved))));
+    });
+    assert_eq!(outcome.report.verdict.losses, []);
 }

@@ -90,6 +90,11 @@ impl<M: Machine> Replica<M> {
         self.node.store().state.as_ref().map(|state| (&state.roster, &state.machine))
     }
 
+    /// The machine once every entry is applied, committed or not.
+    pub fn replay(&self) -> Option<M> {
+        Some(self.node.store().image().replay()?.2)
+    }
+
     pub fn applied_index(&self) -> u64 {
         self.node.store().applied.index
     }
