@@ -24,7 +24,8 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Councils](councils.md): how many Raft groups, on what library, and who talks to whom.
 - [Keeping a majority](keeping-a-majority.md): replacing voters faster than they die.
 - [Rejoining](rejoining.md): voters that come back with old or empty disks.
-- [Waking](waking.md): how soon an owner that has slept may serve, and a race that only a clock can narrow.
+- [Waking](waking.md): how soon an owner that has slept may serve, and how an heir begins without a clock.
+- [Waiting for holders](waiting-for-holders.md): why no timer gives up a save, and what a holder may drop.
 - [Saves](saves.md): how often parts are saved, and where.
 - [Snapshots](snapshots.md): older states that cost one more copy, and a rollback that happens exactly once.
 - [Fetching checkpoints](fetching-checkpoints.md): an export that starved itself on a slow link.

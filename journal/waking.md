@@ -33,17 +33,21 @@ Later a story found an owner that refused for 8 s. Nearly 3 s into its wait it t
 from a peer had been stamped during the sleep, so that the next seemed to jump ahead. An alarm within 6 s of waking no longer restarts the wait.
 
 **What is left.** After 40 s asleep, with 5 of 12 nodes dead, the first answer took 4.6 s at the median and 8.6 s at worst, and no join missed. In the two slowest the client found no record of the part, which had expired;
-that took just as long when the owner served at once. An owner whose clock shows a sleep of over 10 minutes is no caretaker at all.
+that took just as long when the owner served at once. An owner whose clock showed a sleep of over 10 minutes was no caretaker at all, until [that limit went](waiting-for-holders.md#the-other-timers).
 
 ## An heir that begins after its successor has saved
 
-In seed 14601 an heir was cut off, and wrote its `own` line a quarter of a second after its successor's `saved`. An heir now begins only within 7.5 s of its leader's last word. Can that be done without a clock? **Not while keeping the fifth promise.**
+**Decision.** An heir loads its checkpoint, asks the council through its log whether the epoch is still its own, and is the owner only on a yes. No timer is involved. COST
+
+### At first, a timer
+
+In seed 14601 an heir was cut off, and wrote its `own` line a quarter of a second after its successor's `saved`. We then let an heir begin only within 7.5 s of its leader's last word, and argued as follows that it couldn't be done without a clock.
 
 Take an heir that has its checkpoint and hears nothing more from the council. Either the council has lost its majority and there is no successor, or the heir is cut off and its successor has saved. It sees the same in both.
 
 | the heir | what goes wrong |
 | --- | --- |
-| asks the council, then begins and serves | Any time may pass between the answer and the beginning. This is what we have; only a clock bounds that time. |
+| asks the council, then begins and serves | Any time may pass between the answer and the beginning. This is what we had; only a clock bounds that time. |
 | begins, then asks through the log, and serves only on a yes | This does close it: the successor's epoch is granted after the yes, and so saves after the beginning. But if the council dies in between, a running owner refuses calls for as long as that lasts. Seeds 55 and 11370 failed just so. Every failover and handover would also wait for one more commit. |
 | the same, but writes `own` only after the yes, dated before the question; or writes `deposed` if no yes comes | The history would pass, and a client would be no better off. The first misdates a line, and the second lets a node excuse itself. |
 | is waited for, until it says that it has given the part up | It may be dead, and then the part never fails over. |
@@ -59,3 +63,23 @@ We built none of the last three. Even the second only orders two lines of a hist
 
 That lasts until a leader reaches the heir, or its lease ends: 30 s, or 10 minutes if it is cut off together with others. So the race gives no wrong answer, but it would break the checker's reading of the first promise, which we have left as strict as it was.
 For that, a whole failover and a save must fit between the leader's giving the heir up and the heir's beginning. That takes a brief that arrived seconds late, a clock that is far too slow, or a stall while the checkpoint is being loaded.
+
+### Then, the council's yes
+
+That last case came true in two runs of `modest`, whose nodes are starved of processor: the timer was read before the checkpoint was loaded. The story
+`an_heir_that_is_starved_while_it_loads_never_begins_after_its_successor_has_saved` failed in the same way. Reading the timer after the load would only have narrowed the gap, since a process can stall between any check and its next line.
+
+So we built the table's third row, which we had dismissed too quickly. Its argument needs no clock:
+
+1. The heir has the weights at time *t*, and only then asks.
+2. The leader answers once an entry that it proposed after the question has committed, and says yes only if the ledger still names this life and epoch.
+3. So at *t* no successor had been named, let alone saved, and the heir was the council's owner.
+
+The `own` line is written on the yes and carries *t*, on the recorder's clock. We had called that misdating. But it is how any linearizable operation is dated: *t* is the one moment for which the council has vouched, and no line stamped *after*
+a check can be safe from a stall. Both checkers read `own` as strictly as before, and the earlier date is the harder one for the fifth promise, since the 10 s of a join then run while the heir is still asking.
+Nor does it only tidy the history. An heir that is replaced while it loads now never serves, where before it could have for the rest of its lease.
+
+What seeds 55 and 11370 objected to is now allowed for in the right place: an heir whose council dies before the yes is no owner, and in a handover the old one goes on answering forward calls.
+A confirmed owner can still be deposed a moment later, and a client then sees what is listed above. A council that the organiser has replaced across a partition can still confirm heirs on its own side.
+
+The timer went, and with it three fields and a rule about parts that a node may have slept through starting.
