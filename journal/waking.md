@@ -37,7 +37,8 @@ that took just as long when the owner served at once. An owner whose clock showe
 
 ## An heir that begins after its successor has saved
 
-**Decision.** An heir loads its checkpoint, asks the council through its log whether the epoch is still its own, and is the owner only on a yes. No timer is involved. COST
+**Decision.** An heir loads its checkpoint, asks the council through its log whether the epoch is still its own, and is the owner only on a yes. No timer is involved. It costs a commit: over 60 seeds of
+`figures failover`, a crash to the part's being served took 10.0 s at the median and 11.6 s at worst, against 8.4 and 10.6 s with the question left out. A swarm of 64 formed in 10.6 s either way.
 
 ### At first, a timer
 

@@ -200,7 +200,7 @@ impl Custody {
         let lost = world.meter().readings().total("parts_lost");
         if lost > 0 {
             troubles.push(format!(
-                "{lost} parts lost every copy of their last save or were given up, and went on from an older one"
+                "{lost} of the parts went on from an older save, having lost every copy of the last or been given up"
             ));
         }
         status

@@ -33,7 +33,8 @@ function showStatus() {
   find("lamp").className = status.state;
   find("summary").textContent = status.state === "paused" ? "Paused. Nothing is being sent or computed." : status.summary;
   find("pause").textContent = status.paused ? "Resume" : "Pause";
-  find("troubles").replaceChildren(...[...status.troubles, ...status.notes].map((trouble) => make("li", "", trouble)));
+  const items = (texts, className) => texts.map((text) => make("li", className, text));
+  find("troubles").replaceChildren(...items(status.troubles, ""), ...items(status.notes, "note"));
   find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
 
   const facts = {
