@@ -1,7 +1,8 @@
 # Waiting for holders
 
 **Decision.** No timer gives up a save. A part whose holders are all away waits until one returns, until all have said that their copies are gone, or until the organiser
-gives it up. Holders drop only what the saved version descends from. In `night`, a part now waits 12 minutes and goes on from its save: NIGHT
+gives it up. Holders drop only what the saved version descends from. In `night`, a part now waits 12 minutes and goes on from its save: with seeds 1301 and 1303 on real processes,
+the longest failovers were 723 and 726 s, no save was lost, neither checker found a broken promise, and every expert was callable at the end. `split` passed too, with seeds 1302 and 1304.
 
 ## The problem
 
