@@ -193,3 +193,25 @@ fn after_a_partial_rollback_that_part_stays_as_it_is() {
         assert_eq!(swarm.snapshots().await.rolled_back, [(1, 26)].into());
     });
 }
+
+#[test]
+fn a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again() {
+    run(166, async |bed| {
+        let mut swarm = Swarm::new(bed, 12);
+        swarm.config.councils = 2;
+        let mut swarm = swarm.trained_by(8).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.save_all(30).await;
+        let leaders = swarm.leaders();
+        let (late, other) = (leaders[0].0, leaders[1].0);
+        assert_ne!(late, other);
+        swarm.sign_rollback(&snapshot, false);
+        let told = swarm.up().into_iter().filter(|&node| node != late);
+        told.for_each(|node| swarm.life(node).custody.set_orders(swarm.orders));
+        swarm.wait(100).await;
+        assert_eq!(swarm.snapshots().await.rolled_back, [(0, 6), (1, 6)].into());
+        swarm.spread_orders();
+        swarm.all_go_back(1, 20).await;
+        swarm.save_all(30).await;
+    });
+}
