@@ -42,8 +42,8 @@ pub struct Chair {
     seated: bool,
     councils_each: Option<u16>,
     editions: u64,
-    /// Members that may not leave yet, for the sake of their snapshots.
-    relied_on: BTreeSet<PeerId>,
+    /// Members that want to leave, and that no snapshot needs.
+    dispensable: BTreeSet<PeerId>,
 }
 
 /// A poll that is due.
@@ -67,7 +67,7 @@ impl Chair {
             seated: false,
             councils_each: None,
             editions: 0,
-            relied_on: BTreeSet::new(),
+            dispensable: BTreeSet::new(),
         }
     }
 
@@ -108,8 +108,8 @@ impl Chair {
         self.members.all.keys().copied().filter_map(standing).collect()
     }
 
-    pub fn rely_on(&mut self, holders: BTreeSet<PeerId>) {
-        self.relied_on = holders;
+    pub fn set_dispensable(&mut self, members: BTreeSet<PeerId>) {
+        self.dispensable = members;
     }
 
     pub fn is_settled(&self) -> bool {
@@ -227,7 +227,10 @@ impl Chair {
     pub fn brief(&mut self, roster: &Roster, ledger: &Ledger) {
         let ring = Ring::of(&self.members);
         let mut duties = BTreeMap::<Owner, Vec<Duty>>::new();
-        let mut relied_on = self.relied_on.clone();
+        let mut relied_on = BTreeSet::<PeerId>::new();
+        if !ledger.catalog.snapshots.is_empty() && ring.len() >= COPIES_MIN {
+            relied_on.extend(self.members.all.keys().filter(|peer| !self.dispensable.contains(peer)));
+        }
         for (&part, line) in &ledger.lines {
             let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
             let copies = holders.iter().filter(|&&holder| self.members.stays(holder)).count();

@@ -54,7 +54,7 @@ impl Seat {
         let view = snapshots.view((ledger, office.chair.in_office()), config, orders, now);
         let Some(view) = view.filter(|_| office.chair.hears_a_majority(roster)) else { return };
         snapshots.planner.observe(&office.chair.standings());
-        office.chair.rely_on(snapshots.planner.relied_on(ledger));
+        office.chair.set_dispensable(snapshots.planner.dispensable(ledger));
 
         for call in snapshots.planner.plan_calls(&view, |part| config.checkpoint_bytes_of(part)) {
             let items = &call.keep.items;

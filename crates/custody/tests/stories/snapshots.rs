@@ -261,6 +261,10 @@ fn members_that_leave_together_first_pass_on_their_snapshots() {
         let mut swarm = Swarm::training(bed, 16, 18).await;
         let (id, states) = swarm.take_snapshot().await;
         let (_, holders) = swarm.least_seated_snapshot_holders(id);
+        // A new leader repairs nothing until it has heard from everyone, so only waiting can save the part.
+        let leader = swarm.voters()[0];
+        swarm.kill(&[leader]);
+        let holders: Vec<_> = holders.into_iter().filter(|&holder| holder != leader).collect();
         let leave = async |&node: &usize| {
             assert_eq!(swarm.machine(node).run(swarm.life(node).custody.leave()).await, Some(true));
             swarm.kill(&[node]);

@@ -124,16 +124,17 @@ impl Planner {
         }
     }
 
-    /// Members that want to leave, and whose going would leave a part of a snapshot with under three copies.
-    pub fn relied_on(&self, ledger: &Ledger) -> BTreeSet<PeerId> {
+    /// Members that want to leave, and are known to hold nothing that is not on three others.
+    pub fn dispensable(&self, ledger: &Ledger) -> BTreeSet<PeerId> {
         let able = self.members.values().filter(|holder| !holder.standing.leaving && holder.has_room).count();
         let is_short = |item: &Item| {
             let manifest = ledger.catalog.snapshots.get(&item.id);
             manifest.and_then(|manifest| manifest.item(item.part)) == Some(*item)
                 && self.staying_copies(item) < COPIES_MIN.min(able)
         };
-        let leaving = self.members.iter().filter(|(_, holder)| holder.standing.leaving);
-        leaving.filter(|(_, holder)| holder.items().iter().any(is_short)).map(|(&peer, _)| peer).collect()
+        let leaving =
+            self.members.iter().filter(|(_, holder)| holder.standing.leaving && holder.holdings.is_some());
+        leaving.filter(|(_, holder)| !holder.items().iter().any(is_short)).map(|(&peer, _)| peer).collect()
     }
 
     fn holders_of(&self, item: &Item) -> impl Iterator<Item = PeerId> {
