@@ -24,6 +24,8 @@ const IDLE_S: RangeInclusive<f64> = 120.0..=3.0 * 3600.0;
 /// The absent return within this time of the idle stretch's end, and more faults begin.
 const RETURN_S: u32 = 30;
 
+const ROLLBACK_SHARE: f64 = 0.3;
+
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
 const NODES_TO_LOSE_ONE: u32 = 9;
 /// So many always stay, since fewer than three could save nothing.
@@ -45,6 +47,8 @@ pub struct Draw {
 pub struct Extras {
     /// The middle of a long absence, in which nobody trains or calls. That makes it a tenth as dear.
     pub idle: Range<Duration>,
+    /// How long the organiser waits before it orders a snapshot, and then, once that is safe, a rollback.
+    pub rollback: Option<[Duration; 2]>,
 }
 
 pub fn draw(seed: u64) -> Draw {
@@ -64,7 +68,10 @@ pub fn draw(seed: u64) -> Draw {
         faults += &dice.absence(until_s..=last_fault_s);
         faults += &dice.faults(0..=3, until_s..=last_fault_s);
     }
-    Draw { scenario: dice.swarm(seed, nodes, last_fault_s + AFTERMATH_S) + &faults, extras }
+    let scenario = dice.swarm(seed, nodes, last_fault_s + AFTERMATH_S) + &faults;
+    let pauses = [(); 2].map(|()| Duration::from_millis(dice.number(0..=50_000).into()));
+    extras.rollback = dice.chance(ROLLBACK_SHARE).then_some(pauses);
+    Draw { scenario, extras }
 }
 
 struct Dice {

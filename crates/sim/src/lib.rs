@@ -12,6 +12,7 @@ mod life;
 mod limits;
 mod logging;
 mod organiser;
+mod rollback;
 mod swarm;
 mod trial;
 

@@ -10,6 +10,7 @@ use hivemesh_witness::{Gathered, Report, Scorer, View, Witness};
 use crate::bound::Bound;
 use crate::draw::{Draw, Extras, draw};
 use crate::limits::{HEALING_MAX, LOOK_EVERY, SAMPLE_EVERY, SCORE_EVERY};
+use crate::rollback::Drill;
 use crate::{Swarm, logging};
 
 pub struct Trial {
@@ -55,7 +56,9 @@ impl Trial {
         let scorer = Scorer::new(&swarm.witness().setup().spec, &Token::of_bytes(&self.text.held_out), 1);
         let (bed, zero, length) = (swarm.bed(), swarm.bed().now(), self.scenario.length());
         let (mut bound, mut view) = (Bound::default(), View::new(swarm.witness().setup()));
-        let Extras { idle } = self.drawn.clone().unwrap_or_default();
+        let Extras { idle, rollback } = self.drawn.clone().unwrap_or_default();
+        let drill = rollback.map(Drill::new);
+        let drilling = drill.as_ref().and_then(|drill| drill.start(swarm));
         let mut look = Duration::ZERO;
         while look <= length {
             while let Some(due) = director.next_due().filter(|&due| due < look) {
@@ -65,7 +68,10 @@ impl Trial {
                 let tempered = (orders.into_iter()).filter_map(|order| {
                     if self.drawn.is_some() { bound.temper(swarm, order) } else { Some(order) }
                 });
-                tempered.for_each(|order| swarm.obey(order));
+                for order in tempered {
+                    drill.iter().for_each(|drill| drill.observe(&order));
+                    swarm.obey(order);
+                }
             }
             bed.sleep_until(zero + look).await;
             bound.review(swarm);
@@ -84,7 +90,11 @@ impl Trial {
             look += LOOK_EVERY;
         }
         swarm.log().callable(swarm.roll_call().await);
-        if self.drawn.is_some() { demand_progress(swarm, !idle.is_empty()).await } else { Ok(()) }
+        drop(drilling);
+        if self.drawn.is_some() {
+            demand_progress(swarm, !idle.is_empty()).await?;
+        }
+        if let Some(drill) = drill { drill.judge(swarm).await } else { Ok(()) }
     }
 }
 

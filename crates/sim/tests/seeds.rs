@@ -52,3 +52,12 @@ fn seeds_with_three_councils_pass() {
 fn seeds_with_an_absence_of_a_quarter_to_half_an_hour_pass() {
     pass_those(2, |trial| (900..1800).contains(&idle_s(trial)));
 }
+
+#[test]
+fn seeds_with_a_rollback_pass_and_parts_really_go_back() {
+    let has_rollback = |trial: &Trial| trial.drawn.as_ref().is_some_and(|extras| extras.rollback.is_some());
+    let trials =
+        those(2, |trial| has_rollback(trial) && trial.scenario.faults.len() <= 3 && idle_s(trial) == 0);
+    let losses: usize = trials.iter().map(|trial| pass(trial).report.verdict.losses.len()).sum();
+    assert_ne!(losses, 0);
+}
