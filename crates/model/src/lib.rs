@@ -10,8 +10,11 @@
 //!
 //! Researchers should start with `transformer.rs`, which is the whole forward computation.
 
+mod attention;
 mod balance;
 mod batch;
+#[cfg(feature = "gpu")]
+mod card;
 mod checkpoint;
 mod delta;
 mod expert;
@@ -33,6 +36,7 @@ mod push;
 mod recipe;
 mod rotated;
 mod routes;
+mod simd;
 mod skew;
 pub mod solo;
 mod sparse;

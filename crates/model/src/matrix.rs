@@ -9,7 +9,8 @@ pub(crate) fn view(values: &[f32], columns: usize) -> MatRef<'_, f32> {
 
 pub(crate) fn product(left: MatRef<f32>, right: MatRef<f32>) -> Vec<f32> {
     let mut result = vec![0.0; left.nrows() * right.ncols()];
-    add_product(&mut result, 1.0, left, right);
+    let place = MatMut::from_row_major_slice_mut(&mut result, left.nrows(), right.ncols());
+    matmul(place, Accum::Replace, left, right, 1.0, Par::Seq);
     result
 }
 
@@ -18,10 +19,12 @@ pub(crate) fn add_product(sum: &mut [f32], scale: f32, left: MatRef<f32>, right:
     matmul(sum, Accum::Add, left, right, scale, Par::Seq);
 }
 
+#[inline(always)]
 pub(crate) fn add_scaled(sum: &mut [f32], scale: f32, values: &[f32]) {
     sum.iter_mut().zip(values).for_each(|(sum, value)| *sum += scale * value);
 }
 
+#[inline(always)]
 pub(crate) fn scale(values: &mut [f32], by: f32) {
     values.iter_mut().for_each(|value| *value *= by);
 }
@@ -31,6 +34,7 @@ pub(crate) fn flush(value: f32) -> f32 {
     if value.abs() < 1e-30 { 0.0 } else { value }
 }
 
+#[inline(always)]
 pub(crate) fn dot(left: &[f32], right: &[f32]) -> f32 {
     // Separate sums let the compiler use vector instructions.
     let mut sums = [0.0; 8];
@@ -41,6 +45,7 @@ pub(crate) fn dot(left: &[f32], right: &[f32]) -> f32 {
     sums.iter().sum::<f32>() + left_rest.iter().zip(right_rest).map(|(left, right)| left * right).sum::<f32>()
 }
 
+#[inline(always)]
 pub(crate) fn root_mean_square(values: &[f32]) -> f32 {
     (dot(values, values) / values.len() as f32).sqrt()
 }

@@ -62,9 +62,9 @@ impl Mixture {
         (Self { width, gate_width, scores, calls, mixed: vec![0.0; x.len()] }, visits)
     }
 
-    /// Takes one reply for each visit, and returns the layer's output. A reply of the wrong size
+    /// Takes one reply for each visit, and makes the layer's output. A reply of the wrong size
     /// counts as missing, and a token that got none has an output of zero.
-    pub fn mix(&mut self, replies: &mut impl Iterator<Item = Option<Vec<f32>>>) -> Vec<f32> {
+    pub fn mix(&mut self, replies: &mut impl Iterator<Item = Option<Vec<f32>>>) {
         let width = self.width;
         for call in &mut self.calls {
             call.reply = replies.next().flatten().filter(|reply| reply.len() == call.rows.len() * width);
@@ -77,7 +77,11 @@ impl Mixture {
                 add_scaled(&mut self.mixed[token * width..][..width], weight, reply);
             }
         }
-        self.mixed.clone()
+    }
+
+    /// `[tokens, width]`
+    pub fn mixed(&self) -> &[f32] {
+        &self.mixed
     }
 
     /// Each token's softmax over the experts that answered it.

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::MAGNITUDE_MAX;
 use crate::matrix::{add_scaled, root_mean_square};
 use crate::rotated;
+use crate::simd::vectorised;
 
 /// Numbers that share a step. Its two bytes add 3%.
 pub(crate) const GROUP: usize = 64;
@@ -70,20 +71,23 @@ impl Packed {
         // The numbers' own low bits are chance enough, and packing stays a function of them alone.
         let stir = |seed: u16, value: &f32| seed.rotate_left(3) ^ value.to_bits() as u16;
         let seed = if bits < Bits::Eight { values.iter().take(16).fold(0, stir) } else { 0 };
-        match bits {
-            Bits::One => rotated::pack::<1>(values, width, seed, &mut bytes),
-            Bits::Two => rotated::pack::<2>(values, width, seed, &mut bytes),
-            Bits::Three => rotated::pack::<3>(values, width, seed, &mut bytes),
-            Bits::Four => rotated::pack::<4>(values, width, seed, &mut bytes),
-            Bits::Eight => {
-                for group in values.chunks(width).flat_map(|row| row.chunks(GROUP)) {
-                    let step = bf16::from_f32(largest(group) / 127.0);
-                    bytes.extend(step.to_le_bytes());
-                    bytes.extend(&counts(group, step)[..group.len()]);
+        vectorised(
+            #[inline(always)]
+            || match bits {
+                Bits::One => rotated::pack::<1>(values, width, seed, &mut bytes),
+                Bits::Two => rotated::pack::<2>(values, width, seed, &mut bytes),
+                Bits::Three => rotated::pack::<3>(values, width, seed, &mut bytes),
+                Bits::Four => rotated::pack::<4>(values, width, seed, &mut bytes),
+                Bits::Eight => {
+                    for group in values.chunks(width).flat_map(|row| row.chunks(GROUP)) {
+                        let step = bf16::from_f32(largest(group) / 127.0);
+                        bytes.extend(step.to_le_bytes());
+                        bytes.extend(&counts(group, step)[..group.len()]);
+                    }
                 }
-            }
-            Bits::Full => bytes.extend(values.iter().flat_map(|value| value.to_le_bytes())),
-        }
+                Bits::Full => bytes.extend(values.iter().flat_map(|value| value.to_le_bytes())),
+            },
+        );
         let whole_rows = values.len().is_multiple_of(width);
         Self { bits, width: if whole_rows { width as u32 } else { 0 }, seed, bytes }
     }
@@ -97,7 +101,10 @@ impl Packed {
             return Err(UnpackError::Misshapen { width });
         }
         let values = self.values();
-        match largest(&values) {
+        match vectorised(
+            #[inline(always)]
+            || largest(&values),
+        ) {
             size if !size.is_finite() => Err(UnpackError::NotFinite),
             size if size > MAGNITUDE_MAX => Err(UnpackError::Enormous),
             _ => Ok(values),
@@ -191,34 +198,37 @@ impl Packed {
     /// The same, into a slice of the right length.
     pub(crate) fn unpack_into(&self, values: &mut [f32]) {
         let (bytes, width) = (self.bytes.as_slice(), (self.width as usize).max(1));
-        match self.bits {
-            Bits::One => rotated::unpack::<1>(bytes, width, self.seed, values),
-            Bits::Two => rotated::unpack::<2>(bytes, width, self.seed, values),
-            Bits::Three => rotated::unpack::<3>(bytes, width, self.seed, values),
-            Bits::Four => rotated::unpack::<4>(bytes, width, self.seed, values),
-            Bits::Eight => {
-                let rows = values.chunks_mut(width).zip(bytes.chunks(self.bits.row_bytes(width)));
-                for (group, bytes) in
-                    rows.flat_map(|(row, bytes)| row.chunks_mut(GROUP).zip(bytes.chunks(2 + GROUP)))
-                {
-                    let step = bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32();
-                    group
-                        .iter_mut()
-                        .zip(&bytes[2..])
-                        .for_each(|(value, &count)| *value = f32::from(count as i8) * step);
+        vectorised(
+            #[inline(always)]
+            || match self.bits {
+                Bits::One => rotated::unpack::<1>(bytes, width, self.seed, values),
+                Bits::Two => rotated::unpack::<2>(bytes, width, self.seed, values),
+                Bits::Three => rotated::unpack::<3>(bytes, width, self.seed, values),
+                Bits::Four => rotated::unpack::<4>(bytes, width, self.seed, values),
+                Bits::Eight => {
+                    let rows = values.chunks_mut(width).zip(bytes.chunks(self.bits.row_bytes(width)));
+                    for (row, bytes) in rows {
+                        for (group, bytes) in row.chunks_mut(GROUP).zip(bytes.chunks(2 + GROUP)) {
+                            let step = bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32();
+                            for (value, &count) in group.iter_mut().zip(&bytes[2..]) {
+                                *value = f32::from(count as i8) * step;
+                            }
+                        }
+                    }
                 }
-            }
-            Bits::Full => {
-                values
-                    .iter_mut()
-                    .zip(bytes.as_chunks().0)
-                    .for_each(|(value, bytes)| *value = f32::from_le_bytes(*bytes));
-            }
-        }
+                Bits::Full => {
+                    values
+                        .iter_mut()
+                        .zip(bytes.as_chunks().0)
+                        .for_each(|(value, bytes)| *value = f32::from_le_bytes(*bytes));
+                }
+            },
+        );
     }
 }
 
 /// Each number as the nearest count of steps that fits a byte. It is the same on every processor.
+#[inline(always)]
 pub(crate) fn counts(group: &[f32], step: bf16) -> [u8; GROUP] {
     // Adding 1.5 * 2^23 leaves the nearest integer in a float's low bits. Unlike `round`, it vectorises.
     const ROUNDER: f32 = 12_582_912.0;
@@ -233,6 +243,7 @@ pub(crate) fn counts(group: &[f32], step: bf16) -> [u8; GROUP] {
 }
 
 /// The largest magnitude, or NaN if there is one: as integers, NaN's bits sort above infinity's.
+#[inline(always)]
 pub(crate) fn largest(values: &[f32]) -> f32 {
     f32::from_bits(values.iter().fold(0, |most, value| most.max(value.abs().to_bits() as i32)) as u32)
 }

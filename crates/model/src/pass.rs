@@ -1,20 +1,11 @@
 //! One batch's way through the model and back, in stages that end wherever experts are needed.
-//!
-//! Each stage is an autodiff graph of its own, with its own leaves, so none is shared between threads
-//! or outlives a wait that it doesn't need to. Going back, a stage is given the gradients of its
-//! outputs as `sum(output * gradient).backward()`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use burn::tensor::Tensor;
-use burn::tensor::activation::log_softmax;
 use hivemesh_ids::PartId;
 
-use crate::layout::Weight;
 use crate::mixture::Mixture;
-use crate::processor::download;
-use crate::transformer::Transformer;
+use crate::transformer::{Activations, Normalized, Transformer};
 use crate::{Batch, Packed, Routes, Trunk, UnpackError, Visit};
 
 /// A training step in progress. Call, in this order:
@@ -27,36 +18,21 @@ use crate::{Batch, Packed, Routes, Trunk, UnpackError, Visit};
 /// shards. `loss`, and each `absorb`, ends one, whose gradients can then be taken. All gradients are sums
 /// over the batch's tokens.
 pub struct Pass {
-    trunk: Trunk,
-    batch: Batch,
+    transformer: Transformer,
     learning: bool,
-    /// The rounds that have gone forward and not yet come back.
-    rounds: Vec<Round>,
-    /// The last of them's mixed outputs on the way forward, and their gradients on the way back.
-    mixed: Vec<Vec<f32>>,
-    /// The gradient of the residual stream at the end of the last of them.
-    d_residual: Option<Tensor<2>>,
-    gradients: BTreeMap<Weight, Vec<f32>>,
-}
-
-/// Where a stage's graph begins.
-struct Leaves {
-    matrices: BTreeMap<Weight, Tensor<2>>,
-    /// The residual stream and the mixed outputs of the round before, if there was one.
-    residual: Option<Tensor<2>>,
-    mixed: Vec<Tensor<2>>,
-}
-
-struct Round {
-    leaves: Leaves,
-    residual: Tensor<2>,
-    layers: Vec<Layer>,
+    /// The layers of each round that has gone forward and not yet come back.
+    rounds: Vec<Vec<Layer>>,
+    /// The residual stream on the way forward, and its gradient on the way back.
+    stream: Vec<f32>,
 }
 
 struct Layer {
-    x: Tensor<2>,
-    scores: Tensor<2>,
+    index: usize,
+    /// Kept only for learning.
+    activations: Option<Activations>,
     mixture: Mixture,
+    /// The gradient of the mixture's output, once the backward pass has come that far.
+    d_mixed: Vec<f32>,
 }
 
 impl Pass {
@@ -66,29 +42,31 @@ impl Pass {
     }
 
     pub(crate) fn forward_only(trunk: &Trunk, batch: Batch) -> Self {
-        let (rounds, mixed, gradients) = Default::default();
-        Self { trunk: trunk.clone(), batch, learning: false, rounds, mixed, d_residual: None, gradients }
+        let transformer = Transformer { trunk: trunk.clone(), batch, gradients: Default::default() };
+        Self { transformer, learning: false, rounds: Vec::new(), stream: Vec::new() }
     }
 
     /// Takes in newer weights for a stage that has not begun.
     pub fn load_shard(&mut self, part: PartId, weights: Arc<Packed>) -> Result<(), UnpackError> {
-        self.trunk.load_shard(part, weights)
+        self.transformer.trunk.load_shard(part, weights)
     }
 
     /// Runs the next round's layers, and returns what to ask of the experts: one visit for each, in order.
     pub fn dispatch(&mut self, routes: &Routes) -> Vec<Visit> {
-        let (leaves, mut residual) = self.resume();
-        let (spec, transformer) = (&self.trunk.spec, self.transformer(&leaves));
-        let (mut layers, mut visits) = (Vec::new(), Vec::new());
-        for layer in spec.layers_in(self.rounds.len()) {
-            residual = residual.clone() + transformer.attend(layer, residual);
-            let (x, scores) = transformer.ask(layer, residual.clone());
-            let (mixture, asked) =
-                Mixture::route(spec, routes, layer, &download(x.clone()), download(scores.clone()));
-            layers.push(Layer { x, scores, mixture });
+        self.begin_stage();
+        let (spec, mut layers, mut visits) = (&self.transformer.trunk.spec, Vec::new(), Vec::new());
+        for index in spec.layers_in(self.rounds.len()) {
+            let (x, scores, activations) = self.transformer.layer(index, &mut self.stream);
+            let (mixture, asked) = Mixture::route(spec, routes, index, &x, scores);
+            layers.push(Layer {
+                index,
+                activations: self.learning.then_some(activations),
+                mixture,
+                d_mixed: Vec::new(),
+            });
             visits.extend(asked);
         }
-        self.rounds.push(Round { leaves, residual, layers });
+        self.rounds.push(layers);
         visits
     }
 
@@ -97,34 +75,26 @@ impl Pass {
     pub fn combine(&mut self, outputs: Vec<Option<Vec<f32>>>) {
         let mut outputs = outputs.into_iter();
         let round = self.rounds.last_mut().expect("combine follows dispatch");
-        self.mixed = round.layers.iter_mut().map(|layer| layer.mixture.mix(&mut outputs)).collect();
-        if !self.learning {
-            round.layers.clear();
-        }
+        round.iter_mut().for_each(|layer| layer.mixture.mix(&mut outputs));
     }
 
     /// The mean loss, in nats a token.
     pub fn loss(&mut self) -> f32 {
-        let (leaves, logits) = self.logits();
-        let targets = self.trunk.processor.upload_tokens(self.batch.targets(), self.trunk.spec.vocab, 1);
-        let nats = -log_softmax(logits, 1).gather(1, targets).sum();
-        let mean = nats.clone().into_scalar::<f32>() / self.batch.tokens() as f32;
+        let h = self.last_stream(0);
+        let mut logits = self.transformer.predict(&h);
+        let nats = self.transformer.cross_entropy(&mut logits);
         if self.learning {
-            self.go_back(leaves, nats);
+            self.stream = self.transformer.predict_backward(&h, &logits);
+            self.end_stage();
         }
-        mean
+        nats / self.transformer.batch.tokens() as f32
     }
 
     /// What to send back to each expert of the latest round that is left, in the order of its
     /// visits; `None` for those that gave no output.
     pub fn output_gradients(&mut self) -> Vec<Option<Vec<f32>>> {
         let round = self.rounds.last().expect("a round is left to go back through");
-        round
-            .layers
-            .iter()
-            .zip(&self.mixed)
-            .flat_map(|(layer, d_mixed)| layer.mixture.reply_gradients(d_mixed))
-            .collect()
+        round.iter().flat_map(|layer| layer.mixture.reply_gradients(&layer.d_mixed)).collect()
     }
 
     /// Takes the gradients of those experts' inputs, and goes back through the round. One that is
@@ -132,24 +102,24 @@ impl Pass {
     pub fn absorb(&mut self, input_gradients: Vec<Option<Vec<f32>>>) {
         let mut input_gradients = input_gradients.into_iter();
         let round = self.rounds.pop().expect("a round is left to go back through");
-        let mut objective = (round.residual * self.d_residual.take().expect("absorb follows loss")).sum();
-        for (layer, d_mixed) in round.layers.into_iter().zip(&self.mixed) {
-            let dx = self
-                .trunk
-                .processor
-                .upload(layer.mixture.input_gradient(&mut input_gradients), layer.x.dims()[1]);
-            let d_scores =
-                self.trunk.processor.upload(layer.mixture.score_gradient(d_mixed), layer.scores.dims()[1]);
-            objective = objective + (layer.x * dx).sum() + (layer.scores * d_scores).sum();
+        let d_inputs: Vec<_> =
+            round.iter().map(|layer| layer.mixture.input_gradient(&mut input_gradients)).collect();
+        for (layer, d_x) in round.into_iter().zip(d_inputs).rev() {
+            let (kept, d_scores) = (
+                layer.activations.expect("the pass is for learning"),
+                layer.mixture.score_gradient(&layer.d_mixed),
+            );
+            self.transformer.layer_backward(layer.index, kept, &d_x, &d_scores, &mut self.stream);
         }
-        self.go_back(round.leaves, objective);
+        self.end_stage();
     }
 
     /// The gradients of the shards whose stages have ended since this was last called, in order. Each is
     /// copied out only when the iterator comes to it.
     pub fn take_gradients(&mut self) -> impl Iterator<Item = (PartId, Vec<f32>)> + Send + use<> {
-        let (gradients, blocks) = (std::mem::take(&mut self.gradients), self.trunk.blocks.clone());
-        let first = self.trunk.spec.experts();
+        let Transformer { gradients, trunk, .. } = &mut self.transformer;
+        let (gradients, blocks, first) =
+            (std::mem::take(gradients), trunk.blocks.clone(), trunk.spec.experts());
         (0..blocks.len()).filter_map(move |shard| {
             let block = &blocks[shard];
             let gradient = &gradients.get(&block.weight)?[block.rows.start * block.columns..][..block.len()];
@@ -159,60 +129,37 @@ impl Pass {
 
     /// The logits of the token after the batch's last input.
     pub(crate) fn next_logits(&mut self) -> Vec<f32> {
-        download(self.logits().1.narrow(0, self.batch.tokens() - 1, 1))
+        let h = self.last_stream(self.transformer.batch.tokens() - 1);
+        self.transformer.predict(&h)
     }
 
-    fn logits(&mut self) -> (Leaves, Tensor<2>) {
-        assert_eq!(self.rounds.len(), self.trunk.spec.rounds, "the loss follows the last round");
-        let (leaves, residual) = self.resume();
-        let logits = self.transformer(&leaves).predict(residual);
-        (leaves, logits)
+    /// What the head reads, for the positions from `first` on.
+    fn last_stream(&mut self, first: usize) -> Normalized {
+        assert_eq!(self.rounds.len(), self.transformer.trunk.spec.rounds, "the loss follows the last round");
+        self.begin_stage();
+        let width = self.transformer.trunk.spec.width;
+        Normalized::of(&self.stream[first * width..], width)
     }
 
-    /// Begins a stage, and returns the residual stream with the last round's replies in it.
-    fn resume(&mut self) -> (Leaves, Tensor<2>) {
-        let leaf = |tensor: Tensor<2>| match self.learning {
-            true => tensor.without_autodiff().autodiff().require_grad(),
-            false => tensor,
+    /// A stage begins with the replies of the round before it, or with the embedding.
+    fn begin_stage(&mut self) {
+        let Some(round) = self.rounds.last_mut() else { return self.stream = self.transformer.embed() };
+        round
+            .iter()
+            .for_each(|layer| self.transformer.absorb(layer.index, layer.mixture.mixed(), &mut self.stream));
+        if !self.learning {
+            round.clear();
+        }
+    }
+
+    /// Goes back through what `begin_stage` did.
+    fn end_stage(&mut self) {
+        let Some(round) = self.rounds.last_mut() else {
+            return self.transformer.embed_backward(&self.stream);
         };
-        let spec = &self.trunk.spec;
-        let leaves = Leaves {
-            matrices: self
-                .trunk
-                .matrices(self.rounds.len())
-                .into_iter()
-                .map(|(weight, matrix)| (weight, leaf(matrix)))
-                .collect(),
-            residual: self.rounds.last().map(|round| leaf(round.residual.clone())),
-            mixed: self
-                .mixed
-                .drain(..)
-                .map(|mixed| leaf(self.trunk.processor.upload(mixed, spec.expert_width)))
-                .collect(),
-        };
-        let transformer = self.transformer(&leaves);
-        let residual = match leaves.residual.clone() {
-            None => transformer.embed(),
-            Some(residual) => {
-                let replies = spec.layers_in(self.rounds.len() - 1).zip(&leaves.mixed);
-                replies.fold(residual, |sum, (layer, mixed)| sum + transformer.absorb(layer, mixed.clone()))
-            }
-        };
-        (leaves, residual)
-    }
-
-    /// Ends a stage: keeps the gradients of its leaves.
-    fn go_back(&mut self, leaves: Leaves, objective: Tensor<1>) {
-        let mut found = objective.backward();
-        let mut gradient = |leaf: &Tensor<2>| leaf.grad_remove(&mut found);
-        let used =
-            leaves.matrices.iter().filter_map(|(&weight, leaf)| Some((weight, download(gradient(leaf)?))));
-        self.gradients.extend(used);
-        self.d_residual = leaves.residual.as_ref().and_then(&mut gradient);
-        self.mixed = leaves.mixed.iter().filter_map(gradient).map(download).collect();
-    }
-
-    fn transformer<'a>(&'a self, leaves: &'a Leaves) -> Transformer<'a> {
-        Transformer { trunk: &self.trunk, matrices: &leaves.matrices, batch: &self.batch }
+        for layer in round {
+            layer.d_mixed =
+                self.transformer.absorb_backward(layer.index, layer.mixture.mixed(), &self.stream);
+        }
     }
 }

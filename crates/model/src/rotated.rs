@@ -5,6 +5,8 @@
 //! one scale, which keeps its length. Each row has a rotation of its own: under a shared one, similar rows
 //! get the same error, which no sum of them cancels (journal/wire-precision.md).
 
+use std::array::from_fn;
+
 use half::bf16;
 
 use crate::matrix::root_mean_square;
@@ -27,6 +29,7 @@ pub(crate) fn row_bytes(width: usize, bits: usize) -> usize {
     2 + width.div_ceil(RUN) * bits
 }
 
+#[inline(always)]
 pub(crate) fn pack<const BITS: usize>(rows: &[f32], width: usize, seed: u16, bytes: &mut Vec<u8>) {
     let levels = LEVELS[BITS - 1];
     let mut rotated: Vec<f32> = vec![0.0; width.next_multiple_of(RUN)];
@@ -58,18 +61,20 @@ pub(crate) fn pack<const BITS: usize>(rows: &[f32], width: usize, seed: u16, byt
 }
 
 /// `bytes` must be as many whole rows as `rows` has room for.
+#[inline(always)]
 pub(crate) fn unpack<const BITS: usize>(bytes: &[u8], width: usize, seed: u16, rows: &mut [f32]) {
     let levels = LEVELS[BITS - 1];
-    let signed: [f32; 16] =
-        std::array::from_fn(|code| levels[code / 2 % levels.len()] * [1.0, -1.0][code % 2]);
+    let signed: [f32; 16] = from_fn(|code| levels[code / 2 % levels.len()] * [1.0, -1.0][code % 2]);
     for (index, (row, bytes)) in rows.chunks_mut(width).zip(bytes.chunks(row_bytes(width, BITS))).enumerate()
     {
         let scale = bf16::from_le_bytes([bytes[0], bytes[1]]).to_f32();
         for (run, bytes) in row.chunks_mut(RUN).zip(bytes[2..].as_chunks::<BITS>().0) {
             let word = bytes.iter().rev().fold(0, |word, &byte| word << 8 | usize::from(byte));
-            run.iter_mut()
-                .enumerate()
-                .for_each(|(at, value)| *value = signed[word >> (at * BITS) & ((1 << BITS) - 1)]);
+            let values: [f32; RUN] = from_fn(|at| signed[word >> (at * BITS) & ((1 << BITS) - 1)]);
+            match run.as_mut_array() {
+                Some(whole) => *whole = values,
+                None => run.copy_from_slice(&values[..run.len()]),
+            }
         }
         hadamard(row);
         flip_signs(row, seed, index, scale);
@@ -77,6 +82,7 @@ pub(crate) fn unpack<const BITS: usize>(bytes: &[u8], width: usize, seed: u16, r
 }
 
 /// Multiplies each number by `scale` or by its negative, as the seed and the row's index decide.
+#[inline(always)]
 fn flip_signs(row: &mut [f32], seed: u16, index: usize, scale: f32) {
     let mix = |bits: u64| (bits ^ bits >> 31).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     for (counter, run) in (u64::from(seed) << 48 | (index as u64) << 20..).zip(row.chunks_mut(32)) {
@@ -97,28 +103,31 @@ const fn masks() -> [u32; 32] {
     masks
 }
 
-/// The largest power of two that divides the width. A row is rotated in blocks of that length.
+/// A row is rotated in blocks: the largest power of two that divides its width, if that is a run or more.
 fn block_len(width: usize) -> usize {
-    1 << width.trailing_zeros()
+    if width.is_multiple_of(RUN) { 1 << width.trailing_zeros() } else { 1 }
 }
 
 /// The fast Walsh-Hadamard transform of each block, without its factor.
+#[inline(always)]
 fn hadamard(row: &mut [f32]) {
-    let (block_len, mut half) = (block_len(row.len()), 1);
-    if block_len >= RUN {
-        // The first three levels are written out, since the loop below is slow on short halves.
-        for run in row.as_chunks_mut::<RUN>().0 {
-            let [a, b, c, d, e, f, g, h] = *run;
-            let [a, b, c, d, e, f, g, h] = [a + b, a - b, c + d, c - d, e + f, e - f, g + h, g - h];
-            let [a, b, c, d, e, f, g, h] = [a + c, b + d, a - c, b - d, e + g, f + h, e - g, f - h];
-            *run = [a + e, b + f, c + g, d + h, a - e, b - f, c - g, d - h];
-        }
-        half = RUN;
+    let (block_len, mut half) = (block_len(row.len()), RUN);
+    if block_len == 1 {
+        return;
+    }
+    // The first three levels are written out, so that the rest can work on whole runs.
+    for run in row.as_chunks_mut::<RUN>().0 {
+        let [a, b, c, d, e, f, g, h] = *run;
+        let [a, b, c, d, e, f, g, h] = [a + b, a - b, c + d, c - d, e + f, e - f, g + h, g - h];
+        let [a, b, c, d, e, f, g, h] = [a + c, b + d, a - c, b - d, e + g, f + h, e - g, f - h];
+        *run = [a + e, b + f, c + g, d + h, a - e, b - f, c - g, d - h];
     }
     while half < block_len {
         for pair in row.chunks_exact_mut(2 * half) {
             let (low, high) = pair.split_at_mut(half);
-            low.iter_mut().zip(high).for_each(|(low, high)| (*low, *high) = (*low + *high, *low - *high));
+            for (low, high) in low.as_chunks_mut::<RUN>().0.iter_mut().zip(high.as_chunks_mut::<RUN>().0) {
+                (*low, *high) = (from_fn(|at| low[at] + high[at]), from_fn(|at| low[at] - high[at]));
+            }
         }
         half *= 2;
     }

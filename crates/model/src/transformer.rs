@@ -1,137 +1,229 @@
-//! The trunk's forward computation: a causal transformer whose feed-forward layers are elsewhere.
+//! The trunk's computation: a causal transformer whose feed-forward layers are elsewhere.
 //!
 //! ```text
 //! h = embed(tokens)
 //! for each round:
 //!     for each layer of the round:
-//!         h += attend(h)
-//!         x, scores = ask(h)             the scores choose the experts that get x
+//!         h += attend(norm(h))
+//!         x, scores = ask(norm(h))       the scores choose the experts that get x
 //!     for each layer of the round:       ... once their replies are in
 //!         h += absorb(mix(replies))      see mixture.rs
-//! logits = predict(h)
+//! logits = predict(norm(h))
 //! ```
 //!
-//! In the shapes, `B` is sequences, `T` their length, `N = B·T`, `W` the width, `H` heads, `D` the
-//! head width and `E` the experts' width.
+//! Each operation is followed by its own backward pass, which is written out by hand, so that a step keeps
+//! only what it needs while it waits for experts (journal/trunk-arithmetic.md). `d_x` is the gradient of `x`.
+//!
+//! In the shapes, `N` is the batch's tokens, `W` the width, `H` heads, `D` the head width and `E` the
+//! experts' width. Every matrix is a slice in row order.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use burn::tensor::Tensor;
-use burn::tensor::activation::softmax;
-use burn::tensor::module::embedding;
-
+use crate::attention::{Attended, Attention};
 use crate::layout::Weight;
-use crate::{Batch, ModelSpec, Processor, Trunk};
+use crate::matrix::{add_scaled, dot, scale, view};
+use crate::simd::{softmax, vectorised};
+use crate::{Batch, Trunk};
 
 const NORM_EPSILON: f32 = 1e-6;
 
 /// Where the channels of the current token, and of each token before it, begin and end, in sixteenths of the width.
 const LAG_EDGES: [usize; 5] = [0, 6, 11, 14, 16];
 
-/// A CPU attends for this many positions at a time, and so skips most of what the causal mask would hide.
-const CPU_TILE: usize = 128;
-
-pub(crate) struct Transformer<'a> {
-    pub trunk: &'a Trunk,
-    /// The trunk's, as leaves of the graph that is being recorded.
-    pub matrices: &'a BTreeMap<Weight, Tensor<2>>,
-    pub batch: &'a Batch,
+pub(crate) struct Transformer {
+    pub trunk: Trunk,
+    pub batch: Batch,
+    /// Of the matrices that the backward pass has been through, each summed over the batch.
+    pub gradients: BTreeMap<Weight, Vec<f32>>,
 }
 
-impl Transformer<'_> {
+/// What one layer keeps for its backward pass.
+pub(crate) struct Activations {
+    before_attention: Normalized,
+    attended: Attended,
+    before_experts: Normalized,
+}
+
+impl Transformer {
     /// `[N, W]`. Each position takes its channels from the embeddings of the last four tokens. So the
     /// first gate and experts see a short context from the first step on, long before attention has
     /// learned where to look.
-    pub fn embed(&self) -> Tensor<2> {
-        let (spec, b, t) = (&self.trunk.spec, self.batch.sequences(), self.batch.length());
-        let tokens = self.trunk.processor.upload_tokens(self.batch.inputs(), spec.vocab, t); // [B, T]
-        let embedded = embedding(self.matrices[&Weight::Embedding].clone(), tokens); // [B, T, W]
-        let before_the_start = Tensor::zeros([b, 3, spec.width], &embedded.device());
-        let padded = Tensor::cat(vec![before_the_start, embedded], 1); // [B, 3 + T, W]
-        let edge = |lag: usize| LAG_EDGES[lag] * spec.width / 16;
-        let from = |lag: usize| padded.clone().slice([0..b, 3 - lag..3 - lag + t, edge(lag)..edge(lag + 1)]);
-        Tensor::cat((0..4).map(from).collect(), 2).reshape([b * t, spec.width])
+    pub fn embed(&self) -> Vec<f32> {
+        let (table, mut h) =
+            (self.trunk.matrix(Weight::Embedding), vec![0.0; self.batch.tokens() * self.trunk.spec.width]);
+        self.for_each_embedding(|in_h, in_table| h[in_h].copy_from_slice(&table[in_table]));
+        h
     }
 
-    /// `[N, W]` to `[N, W]`: causal self-attention.
-    pub fn attend(&self, layer: usize, h: Tensor<2>) -> Tensor<2> {
-        let (b, t) = (self.batch.sequences(), self.batch.length());
-        let (heads, d) = (self.trunk.spec.heads, self.trunk.spec.head_width);
-        let x = normalize(h);
-        let split = |x: Tensor<2>| x.reshape([b, t, heads, d]).swap_dims(1, 2); // [B, H, T, D]
-        let query = split(self.apply(Weight::Query(layer), x.clone()) / (d as f32).sqrt());
-        let key = split(self.apply(Weight::Key(layer), x.clone()));
-        let value = split(self.apply(Weight::Value(layer), x));
-
-        let [_, _, tile, context] = self.trunk.distance_penalty.dims();
-        let seen_from = |start: usize| {
-            let end = t.min(start + tile);
-            let (query, key, value) =
-                (positions(&query, start, end), positions(&key, 0, end), positions(&value, 0, end));
-            let penalty = positions(&self.trunk.distance_penalty, tile - (end - start), tile).narrow(
-                3,
-                context - end,
-                end,
-            );
-            let affinity = query.matmul(key.swap_dims(2, 3)) + penalty; // [B, H, end - start, end]
-            softmax(affinity, 3).matmul(value) // [B, H, end - start, D]
-        };
-        let seen = Tensor::cat((0..t).step_by(tile).map(seen_from).collect(), 2); // [B, H, T, D]
-        self.apply(Weight::Output(layer), seen.swap_dims(1, 2).reshape([b * t, heads * d]))
+    pub fn embed_backward(&mut self, d_h: &[f32]) {
+        let mut d_table = vec![0.0; self.trunk.spec.vocab * self.trunk.spec.width];
+        self.for_each_embedding(|in_h, in_table| add_scaled(&mut d_table[in_table], 1.0, &d_h[in_h]));
+        self.gradients.insert(Weight::Embedding, d_table);
     }
 
-    /// `[N, W]` to the experts' input `[N, E]` and the gate's scores `[N, gate width]`.
-    pub fn ask(&self, layer: usize, h: Tensor<2>) -> (Tensor<2>, Tensor<2>) {
-        let x = normalize(h);
-        let scores = self.apply(Weight::Gate(layer), x.clone());
-        (self.apply_if_present(Weight::Down(layer), x), scores)
-    }
-
-    /// The experts' mixed output `[N, E]` to `[N, W]`.
-    pub fn absorb(&self, layer: usize, mixed: Tensor<2>) -> Tensor<2> {
-        self.apply_if_present(Weight::Up(layer), mixed)
-    }
-
-    /// `[N, W]` to logits `[N, vocab]`.
-    pub fn predict(&self, h: Tensor<2>) -> Tensor<2> {
-        self.apply(Weight::Head, normalize(h))
-            + self.matrices[&Weight::HeadBias].clone().reshape([1, self.trunk.spec.vocab])
-    }
-
-    fn apply(&self, weight: Weight, x: Tensor<2>) -> Tensor<2> {
-        x.matmul(self.matrices[&weight].clone().transpose())
-    }
-
-    fn apply_if_present(&self, weight: Weight, x: Tensor<2>) -> Tensor<2> {
-        if self.matrices.contains_key(&weight) { self.apply(weight, x) } else { x }
-    }
-}
-
-/// Scales each row to a root mean square of 1.
-fn normalize(h: Tensor<2>) -> Tensor<2> {
-    let size = (h.clone().square().mean_dim(1) + NORM_EPSILON).sqrt(); // [N, 1]
-    h * size.recip()
-}
-
-/// Part of a `[B, H, T, _]` tensor. The whole is passed on as it is, since a slice costs a copy going back.
-fn positions(x: &Tensor<4>, start: usize, end: usize) -> Tensor<4> {
-    if end - start == x.dims()[2] { x.clone() } else { x.clone().narrow(2, start, end - start) }
-}
-
-/// `[1, H, tile, context]`: what the context's last positions add to their affinity for each position.
-/// It is the model's only sense of distance (ALiBi): head `i` pays `2^(-6i/H)` for each token that
-/// it looks back, and none can look ahead.
-pub(crate) fn distance_penalty(spec: &ModelSpec, processor: &Processor) -> Tensor<4> {
-    // By here a weight is as good as zero; much further, it would be denormal and slow.
-    const PENALTY_MAX: f32 = 30.0;
-    let tile = if processor.is_gpu() { spec.context } else { spec.context.min(CPU_TILE) };
-    let mut penalty = vec![-1e9; spec.heads * tile * spec.context];
-    for (index, row) in penalty.chunks_mut(spec.context).enumerate() {
-        let (head, position) = (index / tile, spec.context - tile + index % tile);
-        let slope = (-6.0 * head as f32 / spec.heads as f32).exp2();
-        for (distance, penalty) in row[..=position].iter_mut().rev().enumerate() {
-            *penalty = -(slope * distance as f32).min(PENALTY_MAX);
+    fn for_each_embedding(&self, mut visit: impl FnMut(Range<usize>, Range<usize>)) {
+        let (width, tokens) = (self.trunk.spec.width, self.within_vocabulary(self.batch.inputs()));
+        for position in 0..tokens.len() {
+            for (lag, edges) in LAG_EDGES.windows(2).enumerate().take(position % self.batch.length() + 1) {
+                let channels =
+                    |row: usize| row * width + edges[0] * width / 16..row * width + edges[1] * width / 16;
+                visit(channels(position), channels(tokens[position - lag]));
+            }
         }
     }
-    processor.upload(penalty, spec.context).reshape([1, spec.heads, tile, spec.context])
+
+    /// Adds the layer's attention to `h`. Returns the experts' input `[N, E]` and the gate's scores `[N, gate width]`.
+    pub fn layer(&self, layer: usize, h: &mut [f32]) -> (Vec<f32>, Vec<f32>, Activations) {
+        let before_attention = Normalized::of(h, self.trunk.spec.width);
+        let project = |weight| self.linear(weight, &before_attention.rows); // [N, H·D]
+        let attended = self
+            .attention()
+            .forward([Weight::Query(layer), Weight::Key(layer), Weight::Value(layer)].map(project));
+        add_scaled(h, 1.0, &self.linear(Weight::Output(layer), &attended.output));
+
+        let before_experts = Normalized::of(h, self.trunk.spec.width);
+        let x = self.linear(Weight::Down(layer), &before_experts.rows);
+        let scores = self.linear(Weight::Gate(layer), &before_experts.rows);
+        (x, scores, Activations { before_attention, attended, before_experts })
+    }
+
+    /// `d_h` comes as the gradient of `h` after the layer, and leaves as that of `h` before it.
+    pub fn layer_backward(
+        &mut self,
+        layer: usize,
+        kept: Activations,
+        d_x: &[f32],
+        d_scores: &[f32],
+        d_h: &mut [f32],
+    ) {
+        let Activations { before_attention, attended, before_experts } = kept;
+        let mut d_rows = self.linear_backward(Weight::Down(layer), &before_experts.rows, d_x);
+        add_scaled(
+            &mut d_rows,
+            1.0,
+            &self.linear_backward(Weight::Gate(layer), &before_experts.rows, d_scores),
+        );
+        before_experts.backward(&d_rows, d_h);
+
+        let d_output = self.linear_backward(Weight::Output(layer), &attended.output, d_h);
+        let [d_query, d_key, d_value] = self.attention().backward(&attended, &d_output);
+        let mut d_rows = self.linear_backward(Weight::Query(layer), &before_attention.rows, &d_query);
+        add_scaled(
+            &mut d_rows,
+            1.0,
+            &self.linear_backward(Weight::Key(layer), &before_attention.rows, &d_key),
+        );
+        add_scaled(
+            &mut d_rows,
+            1.0,
+            &self.linear_backward(Weight::Value(layer), &before_attention.rows, &d_value),
+        );
+        before_attention.backward(&d_rows, d_h);
+    }
+
+    /// Adds the experts' mixed output `[N, E]` to `h`.
+    pub fn absorb(&self, layer: usize, mixed: &[f32], h: &mut [f32]) {
+        add_scaled(h, 1.0, &self.linear(Weight::Up(layer), mixed));
+    }
+
+    /// Returns the gradient of `mixed`.
+    pub fn absorb_backward(&mut self, layer: usize, mixed: &[f32], d_h: &[f32]) -> Vec<f32> {
+        self.linear_backward(Weight::Up(layer), mixed, d_h)
+    }
+
+    /// Logits `[N, vocab]`.
+    pub fn predict(&self, h: &Normalized) -> Vec<f32> {
+        let (mut logits, bias) = (self.linear(Weight::Head, &h.rows), self.trunk.matrix(Weight::HeadBias));
+        logits.chunks_mut(bias.len()).for_each(|row| add_scaled(row, 1.0, &bias));
+        logits
+    }
+
+    /// Returns the gradient of the residual stream.
+    pub fn predict_backward(&mut self, h: &Normalized, d_logits: &[f32]) -> Vec<f32> {
+        let (mut d_bias, mut d_h) = (vec![0.0; self.trunk.spec.vocab], vec![0.0; h.rows.len()]);
+        d_logits.chunks(d_bias.len()).for_each(|row| add_scaled(&mut d_bias, 1.0, row));
+        self.gradients.insert(Weight::HeadBias, d_bias);
+        h.backward(&self.linear_backward(Weight::Head, &h.rows, d_logits), &mut d_h);
+        d_h
+    }
+
+    /// The batch's loss in nats. It leaves the loss's gradient in place of the logits.
+    pub fn cross_entropy(&self, logits: &mut [f32]) -> f32 {
+        let targets = self.within_vocabulary(self.batch.targets());
+        let surprise = |(row, target): (&mut [f32], usize)| {
+            let logit = row[target];
+            let log_total = vectorised(
+                #[inline(always)]
+                || softmax(row),
+            );
+            row[target] -= 1.0;
+            f64::from(log_total - logit)
+        };
+        logits.chunks_mut(self.trunk.spec.vocab).zip(targets).map(surprise).sum::<f64>() as f32
+    }
+
+    /// `x · weightᵀ`. The projections around the experts are absent where they are as wide as the trunk.
+    fn linear(&self, weight: Weight, x: &[f32]) -> Vec<f32> {
+        let (matrix, [_, inputs]) = (self.trunk.matrix(weight), weight.shape(&self.trunk.spec));
+        match matrix.is_empty() {
+            true => x.to_vec(),
+            false => self.trunk.processor.product(view(x, inputs), view(&matrix, inputs).transpose()),
+        }
+    }
+
+    /// Keeps the weight's gradient, and returns that of `x`.
+    fn linear_backward(&mut self, weight: Weight, x: &[f32], d_y: &[f32]) -> Vec<f32> {
+        let (matrix, [outputs, inputs]) = (self.trunk.matrix(weight), weight.shape(&self.trunk.spec));
+        if matrix.is_empty() {
+            return d_y.to_vec();
+        }
+        let (processor, d_y) = (&self.trunk.processor, view(d_y, outputs));
+        self.gradients.insert(weight, processor.product(d_y.transpose(), view(x, inputs)));
+        processor.product(d_y, view(&matrix, inputs))
+    }
+
+    fn attention(&self) -> Attention {
+        Attention {
+            heads: self.trunk.spec.heads,
+            head_width: self.trunk.spec.head_width,
+            length: self.batch.length(),
+        }
+    }
+
+    /// A token outside the vocabulary is taken for its last, rather than read out of bounds.
+    fn within_vocabulary(&self, tokens: impl Iterator<Item = u32>) -> Vec<usize> {
+        tokens.map(|token| (token as usize).min(self.trunk.spec.vocab - 1)).collect()
+    }
+}
+
+/// Rows scaled to a root mean square of 1 (RMSNorm, with no gain), and what each was scaled by.
+pub(crate) struct Normalized {
+    pub rows: Vec<f32>,
+    factors: Vec<f32>,
+}
+
+impl Normalized {
+    pub fn of(rows: &[f32], width: usize) -> Self {
+        let mut rows = rows.to_vec();
+        let normalize = |row: &mut [f32]| {
+            let factor = (dot(row, row) / width as f32 + NORM_EPSILON).sqrt().recip();
+            scale(row, factor);
+            factor
+        };
+        let factors = rows.chunks_mut(width).map(normalize).collect();
+        Self { rows, factors }
+    }
+
+    /// Adds to the gradient of the rows as they were before.
+    pub fn backward(&self, d_rows: &[f32], d_before: &mut [f32]) {
+        let width = self.rows.len() / self.factors.len();
+        let rows = self.rows.chunks(width).zip(d_rows.chunks(width)).zip(&self.factors);
+        for (d_before, ((row, d_row), factor)) in d_before.chunks_mut(width).zip(rows) {
+            let along = dot(row, d_row) / width as f32;
+            for (d_before, (value, d_value)) in d_before.iter_mut().zip(row.iter().zip(d_row)) {
+                *d_before += factor * (d_value - along * value);
+            }
+        }
+    }
 }

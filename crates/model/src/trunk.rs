@@ -1,13 +1,10 @@
 //! A trainer's copy of everything that is not an expert.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use burn::tensor::Tensor;
 use hivemesh_ids::PartId;
 
 use crate::layout::{Block, Weight};
-use crate::transformer::distance_penalty;
 use crate::{ModelSpec, Packed, Processor, UnpackError};
 
 /// The trunk's shards, as their owners serve them. A pass unpacks each matrix when it needs it, so a
@@ -18,7 +15,6 @@ pub struct Trunk {
     pub(crate) processor: Processor,
     pub(crate) blocks: Arc<[Block]>,
     shards: Vec<Arc<Packed>>,
-    pub(crate) distance_penalty: Tensor<4>,
 }
 
 impl Trunk {
@@ -32,7 +28,6 @@ impl Trunk {
             spec: Arc::new(spec.clone()),
             blocks: spec.shard_blocks().collect(),
             shards: spec.shard_parts().map(|part| Arc::new(spec.initial_weights(part))).collect(),
-            distance_penalty: distance_penalty(spec, &processor),
             processor,
         }
     }
@@ -56,22 +51,13 @@ impl Trunk {
         Ok(())
     }
 
-    /// One whole matrix, in row order.
+    /// One whole matrix, in row order; empty if this model has none of that name.
     pub(crate) fn matrix(&self, weight: Weight) -> Vec<f32> {
-        let mut values = vec![0.0; weight.shape(&self.spec).iter().product()];
-        for (block, shard) in self.blocks.iter().zip(&self.shards).filter(|(block, _)| block.weight == weight)
-        {
+        let shards = || self.blocks.iter().zip(&self.shards).filter(|(block, _)| block.weight == weight);
+        let mut values = vec![0.0; shards().map(|(block, _)| block.len()).sum()];
+        for (block, shard) in shards() {
             shard.unpack_into(&mut values[block.rows.start * block.columns..][..block.len()]);
         }
         values
-    }
-
-    /// The matrices that one stage of a pass uses.
-    pub(crate) fn matrices(&self, stage: usize) -> BTreeMap<Weight, Tensor<2>> {
-        let weights =
-            self.spec.trunk_weights().into_iter().filter(|weight| weight.stage(&self.spec) == stage);
-        weights
-            .map(|weight| (weight, self.processor.upload(self.matrix(weight), weight.shape(&self.spec)[1])))
-            .collect()
     }
 }
