@@ -12,7 +12,7 @@ pub const ROUND_OVERRUN: f32 = 1.4;
 
 /// A batch grows until sending one round of it, or computing on it, takes this long. Either is then
 /// a small part of the round trip that the step waits for anyway.
-pub const ROUND_SENDING: Duration = Duration::from_millis(120);
+pub const ROUND_SENDING: Duration = Duration::from_millis(200);
 pub const STEP_COMPUTING: Duration = Duration::from_millis(150);
 /// No step begins while tasks wait this long for the processor: its calls would have to be given up early.
 pub const LAG_MAX: Duration = Duration::from_millis(300);
@@ -32,6 +32,8 @@ pub const FULL_MESSAGES_PER_S: f64 = 400.0;
 
 /// Steps in flight, since one alone would leave the link idle while it waits or computes.
 pub const LANES_MAX: usize = 8;
+/// Of steps that could be larger, only this many wait for experts at once.
+pub const SMALL_STEPS_IN_FLIGHT: u32 = 2;
 /// Fewer if their tokens, times the model's layers and width, would pass this: four steps of the whole `loom`.
 pub const ACTIVATIONS_MAX: usize = 64 << 20;
 /// No step begins while the link is this far behind, for up to that long: others' calls come first.

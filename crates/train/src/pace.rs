@@ -80,7 +80,14 @@ impl Pace {
         let fullness = tokens as f64 / for_messages.max(1) as f64;
         let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
         let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / messages_per_s);
-        Plan { sequences, spacing: sending.max(computing.div_f32(cores)).max(messaging), computing }
+        // Where a step could be larger, that is cheaper than many small ones in flight.
+        let waits = self.round.unwrap_or(STAGGER_MIN / 2) * 2 * self.rounds as u32;
+        let overlapping = if tokens > wanted { Duration::ZERO } else { waits / SMALL_STEPS_IN_FLIGHT };
+        Plan {
+            sequences,
+            spacing: sending.max(computing.div_f32(cores)).max(messaging).max(overlapping),
+            computing,
+        }
     }
 
     pub fn learn(&mut self, lesson: &Lesson) {
