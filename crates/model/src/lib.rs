@@ -26,6 +26,7 @@ mod learner;
 pub mod limits;
 mod matrix;
 mod mixture;
+mod muon;
 mod optimizer;
 mod outliers;
 mod packed;

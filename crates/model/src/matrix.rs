@@ -29,6 +29,11 @@ pub(crate) fn scale(values: &mut [f32], by: f32) {
     values.iter_mut().for_each(|value| *value *= by);
 }
 
+/// Moves a running mean a `share` of the way to `values`.
+pub(crate) fn blend(mean: &mut [f32], share: f32, values: &[f32]) {
+    mean.iter_mut().zip(values).for_each(|(mean, value)| *mean = flush(*mean + share * (value - *mean)));
+}
+
 /// Zero for what is nearly so: a mean that decays into denormal numbers slows arithmetic forty times.
 pub(crate) fn flush(value: f32) -> f32 {
     if value.abs() < 1e-30 { 0.0 } else { value }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use faer::MatMut;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::Block;
 use crate::limits::RATE_SCALE_MAX;
-use crate::matrix::view;
-use crate::recipe::{self, MEAN_MEMORY, PANEL_COLUMNS, Recipe, SQUARE_MEMORY};
-use crate::whitener::{Forgetting, Whitener};
+use crate::matrix::{add_scaled, blend};
+use crate::muon::orthogonalize;
+use crate::recipe::{self, MEAN_MEMORY, NEWEST_SHARE, Recipe, SQUARE_MEMORY};
+use crate::whitener::Whitener;
 
 /// A wait between steps of this many times the usual one is a pause of the run, and ages a part no more than that.
 const PAUSE_RATIO: u32 = 4;
@@ -98,35 +98,66 @@ impl Optimizer {
         let mut start = 0;
         for matrix in &mut self.matrices {
             let own = start..start + matrix.block.len();
-            matrix.step(&mut self.master[own.clone()], &gradient[own.clone()], forgetting, scale);
+            let rate = scale * recipe::rate(&matrix.block, age.turnarounds as f32);
+            matrix.step(&mut self.master[own.clone()], &gradient[own.clone()], forgetting, rate);
             start = own.end;
         }
     }
 }
 
+/// How far each running mean moves toward the newest gradient, from 0 to 1.
+#[derive(Clone, Copy)]
+struct Forgetting {
+    mean: f32,
+    square: f32,
+}
+
 struct Matrix {
     block: Block,
-    panels: Vec<Whitener>,
+    momentum: Vec<f32>,
+    method: Method,
+}
+
+enum Method {
+    /// For a single column, with the running mean of each entry's square.
+    Adam(Vec<f32>),
+    Muon(Whitener),
 }
 
 impl Matrix {
     fn new(block: Block) -> Self {
-        let panel = |start: usize| Whitener::new(block.rows.len(), PANEL_COLUMNS.min(block.columns - start));
-        Self { panels: (0..block.columns).step_by(PANEL_COLUMNS).map(panel).collect(), block }
+        let method = match block.columns {
+            1 => Method::Adam(vec![0.0; block.len()]),
+            columns => Method::Muon(Whitener::new(columns)),
+        };
+        Self { momentum: vec![0.0; block.len()], method, block }
     }
 
-    fn step(&mut self, weights: &mut [f32], gradient: &[f32], forgetting: Forgetting, scale: f32) {
-        let (gradient, rate) = (view(gradient, self.block.columns), scale * recipe::rate(&self.block));
-        let mut weights = MatMut::from_row_major_slice_mut(weights, gradient.nrows(), gradient.ncols());
-        for (start, panel) in (0..).step_by(PANEL_COLUMNS).zip(&mut self.panels) {
-            let columns = panel.columns();
-            panel.step(
-                weights.as_mut().subcols_mut(start, columns),
-                gradient.subcols(start, columns),
-                forgetting,
-                rate,
-            );
+    fn step(&mut self, weights: &mut [f32], gradient: &[f32], forgetting: Forgetting, rate: f32) {
+        blend(&mut self.momentum, forgetting.mean, gradient);
+        let mut update = self.momentum.clone();
+        blend(&mut update, NEWEST_SHARE, gradient);
+        match &mut self.method {
+            Method::Adam(squares) => adam(&mut update, squares, gradient, forgetting.square),
+            Method::Muon(whitener) => {
+                whitener.update(gradient, forgetting.square);
+                whitener.whiten(&mut update);
+                orthogonalize(&mut update, self.block.columns);
+                whitener.whiten(&mut update);
+            }
         }
+        add_scaled(weights, -rate, &update);
+    }
+}
+
+/// Divides each entry of `update` by the usual size of its gradient.
+fn adam(update: &mut [f32], squares: &mut [f32], gradient: &[f32], share: f32) {
+    // Without a floor, an entry that holds only rounding errors would get a full step.
+    const FLOOR_OF_MEAN: f32 = 0.003;
+    blend(squares, share, &Vec::from_iter(gradient.iter().map(|entry| entry * entry)));
+    let floor = FLOOR_OF_MEAN * (squares.iter().sum::<f32>() / squares.len() as f32).sqrt() + 1e-15;
+    for (update, square) in update.iter_mut().zip(squares) {
+        *update = (*update / (square.sqrt() + floor)).clamp(-1.0, 1.0);
     }
 }
 

@@ -6,18 +6,12 @@
 
 use crate::layout::{Block, Weight};
 
-/// Adam's two memories, in turnarounds. A mean of 0.25 is clearly worse; otherwise neither is delicate.
+/// The memories of the momentum and of the second moments, in turnarounds. A mean of 0.25 is clearly worse; otherwise neither is delicate.
 pub const MEAN_MEMORY: f32 = 1.0;
 pub const SQUARE_MEMORY: f32 = 5.0;
 
 /// The weight of the newest gradient beside the running mean (Nesterov momentum).
-pub const NEWEST_SHARE: f32 = 0.3;
-
-/// Inputs are whitened in panels of this many columns, so that a weight costs the same in any size of matrix.
-pub const PANEL_COLUMNS: usize = 64;
-
-/// Finding the basis at every step gained nothing, and cost half as much again.
-pub const STEPS_PER_BASIS: u32 = 4;
+pub const NEWEST_SHARE: f32 = 0.5;
 
 /// What differs between an expert and a shard of the trunk.
 #[derive(Clone, Copy)]
@@ -32,20 +26,21 @@ pub const EXPERT: Recipe = Recipe { steps_per_turnaround: 2.0, plenty_of_rows: 3
 pub const SHARD: Recipe = Recipe { steps_per_turnaround: 4.0, plenty_of_rows: 4000.0 };
 
 /// How far each of a matrix's weights may move in a turnaround.
-pub fn rate(block: &Block) -> f32 {
-    // The first factor makes a step change a matrix's output equally at any width. The second allows
-    // for panels that, being whitened apart, all push the same way.
-    let unit = ((block.columns * block.columns.div_ceil(PANEL_COLUMNS)) as f32).sqrt().recip();
+pub fn rate(block: &Block, turnarounds: f32) -> f32 {
+    // This makes a step change a matrix's output equally at any width.
+    let unit = (block.columns as f32).sqrt().recip();
     match block.weight {
-        Weight::Embedding => 0.05,
-        Weight::Query(_) | Weight::Key(_) => 0.05 * unit,
+        Weight::Embedding => 0.02,
+        Weight::Query(_) | Weight::Key(_) => 0.06 * unit,
         Weight::Value(_) | Weight::Output(_) => 0.03 * unit,
-        Weight::Gate(_) => 0.025 * unit,
-        Weight::Down(_) | Weight::Up(_) | Weight::ExpertInput => 0.1 * unit,
-        Weight::ExpertOutput => 0.14 * unit,
-        Weight::Head => 0.4 * unit,
-        // Fast, so that it and not the residual stream learns which tokens are common.
-        Weight::HeadBias => 0.8,
+        Weight::Gate(_) => 0.005 * unit,
+        Weight::Down(_) | Weight::Up(_) => 0.02 * unit,
+        Weight::ExpertInput => 0.032 * unit,
+        Weight::ExpertOutput => 0.055 * unit,
+        Weight::Head => 0.05 * unit,
+        // Fast at first, so that it and not the residual stream learns which tokens are common. After that
+        // a fast bias only swings to and fro.
+        Weight::HeadBias => (1.2 / (1.0 + turnarounds / 4.0)).max(0.05),
         // Adam's customary rate, a little raised for the delay's smaller steps; a guess.
         Weight::Dense => 0.003,
     }

@@ -1,0 +1,51 @@
+//! Muon (Jordan et al., 2024) on whitened inputs.
+//!
+//! A swarm's steps are few and its batches huge, so each step must get all that it can out of its gradient.
+//! Muon steps equally far in every direction that the gradient has. Whitening before and after it measures
+//! "equally far" by the change in the matrix's output, and not in its weights.
+
+use crate::matrix::{add_product, add_scaled, dot, product, root_mean_square, scale, view};
+
+/// Jordan's polynomial. Each iteration multiplies small singular values by the first number, and keeps the rest near 1.
+const NEWTON_SCHULZ: [f32; 3] = [3.4445, -4.7750, 2.0315];
+const ITERATIONS: usize = 4;
+
+/// Gives a matrix singular values that are all about equal, and entries with a root mean square of 1.
+///
+/// The iterations work on the Gram matrix of the shorter side, so the long side is met only twice.
+pub(crate) fn orthogonalize(matrix: &mut Vec<f32>, columns: usize) {
+    let squares = dot(matrix, matrix);
+    if !squares.is_normal() {
+        return;
+    }
+    scale(matrix, squares.sqrt().recip());
+    let rows = view(matrix, columns);
+    let is_wide = rows.nrows() <= columns;
+    let wide = if is_wide { rows } else { rows.transpose() };
+    let side = wide.nrows();
+    let root = inverse_square_root(product(wide, wide.transpose()), side);
+    *matrix = if is_wide { product(view(&root, side), rows) } else { product(rows, view(&root, side)) };
+    let size = root_mean_square(matrix);
+    scale(matrix, size.recip());
+}
+
+/// Roughly, and only for a symmetric matrix whose eigenvalues are between 0 and 1.
+fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
+    let times = |left: &[f32], right: &[f32]| product(view(left, side), view(right, side));
+    let [constant, linear, square] = NEWTON_SCHULZ;
+    let factor_for = |gram: &[f32]| {
+        let mut factor = vec![0.0; gram.len()];
+        factor.iter_mut().step_by(side + 1).for_each(|entry| *entry = constant);
+        add_scaled(&mut factor, linear, gram);
+        add_product(&mut factor, square, view(gram, side), view(gram, side));
+        factor
+    };
+    let mut factor = factor_for(&gram);
+    let mut root = factor.clone();
+    for _ in 1..ITERATIONS {
+        gram = times(&factor, &times(&gram, &factor));
+        factor = factor_for(&gram);
+        root = times(&factor, &root);
+    }
+    root
+}
