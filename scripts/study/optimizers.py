@@ -1,0 +1,104 @@
+"""Ways to turn a batch of gradients `[parts, rows, columns]` into steps whose entries are of about unit size."""
+
+import math
+
+import torch
+from torch.nn import functional
+
+from whitening import Full, LowRank
+
+
+class Adam:
+    def __init__(self, settings):
+        self.settings, self.mean, self.square = settings, 0, 0
+
+    def step(self, gradient, forget_mean, forget_square, inputs=None):
+        self.mean = self.mean + forget_mean * (gradient - self.mean)
+        self.square = self.square + forget_square * (gradient.square() - self.square)
+        floor = 0.003 * self.square.mean((-2, -1), keepdim=True).sqrt() + 1e-15
+        return (self.mean.lerp(gradient, self.settings.newest) / (self.square.sqrt() + floor)).clamp_(-1, 1)
+
+
+class Soap:
+    """One-sided SOAP (Vyas et al., 2024) in panels of columns, with smaller steps along dominant inputs."""
+
+    def __init__(self, settings):
+        self.settings, self.adam, self.covariance, self.steps = settings, Adam(settings), 0, 0
+
+    def step(self, gradient, forget_mean, forget_square, inputs=None):
+        width = math.gcd(self.settings.panel, gradient.shape[-1])
+        panels = gradient.unflatten(-1, (-1, width)).transpose(1, 2)
+        self.covariance = (1 - forget_square) * self.covariance + forget_square * (panels.mT @ panels)
+        if self.steps < 4 or self.steps % 4 == 0:
+            self._find_basis(width)
+        self.steps += 1
+        update = self.adam.step(panels @ self.basis, forget_mean, forget_square) * self.gains
+        return (update @ self.basis.mT).transpose(1, 2).flatten(2)
+
+    def _find_basis(self, width):
+        mean = self.covariance.diagonal(dim1=-2, dim2=-1).mean(-1)[..., None, None] + 1e-30
+        floor = torch.diag(torch.linspace(1e-4, 2e-4, width, device=mean.device))
+        variances, basis = torch.linalg.eigh(self.covariance / mean + floor)
+        if self.steps:
+            self.adam.mean = self.adam.mean @ (self.basis.mT @ basis)
+        gains = (variances.clamp(min=0) + 0.1).pow(-0.25).unsqueeze(-2)
+        self.basis, self.gains = basis, gains * gains.square().mean(-1, keepdim=True).rsqrt()
+
+
+class Muon:
+    """Muon (Jordan et al., 2024), between two whitenings of the inputs. Each stage can be switched off."""
+
+    def __init__(self, settings):
+        self.settings, self.mean, self.square, self.row_squares = settings, 0, 0, 0
+        self.whitening = {
+            "none": None,
+            "low": LowRank(settings.rank, settings.damping, settings.diagonal),
+            "full": Full(settings.damping),
+        }[settings.whiten]
+
+    def step(self, gradient, forget_mean, forget_square, inputs=None):
+        settings = self.settings
+        self.mean = self.mean + forget_mean * (gradient - self.mean)
+        update = self.mean.lerp(gradient, settings.newest)
+        if self.whitening:
+            self.whitening.update(gradient if inputs is None else inputs, forget_square)
+            update = self.whitening.apply(update, settings.before)
+        size = 1
+        if settings.row_adam:
+            white = self.whitening.apply(gradient, settings.before) if self.whitening else gradient
+            self.square = self.square + forget_square * (white.square().mean(-1, keepdim=True) - self.square)
+            update = 0.6 * update / (self.square.sqrt() + 0.003 * self.square.mean(1, keepdim=True).sqrt() + 1e-15)
+            return self.whitening.apply(update, settings.after, back=True) if self.whitening else update
+        if settings.shrink or not settings.polar:
+            # As in Adam, a step shrinks when gradients disagree.
+            white = self.whitening.apply(gradient, settings.before) if self.whitening else gradient
+            self.square = self.square + forget_square * (white.square().mean(-1, keepdim=True) - self.square)
+            mean_square = self.square.mean(1, keepdim=True) + 1e-30
+            size = (_mean_square(update) / mean_square).sqrt().clamp(max=1)
+        if settings.row_norm:
+            self.row_squares += forget_square * (update.square().mean(-1, keepdim=True) - self.row_squares)
+            rows = (self.row_squares + 1e-5 * self.row_squares.mean(1, keepdim=True) + 1e-30).rsqrt()
+            update = update * rows
+        if settings.polar:
+            update = polar(update, 5 if settings.polar == 1 else settings.polar)
+        # Adam's steps have entries of about this size, so the same rates suit both.
+        update = update * ((size if settings.shrink else 0.4) * (_mean_square(update) + 1e-30).rsqrt())
+        return self.whitening.apply(update, settings.after, back=True) if self.whitening else update
+
+
+def _mean_square(matrices):
+    return matrices.square().mean((1, 2), keepdim=True)
+
+
+def polar(matrices: torch.Tensor, iterations: int) -> torch.Tensor:
+    """Brings all singular values near 1, by Newton-Schulz iterations."""
+    tall = matrices.shape[1] > matrices.shape[2]
+    x = functional.normalize(matrices, dim=(1, 2), eps=1e-30).bfloat16()
+    x = x.mT if tall else x
+    for _ in range(iterations):
+        gram = x @ x.mT
+        x = torch.baddbmm(x, torch.baddbmm(gram, gram, gram, beta=-4.7750, alpha=2.0315), x, beta=3.4445)
+    return (x.mT if tall else x).float()
+
+
+METHODS = {"adam": Adam, "soap": Soap, "muon": Muon}

@@ -1,0 +1,72 @@
+"""Running estimates of the covariance of a matrix's inputs, for a batch of matrices.
+
+Each is scaled to a mean variance of 1, and `apply(m, p)` multiplies by its damped power `-p`.
+"""
+
+import torch
+
+
+def orthonormal(columns: torch.Tensor):
+    """Gram-Schmidt by way of Cholesky, which a graphics card can do in batches. Also gives the lengths."""
+    lengths = columns.norm(dim=-2, keepdim=True) + 1e-30
+    unit = (columns / lengths).double()
+    gram = unit.mT @ unit
+    gram.diagonal(dim1=-2, dim2=-1).add_(1e-9)
+    lower = torch.linalg.cholesky_ex(gram).L
+    basis = torch.linalg.solve_triangular(lower.mT, unit, upper=True, left=False)
+    return basis.float(), lengths * lower.diagonal(dim1=-2, dim2=-1).unsqueeze(-2).float()
+
+
+class LowRank:
+    """The leading eigenvectors, by one subspace iteration at each update, and one variance for all the rest."""
+
+    def __init__(self, rank: int, damping: float, diagonal: bool):
+        self.rank, self.damping, self.diagonal = rank, damping, diagonal
+        self.basis, self.variances, self.squares, self.scales = None, 0, 0, 1
+
+    def update(self, samples: torch.Tensor, forget: float):
+        batch, _, columns = samples.shape
+        samples = samples * (samples.square().sum((1, 2), keepdim=True) / columns + 1e-30).rsqrt()
+        if self.basis is None:
+            rank, forget = min(self.rank, columns // 2), 1
+            self.basis = orthonormal(torch.randn(batch, columns, rank, device=samples.device))[0]
+        if self.diagonal:
+            self.squares = (1 - forget) * self.squares + forget * samples.square().sum(1, keepdim=True)
+            self.scales = ((self.squares + self.damping) / (1 + self.damping)).rsqrt()
+            samples = samples * self.scales
+            samples = samples * (samples.square().sum((1, 2), keepdim=True) / columns + 1e-30).rsqrt()
+        for _ in range(3 if forget == 1 else 1):
+            moved = self.basis * ((1 - forget) * self.variances + 1e-3) + forget * samples.mT @ (samples @ self.basis)
+            self.basis, self.variances = orthonormal(moved)
+        self.rest = (columns - self.variances.sum(-1, keepdim=True)).clamp(min=0) / (columns - self.basis.shape[-1])
+
+    def apply(self, matrix: torch.Tensor, power: float, back: bool = False) -> torch.Tensor:
+        if not power:
+            return matrix
+        rest = (self.rest + self.damping) ** -power
+        leading = (torch.maximum(self.variances, self.rest) + self.damping) ** -power
+        if self.diagonal and not back:
+            matrix = matrix * self.scales ** (2 * power)
+        matrix = matrix * rest + ((matrix @ self.basis) * (leading - rest)) @ self.basis.mT
+        return matrix * self.scales ** (2 * power) if self.diagonal and back else matrix
+
+
+class Full:
+    """The whole covariance, through its Cholesky factor. The powers before and after must add up to 1."""
+
+    def __init__(self, damping: float):
+        self.damping, self.covariance, self.updates = damping, 0, 0
+
+    def update(self, samples: torch.Tensor, forget: float):
+        samples = samples * (samples.square().sum((1, 2), keepdim=True) / samples.shape[2] + 1e-30).rsqrt()
+        self.covariance = (1 - forget) * self.covariance + forget * (samples.mT @ samples)
+        if self.updates < 4 or self.updates % 3 == 0:
+            one = torch.eye(samples.shape[2], device=samples.device)
+            lower = torch.linalg.cholesky_ex(self.covariance + self.damping * one).L
+            self.inverse = torch.linalg.solve_triangular(lower, one.expand_as(lower), upper=False)
+        self.updates += 1
+
+    def apply(self, matrix: torch.Tensor, power: float, back: bool = False) -> torch.Tensor:
+        if power == 1:
+            return matrix @ self.inverse.mT @ self.inverse
+        return matrix @ (self.inverse if back else self.inverse.mT) if power else matrix
