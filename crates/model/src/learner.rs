@@ -83,7 +83,7 @@ impl Learner {
         let rows = x.chunks(self.spec.expert_width).zip(dy.chunks(self.spec.expert_width));
         let sizes = rows.map(|(x, dy)| root_mean_square(x).powi(2) * root_mean_square(dy));
         let trust: Vec<f32> = sizes.map(|size| self.outliers.trust(size)).collect();
-        self.gradient_rows += trust.iter().filter(|&&trust| trust > 0.0).count() as f32;
+        self.gradient_rows += trust.iter().sum::<f32>();
         Expert::new(&self.spec, &self.weights).backward(x, dy, &trust, &mut self.gradient)
     }
 
@@ -97,7 +97,7 @@ impl Learner {
         let trust = self.outliers.trust(root_mean_square(gradient) / tokens as f32);
         if trust > 0.0 {
             add_scaled(&mut self.gradient, trust, gradient);
-            self.gradient_rows += tokens as f32;
+            self.gradient_rows += trust * tokens as f32;
         }
     }
 

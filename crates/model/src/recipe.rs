@@ -7,11 +7,11 @@
 use crate::layout::{Block, Weight};
 
 /// The memories of the momentum and of the second moments, in turnarounds. A mean of 0.25 is clearly worse; otherwise neither is delicate.
-pub const MEAN_MEMORY: f32 = 1.0;
+pub const MEAN_MEMORY: f32 = 1.5;
 pub const SQUARE_MEMORY: f32 = 5.0;
 
 /// The weight of the newest gradient beside the running mean (Nesterov momentum).
-pub const NEWEST_SHARE: f32 = 0.5;
+pub const NEWEST_SHARE: f32 = 0.35;
 
 /// What differs between an expert and a shard of the trunk.
 #[derive(Clone, Copy)]
