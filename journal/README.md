@@ -30,6 +30,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Snapshots](snapshots.md): older states that cost one more copy, and a rollback that happens exactly once.
 - [Fetching checkpoints](fetching-checkpoints.md): an export that starved itself on a slow link.
 - [Checkpoint format](checkpoint-format.md): why a version names 8-bit weights.
+- [Formats and upgrades](formats-and-upgrades.md): files that say what they are, a wire that two releases share, and a rolling upgrade.
 - [Placement](placement.md): spreading parts evenly, and then leaving them be.
 - [Claims and overload](claims-and-overload.md): whom a client believes, and whom a host refuses.
 - [Hostile input](hostile-input.md): what a member could do with messages that were within every limit.
@@ -49,6 +50,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 ## Volunteers, organisers and researchers
 
 - [Invites and founding](invites-and-founding.md): what an invite names, and founding a run only once.
+- [Two foundings](two-foundings.md): a restored backup that founded the run again, and how twins are kept apart.
 - [Corpus sharing](corpus-sharing.md): text for volunteers who bring none, and how it outlives the founders.
 - [Pausing and limits](pausing-and-limits.md): why pausing is leaving, and how limits act.
 - [Python](python.md): a thin layer over the Rust client, and its speed on home links.

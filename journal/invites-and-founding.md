@@ -31,6 +31,7 @@ versions to different weights. Three things prevent it:
 3. A copy of the key from before the founding knows nothing, so `join` first gives the invite's
    addresses 3 s to answer. If that copy is used while they are all down, it does found a second run.
    Nothing local can tell that case from the first founding; the guide says to back up after founding.
+   That was not enough: [two foundings](two-foundings.md) has what replaced it.
 
 **What went wrong.** At first the key was claimed before the UDP port was opened. A taken port then tied
 the key to a folder that had never run, and a `join` from any other folder waited for ever. The test

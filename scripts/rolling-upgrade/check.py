@@ -62,7 +62,8 @@ def swarm(lab):
 def founding_of(program, folder, *words):
     """Runs a volunteer's node until it says which swarm it is in."""
     join = [program, "join", *words, "--bind", "127.0.0.1", "--port", "0", "--page-port", "0", "--no-port-mapping"]
-    with subprocess.Popen([*join, "--dir", "node"], cwd=folder, stdout=subprocess.DEVNULL) as node:
+    quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    with subprocess.Popen([*join, "--dir", "node"], cwd=folder, **quiet) as node:
         try:
             for _ in range(120):
                 time.sleep(0.5)
