@@ -11,6 +11,8 @@ const _: () = assert!(GIVE_UP_AFTER.as_millis() < CALL_DEADLINE.as_millis());
 
 /// More rows for one host go in another message: this much is 0.4 s of the slowest uplink.
 pub const BATCH_BYTES: usize = 512 << 10;
+/// Less for shards, since a message that misses its deadline leaves all of them further behind.
+pub const SHARD_BATCH_BYTES: usize = 128 << 10;
 
 /// A batch waits until the link's queue is this short, which is long enough that it never runs dry.
 pub const BACKLOG_MAX: Duration = Duration::from_millis(150);

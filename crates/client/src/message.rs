@@ -7,7 +7,7 @@ use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
 use hivemesh_protocol::calls::ITEMS_MAX;
 use hivemesh_world::history::{Event, Op};
 
-use crate::limits::BATCH_BYTES;
+use crate::limits::{BATCH_BYTES, SHARD_BATCH_BYTES};
 use crate::{Arrival, CallError, Client, Replies, Valve, valve};
 
 /// A message is all for experts or all for shards, since their bytes are counted apart.
@@ -49,9 +49,11 @@ impl Client {
         let mut open = BTreeMap::<Destination, Message<T>>::new();
         let mut messages = Vec::new();
         for (position, (to, bytes, call)) in calls.enumerate() {
+            let bytes_max =
+                if matches!(to, Destination::Shards(_)) { SHARD_BATCH_BYTES } else { BATCH_BYTES };
             if open
                 .get(&to)
-                .is_some_and(|last| last.bytes + bytes > BATCH_BYTES || last.calls.len() == ITEMS_MAX)
+                .is_some_and(|last| last.bytes + bytes > bytes_max || last.calls.len() == ITEMS_MAX)
             {
                 messages.extend(open.remove(&to));
             }

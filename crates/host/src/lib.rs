@@ -27,7 +27,7 @@ use tokio::sync::Notify;
 use admission::Admission;
 use limits::*;
 use part::{Part, Schedule};
-use processor::Processor;
+use processor::{Processor, Queue};
 use tickets::{Bounds, Tickets};
 
 #[derive(Clone, Debug, Default)]
@@ -139,6 +139,10 @@ impl Host {
 
     fn part(&self, id: PartId) -> Option<Arc<Part>> {
         self.held(id).or_else(|| self.parting.lock().get(&id).cloned())
+    }
+
+    fn queue(&self, part: PartId) -> Queue {
+        if self.spec.is_expert(part) { Queue::Experts } else { Queue::Shards }
     }
 
     fn held(&self, id: PartId) -> Option<Arc<Part>> {

@@ -11,10 +11,17 @@ use crate::limits::INLINE_JOB_MAX;
 /// A slow core's pace, believed only until this machine's own has been measured.
 const SECONDS_PER_FLOP_GUESS: f64 = 1e-10;
 
+/// A shard's jobs take a millisecond and every trainer's step waits for them, so they don't queue behind experts'.
+#[derive(Clone, Copy)]
+pub enum Queue {
+    Experts,
+    Shards,
+}
+
 pub struct Processor {
     world: World,
-    /// One job at a time: a core's worth of experts already fills a home uplink.
-    turn: Semaphore,
+    /// One job at a time from each queue: a core's worth of experts already fills a home uplink.
+    turns: [Semaphore; 2],
     books: Mutex<Books>,
 }
 
@@ -22,7 +29,7 @@ struct Books {
     /// Sums over recent jobs, so that large jobs weigh more than small ones.
     recent_seconds: f64,
     recent_flops: f64,
-    booked_flops: f64,
+    booked_flops: [f64; 2],
     /// The share of one core that the volunteer allows.
     share: f64,
     /// When the work already done will have been paid for at that share.
@@ -38,13 +45,14 @@ impl Books {
 /// Admitted work that is not yet done. It counts toward others' wait until it is dropped.
 pub struct Booking<'a> {
     processor: &'a Processor,
+    queue: Queue,
     flops: f64,
 }
 
 impl Drop for Booking<'_> {
     fn drop(&mut self) {
-        let mut books = self.processor.books.lock();
-        books.booked_flops = (books.booked_flops - self.flops).max(0.0);
+        let booked = &mut self.processor.books.lock().booked_flops[self.queue as usize];
+        *booked = (*booked - self.flops).max(0.0);
     }
 }
 
@@ -53,11 +61,11 @@ impl Processor {
         let books = Books {
             recent_seconds: 1e8 * SECONDS_PER_FLOP_GUESS,
             recent_flops: 1e8,
-            booked_flops: 0.0,
+            booked_flops: [0.0; 2],
             share: 1.0,
             paid_at: world.now(),
         };
-        Self { world, turn: Semaphore::new(1), books: Mutex::new(books) }
+        Self { world, turns: [1, 1].map(Semaphore::new), books: Mutex::new(books) }
     }
 
     pub fn set_share(&self, share: f32) {
@@ -68,14 +76,15 @@ impl Processor {
         self.books.lock().time_for(flops)
     }
 
-    pub fn wait(&self) -> Duration {
+    pub fn wait(&self, queue: Queue) -> Duration {
         let books = self.books.lock();
-        books.time_for(books.booked_flops) + books.paid_at.saturating_duration_since(self.world.now())
+        books.time_for(books.booked_flops[queue as usize])
+            + books.paid_at.saturating_duration_since(self.world.now())
     }
 
-    pub fn book(&self, flops: f64) -> Booking<'_> {
-        self.books.lock().booked_flops += flops;
-        Booking { processor: self, flops }
+    pub fn book(&self, queue: Queue, flops: f64) -> Booking<'_> {
+        self.books.lock().booked_flops[queue as usize] += flops;
+        Booking { processor: self, queue, flops }
     }
 
     /// Lets a bad estimate fade. One taken during a stall could otherwise refuse all work for good,
@@ -86,7 +95,12 @@ impl Processor {
         books.recent_flops = 0.8 * books.recent_flops + 1e7;
     }
 
-    pub async fn run<T: Send + 'static>(&self, flops: f64, job: impl FnOnce() -> T + Send + 'static) -> T {
+    pub async fn run<T: Send + 'static>(
+        &self,
+        queue: Queue,
+        flops: f64,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let world = self.world.clone();
         let timed = move || {
             let began = world.now();
@@ -95,7 +109,7 @@ impl Processor {
         let ((result, spent), took) = if self.time_for(flops) <= INLINE_JOB_MAX {
             timed()
         } else {
-            let _turn = self.turn.acquire().await;
+            let _turn = self.turns[queue as usize].acquire().await;
             self.world.compute(timed).await
         };
 

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::admission::Forecast;
 use crate::limits::FAIR_ROWS_MAX;
 use crate::part::Part;
-use crate::processor::Booking;
+use crate::processor::{Booking, Queue};
 use crate::tickets::{Kept, Tickets};
 use crate::{Host, Tenancy};
 
@@ -45,7 +45,7 @@ impl Host {
         self.count_demand(&message);
         let costs: Vec<Cost> =
             message.items.iter().map(|item| self.forward_cost(item, message.reply_bits)).collect();
-        let booking = self.admit(caller, Op::Forward, &costs);
+        let booking = self.admit(caller, Op::Forward, message.items.iter().map(|item| item.part), &costs);
 
         let mut results = Vec::with_capacity(costs.len());
         for (offset, (item, cost)) in (0..).zip(message.items.into_iter().zip(costs)) {
@@ -65,7 +65,7 @@ impl Host {
             .iter()
             .map(|item| self.cost(item.part, Op::Backward, item.gradient.rows(), message.reply_bits))
             .collect();
-        let booking = self.admit(caller, Op::Backward, &costs);
+        let booking = self.admit(caller, Op::Backward, message.items.iter().map(|item| item.part), &costs);
 
         let mut results = Vec::with_capacity(costs.len());
         for (item, cost) in message.items.into_iter().zip(costs) {
@@ -98,7 +98,7 @@ impl Host {
         let (version, weights, width) = (state.version, state.weights, self.spec.expert_width);
         let now = self.world.now();
         let job = move || (state.forward(&input, reply_bits, width, now), input);
-        let (body, input) = self.processor.run(cost.flops, job).await;
+        let (body, input) = self.processor.run(self.queue(part.id), cost.flops, job).await;
         let (body, input) = (body?, if let Input::Rows(rows) = input { Some(rows) } else { None });
 
         let kept = Kept { caller, call, part: id, version, input, issued: self.world.now() };
@@ -131,7 +131,7 @@ impl Host {
         let width = self.spec.expert_width;
         let took = now.saturating_duration_since(kept.issued);
         let job = move || state.backward(&kept, &item.gradient, reply_bits, width, took);
-        let input_gradient = self.processor.run(cost.flops, job).await?;
+        let input_gradient = self.processor.run(self.queue(part.id), cost.flops, job).await?;
 
         part.work.notify_one();
         self.note_answer(&part, cost);
@@ -167,17 +167,24 @@ impl Host {
     }
 
     /// A message is taken or refused whole.
-    fn admit(&self, caller: PeerId, op: Op, costs: &[Cost]) -> Option<Booking<'_>> {
+    fn admit(
+        &self,
+        caller: PeerId,
+        op: Op,
+        mut parts: impl Iterator<Item = PartId>,
+        costs: &[Cost],
+    ) -> Option<Booking<'_>> {
+        let queue = if parts.any(|part| self.spec.is_expert(part)) { Queue::Experts } else { Queue::Shards };
         let flops: f64 = costs.iter().map(|cost| cost.flops).sum();
         let reply_bytes: usize = costs.iter().map(|cost| cost.reply_bytes).sum();
         let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
         let forecast = Forecast {
-            wait: self.net.read_backlog() + self.processor.wait().max(self.net.backlog(Class::Call)),
+            wait: self.net.read_backlog() + self.processor.wait(queue).max(self.net.backlog(Class::Call)),
             work: self.processor.time_for(flops) + sending,
             reply_bytes,
         };
         let fits = reply_bytes <= MESSAGE_BYTES_MAX / 2;
-        (fits && self.admission.lock().admit(caller, op, forecast)).then(|| self.processor.book(flops))
+        (fits && self.admission.lock().admit(caller, op, forecast)).then(|| self.processor.book(queue, flops))
     }
 
     /// Only trainers say what is fair, so probes and storms don't move the biases.

@@ -76,7 +76,7 @@ impl Tenant for Host {
     async fn state(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         let state = part.lock().await;
-        Some(self.processor.run(flops(&part), move || state.export()).await)
+        Some(self.processor.run(self.queue(id), flops(&part), move || state.export()).await)
     }
 
     fn verify(&self, id: PartId, state: &PartState) -> bool {
@@ -88,7 +88,7 @@ impl Tenant for Host {
         part.summary.lock().closed = true;
         let state = part.lock().await;
         let state = if state.has_pending() { self.step(&part, state).await } else { state };
-        Some(self.processor.run(flops(&part), move || state.export()).await)
+        Some(self.processor.run(self.queue(id), flops(&part), move || state.export()).await)
     }
 
     fn evict(&self, id: PartId) {
@@ -156,13 +156,13 @@ impl Host {
 
     async fn step(&self, part: &Arc<Part>, mut state: OwnedMutexGuard<State>) -> OwnedMutexGuard<State> {
         let (part, world, schedule) = (part.clone(), self.world.clone(), *self.schedule.lock());
-        let flops = flops(&part);
-        let _booking = self.processor.book(flops);
+        let (queue, flops) = (self.queue(part.id), flops(&part));
+        let _booking = self.processor.book(queue, flops);
         let job = move || {
             part.step(&mut state, &world, schedule);
             state
         };
-        self.processor.run(flops, job).await
+        self.processor.run(queue, flops, job).await
     }
 }
 

@@ -121,7 +121,7 @@ impl CatchUp {
         if !is_borrowed {
             self.was_free.store(answer.weights == base, Ordering::Relaxed);
         }
-        shard.copy.lock().take_answer(answer, client.world().now());
+        shard.copy.lock().take_late_answer(answer, client.world().now());
         Ok(())
     }
 

@@ -10,11 +10,13 @@ use hivemesh_model::Packed;
 pub struct ShardCopy {
     pub held: Held,
     source: Source,
-    /// From a pull whose answer came too late for its own step. It is for exactly these weights.
+    /// From a pull that no step was waiting for. It is for exactly these weights.
     spare_ticket: Option<Ticket>,
     /// The owner knows no delta from these weights, and would not send the whole.
     pub is_stranded: bool,
     pub updated: Instant,
+    /// When it was last pulled, whatever came of that.
+    pub asked: Instant,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +36,7 @@ impl ShardCopy {
             spare_ticket: None,
             is_stranded: false,
             updated: now,
+            asked: now,
         }
     }
 
@@ -56,7 +59,7 @@ impl ShardCopy {
         if !matches!(self.source, Source::Owner(version) if version > answer.version) {
             let held = Held { weights: weights.clone(), fingerprint: answer.weights };
             let source = Source::Owner(answer.version);
-            *self = Self { held, source, spare_ticket: None, is_stranded: false, updated: now };
+            *self = Self { held, source, spare_ticket: None, is_stranded: false, updated: now, asked: now };
         }
         (weights, answer.ticket)
     }

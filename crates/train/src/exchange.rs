@@ -24,6 +24,9 @@ const NUMBERS_PER_PUSHED_BYTE: usize = 11;
 /// Enough for all of `tiny`'s trunk at 4 bits.
 const PUSHED_BYTES_MIN: usize = 96_000;
 
+const REFRESH_AFTER: Duration = Duration::from_secs(12);
+const REFRESH_EVERY: Duration = Duration::from_secs(1);
+
 /// A ticket is spent once, so a push is safe to send again.
 const PUSH_ATTEMPTS: usize = 3;
 const PUSH_RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -97,20 +100,56 @@ impl Exchange {
         Pass::begin(&self.template.lock(), batch)
     }
 
-    /// Asks for a stage's shards, except those whose owners are not answering.
+    /// Asks for a stage's shards, except those whose owners are not answering or that are being fetched whole.
     pub fn pull(&self, stage: usize) -> Pulling {
         let began = self.client.world().now();
         let mut parts = self.stages[stage].clone();
-        parts.retain(|&part| self.client.round_trip(part).is_some());
-        let pull = |&part: &PartId| {
-            let (shard, copy) = (&self.shards[&part], self.shards[&part].copy.lock());
-            let deltas = DELTA_BYTES_PER_S * shard.share * (began - copy.updated).as_secs_f64();
-            let is_whole = is_sent_whole(shard.len) || copy.is_behind(self.client.epoch(part));
-            let expected_bytes = shard.whole_bytes().min(if is_whole { usize::MAX } else { deltas as usize });
-            ShardPull { part, held: Some(copy.held.clone()), expected_bytes }
+        let is_catching_up = |part| {
+            let shard: &Shard = &self.shards[&part];
+            !is_sent_whole(shard.len) && shard.copy.lock().is_behind(self.client.epoch(part))
         };
-        let replies = self.client.pull_through(Some(&self.valve), parts.iter().map(pull).collect());
-        Pulling { stage, parts, replies, began }
+        parts.retain(|&part| self.client.round_trip(part).is_some() && !is_catching_up(part));
+        let pulls = parts.iter().map(|&part| self.pull_of(part, began)).collect();
+        Pulling { stage, parts, replies: self.client.pull_through(Some(&self.valve), pulls), began }
+    }
+
+    /// Pulls the copies that have gone longest without, if that is over [`REFRESH_AFTER`]. The deltas are the
+    /// same bytes whenever they come, but a slow trainer's would pile up between its steps until no
+    /// pull could bring them in time.
+    pub async fn keep_fresh(self: Arc<Self>, is_training: impl Fn() -> bool) {
+        let world = self.client.world();
+        let large: Vec<_> = self.shards.iter().filter(|(_, shard)| !is_sent_whole(shard.len)).collect();
+        while !large.is_empty() {
+            world.sleep(REFRESH_EVERY).await;
+            let (now, mut due) = (world.now(), Vec::new());
+            for &(&part, shard) in large.iter().filter(|_| is_training()) {
+                let copy = shard.copy.lock();
+                if now >= copy.asked + REFRESH_AFTER && !copy.is_behind(self.client.epoch(part)) {
+                    due.extend(self.client.round_trip(part).map(|_| (copy.asked, part)));
+                }
+            }
+            due.sort();
+            let (mut room, mut pulls) = (2.0 * DELTA_BYTES_PER_S * REFRESH_EVERY.as_secs_f64(), Vec::new());
+            for (_, part) in due {
+                if room > 0.0 {
+                    let pull = self.pull_of(part, now);
+                    room -= pull.expected_bytes as f64;
+                    pulls.push(pull);
+                }
+            }
+            let parts = pulls.iter().map(|pull| pull.part).collect();
+            world.spawn(self.clone().keep_late_answers(parts, self.client.pull_through(None, pulls)));
+        }
+    }
+
+    fn pull_of(&self, part: PartId, now: Instant) -> ShardPull {
+        let (shard, mut copy) = (&self.shards[&part], self.shards[&part].copy.lock());
+        copy.asked = now;
+        let deltas =
+            DELTA_BYTES_PER_S * shard.share * now.saturating_duration_since(copy.updated).as_secs_f64();
+        let expected_bytes =
+            shard.whole_bytes().min(if is_sent_whole(shard.len) { usize::MAX } else { deltas as usize });
+        ShardPull { part, held: Some(copy.held.clone()), expected_bytes }
     }
 
     /// Waits for most of the pulls, and gives `pass` the stage's weights. Where a pull has not
@@ -158,10 +197,12 @@ impl Exchange {
 
     async fn keep_late_answers(self: Arc<Self>, parts: Vec<PartId>, mut replies: Replies<Answer<Packed>>) {
         while let Some(arrival) = replies.next().await {
-            for (position, answer) in
-                arrival.into_iter().filter_map(|(position, result)| Some((position, result.ok()?)))
-            {
-                self.shards[&parts[position]].copy.lock().take_late_answer(answer, self.client.world().now());
+            for (position, result) in arrival {
+                let mut copy = self.shards[&parts[position]].copy.lock();
+                match result {
+                    Ok(answer) => copy.take_late_answer(answer, self.client.world().now()),
+                    Err(error) => copy.is_stranded |= error == CallError::Rationed,
+                }
             }
         }
     }

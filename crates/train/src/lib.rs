@@ -134,6 +134,9 @@ impl Shared {
         let exchange =
             Arc::new(Exchange::new(self.client.clone(), self.valve.clone(), self.sabotage.clone()).await);
         let _catching_up = world.spawn_owned(catch_up::run(exchange.clone()));
+        let trainer = self.clone();
+        let _refreshing =
+            world.spawn_owned(exchange.clone().keep_fresh(move || trainer.running.load(Ordering::Relaxed)));
         let _watching = world.spawn_owned(self.clone().keep_watching_link());
 
         let spec = self.client.spec();

@@ -50,7 +50,7 @@ pub struct Scorer {
     stretches: Vec<Vec<u32>>,
     /// The mean length of the tokens that the stretches predict.
     bytes_per_token: f64,
-    threads: usize,
+    pub threads: usize,
 }
 
 impl Scorer {

@@ -2,6 +2,7 @@
 //! time, and the other takes as long as it must to score them.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
@@ -22,6 +23,8 @@ use crate::limits::{CORES_PER_SCORING_THREAD, MIRROR_FRESH_S, SCORES_WAITING_MAX
 pub struct Scoring {
     gatherer: JoinHandle<Result<(), LabError>>,
     scorer: JoinHandle<Result<(), LabError>>,
+    /// Set once the nodes have stopped, and the scorer may take every core.
+    has_machine: Arc<AtomicBool>,
 }
 
 /// The record is read this long before each sample, so that little is left to read when it is due.
@@ -49,7 +52,13 @@ impl Scoring {
             let stage = stage.clone();
             move || gather(&stage, zero_s, every_s, take_place, samples)
         });
-        Self { gatherer, scorer: thread::spawn(move || score(&stage, &held_out, places, receiver)) }
+        let has_machine = Arc::<AtomicBool>::default();
+        let flag = has_machine.clone();
+        Self {
+            gatherer,
+            has_machine,
+            scorer: thread::spawn(move || score(&stage, &held_out, &flag, places, receiver)),
+        }
     }
 
     /// Whether the nodes' disks are no longer needed.
@@ -59,6 +68,7 @@ impl Scoring {
 
     /// Waits for the last score, and for the model to be exported.
     pub fn finish(self) -> Result<(), LabError> {
+        self.has_machine.store(true, Ordering::Relaxed);
         [self.gatherer, self.scorer]
             .into_iter()
             .try_for_each(|thread| thread.join().expect("scoring panicked"))
@@ -122,11 +132,15 @@ async fn read(stage: &Stage, holder: PeerId, part: PartId, version: Version) -> 
 fn score(
     stage: &Stage,
     held_out: &[Token],
+    has_machine: &AtomicBool,
     places: Receiver<()>,
     samples: Receiver<Sample>,
 ) -> Result<(), LabError> {
-    let scorer = scorer(&stage.witness.setup().spec, held_out);
+    let mut scorer = scorer(&stage.witness.setup().spec, held_out);
     for Sample { gathered: Gathered { t, checkpoints }, versions, is_last } in samples {
+        if has_machine.load(Ordering::Relaxed) {
+            scorer.threads = crate::os::cores();
+        }
         let model = scorer.assemble(checkpoints);
         let bits_per_byte = scorer.bits_per_byte(&model);
         stage.log.score(t, bits_per_byte);
