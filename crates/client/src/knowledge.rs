@@ -175,6 +175,7 @@ impl Knowledge {
         {
             facts.proven = Some((host, epoch_of(version)));
             facts.shunned.clear(host);
+            self.hosts.entry(host).and_modify(|facts| facts.unproven.retain(|&other| other != part));
         }
     }
 
@@ -251,8 +252,9 @@ impl Knowledge {
         }
     }
 
-    /// The hosts that are due a greeting, longest waiting first, with the deeds to ask of each.
-    pub fn take_greetings(&mut self, now: Instant) -> Vec<(PeerId, Vec<PartId>)> {
+    /// The hosts that are due a greeting, longest waiting first, with the deeds to ask of each. It gives
+    /// only `share` of the most that a node with processor to spare would greet.
+    pub fn take_greetings(&mut self, now: Instant, share: f32) -> Vec<(PeerId, Vec<PartId>)> {
         let has_passed = |since: Option<Instant>, time| since.is_none_or(|since| since + time <= now);
         let is_due = |facts: &HostFacts| {
             has_passed(facts.called_at, if facts.answers { GREET_INTERVAL } else { GREET_AGAIN_INTERVAL })
@@ -260,10 +262,12 @@ impl Knowledge {
         };
         let mut due: Vec<_> = self.hosts.iter_mut().filter(|(_, facts)| is_due(facts)).collect();
         due.sort_by_key(|(_, facts)| (facts.unproven.is_empty(), facts.called_at));
+        let [most, most_cold] =
+            [GREETINGS_MAX, COLD_GREETINGS_MAX].map(|most| (most as f32 * share).ceil() as usize);
         let mut cold = 0;
         due.retain(|(_, facts)| {
             cold += usize::from(!facts.answers);
-            facts.answers || cold <= COLD_GREETINGS_MAX
+            facts.answers || cold <= most_cold
         });
         let greet = |(&host, facts): (&PeerId, &mut HostFacts)| {
             if !facts.unproven.is_empty() {
@@ -271,7 +275,7 @@ impl Knowledge {
             }
             (host, facts.unproven.clone())
         };
-        due.into_iter().take(GREETINGS_MAX).map(greet).collect()
+        due.into_iter().take(most).map(greet).collect()
     }
 }
 

@@ -25,6 +25,10 @@ pub const BACKLOG_WAIT_MAX: Duration = Duration::from_secs(10);
 pub const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// Less often in a large grid, since each part takes about a microsecond to read.
 pub const REFRESH_INTERVAL_PER_PART: Duration = Duration::from_micros(300);
+/// While no record has changed it only takes in their renewed leases, which have 15 s or more to run.
+pub const REFRESH_INTERVAL_MAX: Duration = Duration::from_secs(3);
+/// A node with less processor than this refreshes and greets more slowly, in proportion.
+pub const UPKEEP_CORES: f32 = 0.25;
 /// A large grid is read in turns of about a millisecond, between which calls' deadlines are seen.
 /// A starved thread can take half a second over what is 20 ms of work (journal/a-starved-node.md).
 pub const LISTINGS_PER_TURN: usize = 8;

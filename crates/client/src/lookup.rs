@@ -48,8 +48,20 @@ impl Client {
             let world = self.world().clone();
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
             self.world().spawn_owned(async move {
-                while let Some(shared) = shared.upgrade() {
-                    Self(shared, precision).refresh(&tree).await;
+                let mut last = None;
+                while let Some(client) = shared.upgrade().map(|shared| Self(shared, precision)) {
+                    let revision = client.0.dht.revision();
+                    let affordable = interval.mul_f32(UPKEEP_CORES / world.cpu_share());
+                    let is_due = |(read, seen)| {
+                        let age = world.since(read);
+                        age >= REFRESH_INTERVAL_MAX || (seen != revision && age >= affordable)
+                    };
+                    if last.is_none_or(is_due) {
+                        last = Some((world.now(), revision));
+                        client.refresh(&tree).await;
+                    }
+                    client.greet();
+                    drop(client);
                     world.sleep(interval).await;
                 }
             })
@@ -63,10 +75,13 @@ impl Client {
             self.world().give_way().await;
         }
         let claims = tree.walk(listings);
-        let now = self.world().now();
-        let mut knowledge = self.0.knowledge.lock();
-        knowledge.set_claims(claims);
-        for (host, deeds_wanted) in knowledge.take_greetings(now) {
+        self.0.knowledge.lock().set_claims(claims);
+    }
+
+    fn greet(&self) {
+        let (now, share) = (self.world().now(), (self.world().cpu_share() / UPKEEP_CORES).min(1.0));
+        let greetings = self.0.knowledge.lock().take_greetings(now, share);
+        for (host, deeds_wanted) in greetings {
             let (client, greeting) = (self.clone(), Forward { deeds_wanted, ..self.greeting() });
             self.world().spawn(async move {
                 let _unanswered = client.exchange(host, greeting, 0, now + GIVE_UP_AFTER).await;

@@ -161,6 +161,11 @@ impl Dht {
         records
     }
 
+    /// Changes whenever [`Dht::cached`] would give other records, apart from their leases running on or out.
+    pub fn revision(&self) -> u64 {
+        self.shared.state().store.revision
+    }
+
     /// Ends when a listing of `key` next comes in, or a read of any key brings a record for it. That is often
     /// well before the read returns.
     pub fn news(&self, key: Key) -> impl Future<Output = ()> {

@@ -11,7 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::Rng as _;
 use tokio::sync::Notify;
 
-use crate::announcement::{Announcement, Tag};
+use crate::announcement::Tag;
 use crate::doors::Doors;
 use crate::limits::{CALL_LIMIT, PATIENCE_SLACK, ROUND_TRIP_UNKNOWN, SHORTLIST, WATCHERS_MAX};
 use crate::lookup::{Lookup, Step};
@@ -67,7 +67,10 @@ impl State {
 
     /// Whether the announcement is here. One that had run out is news again.
     pub fn renew(&mut self, tag: Tag, expires: Instant, now: Instant) -> bool {
-        self.news.tell(self.store.expired(tag, now).into_iter().flat_map(Announcement::keys));
+        if let Some(revived) = self.store.expired(tag, now) {
+            self.news.tell(revived.keys());
+            self.store.revision += 1;
+        }
         self.store.renew(tag, expires)
     }
 

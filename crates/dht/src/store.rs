@@ -20,6 +20,8 @@ pub(crate) struct Store {
     /// Writers that have dropped a key, until no reader can still list them under it.
     departures: BTreeMap<(Key, PeerId), Instant>,
     bytes: usize,
+    /// Rises when an announcement comes, changes, revives or is cut short, but not when it is only renewed.
+    pub revision: u64,
 }
 
 struct Held {
@@ -32,7 +34,7 @@ struct Held {
 impl Store {
     pub fn new(me: PeerId) -> Self {
         let (held, by_writer, by_key, departures) = Default::default();
-        Self { me, held, by_writer, by_key, departures, bytes: 0 }
+        Self { me, held, by_writer, by_key, departures, bytes: 0, revision: 0 }
     }
 
     /// This node's own announcement needs no lease.
@@ -123,6 +125,7 @@ impl Store {
 
     /// Ends every lease. The announcements stay, so that renewing them costs no signature check.
     pub fn expire_all(&mut self, now: Instant) {
+        self.revision += 1;
         self.held.values_mut().for_each(|held| held.expires = held.expires.min(now));
     }
 
@@ -150,6 +153,7 @@ impl Store {
         for key in held.announcement.keys() {
             self.by_key.entry(key).or_default().insert(tag);
         }
+        self.revision += 1;
         self.bytes += held.announcement.footprint_bytes();
         self.by_writer.insert(writer, tag);
         self.held.insert(tag, held);

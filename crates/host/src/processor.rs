@@ -101,15 +101,18 @@ impl Processor {
         flops: f64,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        let world = self.world.clone();
-        let timed = move || {
-            let began = world.now();
-            (world.timed(flops, job), world.since(began))
-        };
-        let ((result, spent), took) = if self.time_for(flops) <= INLINE_JOB_MAX {
-            timed()
+        // How long a job took says when the next will be done. Only its processor time counts against the share.
+        let (result, spent, took) = if self.time_for(flops) <= INLINE_JOB_MAX {
+            let (began, result) = (self.world.now(), job());
+            self.world.count_flops(flops);
+            let took = self.world.since(began);
+            (result, took.min(INLINE_JOB_MAX), took)
         } else {
-            let _turn = self.turns[queue as usize].acquire().await;
+            let (_turn, world) = (self.turns[queue as usize].acquire().await, self.world.clone());
+            let timed = move || {
+                let (began, (result, spent)) = (world.now(), world.timed(flops, job));
+                (result, spent, world.since(began))
+            };
             self.world.compute(timed).await
         };
 

@@ -194,8 +194,12 @@ impl Host {
         }
         let wanted = message.fair_rows.min(FAIR_ROWS_MAX) * Notice::appetite(self.pressure());
         for (_, Tenancy { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
-            part.summary.lock().fair_rows += wanted;
-            part.work.notify_one();
+            let mut summary = part.summary.lock();
+            // A part that already has some is waiting for its step.
+            if summary.fair_rows == 0.0 {
+                part.work.notify_one();
+            }
+            summary.fair_rows += wanted;
         }
         for item in &message.items {
             if let (Some(part), Some(input)) = (self.part(item.part), item.input.rows()) {

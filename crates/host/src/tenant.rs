@@ -111,7 +111,8 @@ impl Tenant for Host {
     }
 
     fn lease(&self, id: PartId, until: Instant) {
-        if self.held(id).is_some_and(|part| part.summary.lock().lease.replace(until).is_none()) {
+        if let Some(part) = self.held(id).filter(|part| part.summary.lock().lease.replace(until).is_none()) {
+            part.work.notify_one();
             self.changed.notify_one();
         }
     }

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use hivemesh_world::{PACKET_BYTES_MAX, Socket, World};
 use parking_lot::{Mutex, MutexGuard};
@@ -53,12 +54,19 @@ impl Drop for Running {
     }
 }
 
+/// Interrupt moderation. Waking for a packet costs more than reading it, so a node with a low cap reads its
+/// packets several at a time.
+fn read_interval(cpu_share: f32) -> Duration {
+    limits::READ_INTERVAL_PER_CORE.mul_f32(cpu_share.recip() - 1.0).min(limits::READ_INTERVAL_MAX)
+}
+
 pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output = ()> + Send {
     let mut armed = shared.world.now();
     let mut timer = shared.world.timer(armed);
     let mut buffer = [0; PACKET_BYTES_MAX];
     let mut requests = Vec::new();
     let mut full_turns = 0;
+    let mut rest_until = armed;
     let running = Running(shared);
     let world = running.0.world.clone();
     // Pending only when there is nothing to do.
@@ -67,6 +75,16 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
         let mut engine = shared.engine();
         if engine.is_closed() {
             return Poll::Ready(ControlFlow::Break(()));
+        }
+        if shared.world.now() < rest_until {
+            // What the last packets led to goes out at once. All that comes in waits for the next turn.
+            let due = engine.send_queued().map_or(rest_until, |due| due.min(rest_until));
+            engine.driver = Some(context.waker().clone());
+            drop(engine);
+            if std::mem::replace(&mut armed, due) != due {
+                timer.reset(due);
+            }
+            return timer.poll(context).map(ControlFlow::Continue);
         }
         engine.tick_if_due();
         let (began, mut packets) = (shared.world.now(), 0);
@@ -91,6 +109,9 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
         drop(engine);
 
         requests.drain(..).for_each(|request| shared.serve(request));
+        if drained && packets > 0 {
+            rest_until = began + read_interval(shared.world.cpu_share());
+        }
         if due != armed {
             timer.reset(due);
             armed = due;

@@ -156,6 +156,7 @@ impl Node {
         let Organs { net, host, custody, library, trainer, .. } = &*self.0;
         let (hosting_cores, cores) = allowance.cores(trainer.is_some());
         net.set_upload_limit(allowance.upload_bytes_per_s);
+        net.world().set_cpu_share(cores);
         host.set_cpu_share(hosting_cores);
         custody.set_disk_limit(allowance.saves_disk_bytes(library.is_some()));
         custody.set_parts_max(allowance.parts);

@@ -25,14 +25,24 @@ impl Budget {
     }
 
     /// How long a step whose own arithmetic takes `step_cost` must wait. If it needn't, it counts as begun.
-    pub fn wait(&mut self, now: Instant, spent: Duration, cores: f64, step_cost: Duration) -> Duration {
+    ///
+    /// A step that `overlaps` another needs time in hand, since most of that one's cost is still to come.
+    pub fn wait(
+        &mut self,
+        now: Instant,
+        spent: Duration,
+        cores: f64,
+        step_cost: Duration,
+        overlaps: bool,
+    ) -> Duration {
         let owed = spent.saturating_sub(std::mem::replace(&mut self.spent, spent));
         let latest = self.last_step + step_cost.div_f64(cores * TRAINING_SHARE_MIN);
-        let earliest = now.checked_sub(SAVED_MAX).unwrap_or(now);
-        self.paid_at = (self.paid_at + owed.div_f64(cores * CAP_SHARE_USED)).min(latest).max(earliest);
-        if self.paid_at <= now {
+        let full = now.checked_sub(SAVED_MAX).unwrap_or(now);
+        self.paid_at = (self.paid_at + owed.div_f64(cores * CAP_SHARE_USED)).min(latest).max(full);
+        let wait = self.paid_at.saturating_duration_since(if overlaps { full + SAVED_MAX / 2 } else { now });
+        if wait.is_zero() {
             self.last_step = now;
         }
-        self.paid_at.saturating_duration_since(now)
+        wait
     }
 }

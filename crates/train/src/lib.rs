@@ -156,7 +156,7 @@ impl Shared {
                 continue;
             }
 
-            self.wait_for_processor(&mut budget, plan.computing).await;
+            self.wait_for_processor(&mut budget, plan.computing, &lanes).await;
             if !self.running.load(Ordering::Relaxed) {
                 continue;
             }
@@ -215,18 +215,19 @@ impl Shared {
         }
     }
 
-    async fn wait_for_processor(&self, budget: &mut Budget, step_cost: Duration) {
+    async fn wait_for_processor(&self, budget: &mut Budget, step_cost: Duration, lanes: &Semaphore) {
         let world = self.client.world();
         loop {
             while world.lag() > LAG_MAX {
                 self.idle(Activity::WaitingForProcessor).await;
             }
             let cores = f64::from(*self.cores.lock());
-            let wait = budget.wait(world.now(), world.process_time(), cores, step_cost);
+            let overlaps = lanes.available_permits() + 1 < LANES_MAX;
+            let wait = budget.wait(world.now(), world.process_time(), cores, step_cost, overlaps);
             if wait.is_zero() {
                 return;
             }
-            world.sleep(wait.clamp(IDLE_POLL / 4, LINK_READ_EVERY)).await;
+            world.sleep(wait.clamp(IDLE_POLL / 4, IDLE_POLL)).await;
         }
     }
 

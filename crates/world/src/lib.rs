@@ -45,6 +45,7 @@ struct Handles {
     rng: Mutex<Rng>,
     meter: Meter,
     deadlines: Mutex<Deadlines>,
+    cpu_share: Mutex<f32>,
 }
 
 impl World {
@@ -55,7 +56,15 @@ impl World {
         rng: Rng,
     ) -> Self {
         let (meter, deadlines) = Default::default();
-        Self(Arc::new(Handles { runtime, disk, recorder, rng: Mutex::new(rng), meter, deadlines }))
+        Self(Arc::new(Handles {
+            runtime,
+            disk,
+            recorder,
+            rng: Mutex::new(rng),
+            meter,
+            deadlines,
+            cpu_share: Mutex::new(1.0),
+        }))
     }
 
     /// This node's monotonic clock. It may drift, and may stand still while the machine sleeps.
@@ -197,6 +206,20 @@ impl World {
         let result = job();
         self.0.runtime.count_flops(flops);
         (result, self.0.runtime.thread_time().saturating_sub(began))
+    }
+
+    /// The same for arithmetic too short to be worth timing. It only tells the simulator.
+    pub fn count_flops(&self, flops: f64) {
+        self.0.runtime.count_flops(flops);
+    }
+
+    /// How much of a core the node may use, up to a whole one. Upkeep that can wait is spaced by it.
+    pub fn cpu_share(&self) -> f32 {
+        *self.0.cpu_share.lock()
+    }
+
+    pub fn set_cpu_share(&self, cores: f32) {
+        *self.0.cpu_share.lock() = cores.clamp(0.001, 1.0);
     }
 
     pub fn disk(&self) -> &dyn Disk {

@@ -174,10 +174,15 @@ impl Engine {
 
     /// The same, but nothing is repeated or given up: its answer may still lie unread.
     pub fn send_due(&mut self) -> Instant {
+        let due = [self.send_queued(), self.timers.first().map(|(due, _)| *due)];
+        due.into_iter().flatten().fold(self.tick_due, Instant::min)
+    }
+
+    /// Sends what the link has room for, and returns when it will have more, if anything waits.
+    pub fn send_queued(&mut self) -> Option<Instant> {
         let due = [self.send_grants(), self.start_dials(), self.write_queued()];
         self.flush_dirty();
-        let timer = self.timers.first().map(|(due, _)| *due);
-        due.into_iter().chain([timer]).flatten().fold(self.tick_due, Instant::min)
+        due.into_iter().flatten().min()
     }
 
     pub fn is_closed(&self) -> bool {

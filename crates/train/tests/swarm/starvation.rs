@@ -24,6 +24,7 @@ async fn capped_swarm(
         let config = TrainConfig { step_tokens_max: Some(step_tokens) };
         let trainer = Trainer::start(member.client.clone(), Arc::new(Bytes::from(TEXT)), config);
         member.machine.set_cpu_cap(Some(cores.into()));
+        member.client.world().set_cpu_share(cores);
         member.host.set_cpu_share(cores / 2.0);
         trainer.set_cpu_share(cores);
         trainer.set_running(true);
