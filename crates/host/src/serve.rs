@@ -22,6 +22,8 @@ use crate::{Host, Tenancy};
 struct Cost {
     flops: f64,
     reply_bytes: usize,
+    /// None for a shard.
+    rows: usize,
 }
 
 impl Host {
@@ -48,14 +50,15 @@ impl Host {
         let booking = self.admit(caller, Op::Forward, message.items.iter().map(|item| item.part), &costs);
 
         let mut results = Vec::with_capacity(costs.len());
-        for (offset, (item, cost)) in (0..).zip(message.items.into_iter().zip(costs)) {
+        for (offset, (item, &cost)) in (0..).zip(message.items.into_iter().zip(&costs)) {
             let call = CallId { client: message.client, number: message.first_number.wrapping_add(offset) };
             let result = match booking {
                 Some(_) => self.forward_one(caller, call, item, message.reply_bits, cost).await,
                 None => Err(Refusal::Busy),
             };
-            results.push(self.tally(result));
+            results.push(result);
         }
+        self.tally(&results, &costs);
         ForwardReply { results, notice: self.notice(&message.deeds_wanted) }
     }
 
@@ -68,13 +71,14 @@ impl Host {
         let booking = self.admit(caller, Op::Backward, message.items.iter().map(|item| item.part), &costs);
 
         let mut results = Vec::with_capacity(costs.len());
-        for (item, cost) in message.items.into_iter().zip(costs) {
+        for (item, &cost) in message.items.into_iter().zip(&costs) {
             let result = match booking {
                 Some(_) => self.backward_one(caller, item, message.reply_bits, cost).await,
                 None => Err(Refusal::Busy),
             };
-            results.push(self.tally(result));
+            results.push(result);
         }
+        self.tally(&results, &costs);
         BackwardReply { results }
     }
 
@@ -143,7 +147,7 @@ impl Host {
         let whole = self.cost(item.part, Op::Forward, item.input.rows(), reply_bits);
         let Input::Pull { held: Some(held) } = item.input else { return whole };
         let deltas = self.part(item.part).and_then(|part| part.delta_bytes(held));
-        deltas.map_or(whole, |reply_bytes| Cost { flops: reply_bytes as f64, reply_bytes })
+        deltas.map_or(whole, |reply_bytes| Cost { flops: reply_bytes as f64, reply_bytes, rows: 0 })
     }
 
     fn cost(&self, part: PartId, op: Op, rows: Option<&Packed>, reply_bits: Bits) -> Cost {
@@ -158,11 +162,12 @@ impl Host {
                 Cost {
                     flops: flops_per_weight * (size * (row_count + 8)) as f64,
                     reply_bytes: Packed::bytes_for(row_count, width, bits),
+                    rows: row_count,
                 }
             }
             (true, _, None) => Cost::default(),
-            (false, Op::Forward, _) => Cost { flops: size as f64, reply_bytes: size },
-            (false, Op::Backward, _) => Cost { flops: 48.0 * size as f64, reply_bytes: 0 },
+            (false, Op::Forward, _) => Cost { flops: size as f64, reply_bytes: size, rows: 0 },
+            (false, Op::Backward, _) => Cost { flops: 48.0 * size as f64, reply_bytes: 0, rows: 0 },
         }
     }
 
@@ -245,12 +250,15 @@ impl Host {
         }
     }
 
-    fn tally<T>(&self, result: Result<T, Refusal>) -> Result<T, Refusal> {
-        self.world.meter().count(
-            "answers",
-            result.as_ref().map_or_else(|refusal| refusal.name(), |_| "ok"),
-            1,
-        );
-        result
+    fn tally<T>(&self, results: &[Result<T, Refusal>], costs: &[Cost]) {
+        let (meter, mut answers, mut rows) = (self.world.meter(), 0, 0);
+        for (result, cost) in results.iter().zip(costs) {
+            match result {
+                Ok(_) => (answers, rows) = (answers + 1, rows + cost.rows as u64),
+                Err(refusal) => meter.count("answers", refusal.name(), 1),
+            }
+        }
+        meter.count("answers", "ok", answers);
+        meter.count("rows_answered", "", rows);
     }
 }

@@ -35,6 +35,9 @@ pub struct Storm {
     pub until: f64,
     pub answers_per_s_before: Option<f64>,
     pub answers_per_s_during: Option<f64>,
+    /// Fairer than answers, since a storm's calls are larger than others.
+    pub rows_per_s_before: Option<f64>,
+    pub rows_per_s_during: Option<f64>,
     /// Of the storm's calls that failed, those that were refused as `busy`.
     pub refused_share_of_failures: Option<f64>,
     pub rss_mb_before: Option<f64>,
@@ -102,9 +105,9 @@ pub fn storms(ledger: &Ledger) -> Vec<Storm> {
             let within = move |tick: &&Tick| (from..until).contains(&((tick.from + tick.until) / 2.0));
             ledger.nodes[host].ticks.iter().filter(within)
         };
-        let rate = |from, until| {
+        let rate = |count: fn(&Tick) -> u64, from, until| {
             let seconds = ticks(from, until).map(|tick| tick.until - tick.from).sum();
-            ratio(ticks(from, until).map(|tick| tick.answered as f64).sum(), seconds)
+            ratio(ticks(from, until).map(|tick| count(tick) as f64).sum(), seconds)
         };
         let rss_mb =
             |from, until| ticks(from, until).filter_map(|tick| tick.rss_mb).reduce(f64::max).map(rounded);
@@ -112,8 +115,10 @@ pub fn storms(ledger: &Ledger) -> Vec<Storm> {
             host: host.into(),
             t: rounded(t),
             until: rounded(until),
-            answers_per_s_before: rate(t - INCIDENT_WINDOW_S, t),
-            answers_per_s_during: rate(t, until),
+            answers_per_s_before: rate(|tick| tick.answered, t - INCIDENT_WINDOW_S, t),
+            answers_per_s_during: rate(|tick| tick.answered, t, until),
+            rows_per_s_before: rate(|tick| tick.rows, t - INCIDENT_WINDOW_S, t),
+            rows_per_s_during: rate(|tick| tick.rows, t, until),
             refused_share_of_failures: refused_share,
             rss_mb_before: rss_mb(t - INCIDENT_WINDOW_S, t),
             rss_mb_during_max: rss_mb(t, until),

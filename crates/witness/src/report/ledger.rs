@@ -48,6 +48,7 @@ pub struct Tick {
     pub from: f64,
     pub until: f64,
     pub answered: u64,
+    pub rows: u64,
     pub rss_mb: Option<f64>,
 }
 
@@ -186,7 +187,13 @@ impl Ledger {
         }
         let node = self.nodes.get_mut(&node)?;
         let rss_mb = usage.map(|usage| usage.rss_mb);
-        node.ticks.push(Tick { from, until, answered: meter.counter("answers", "ok"), rss_mb });
+        node.ticks.push(Tick {
+            from,
+            until,
+            answered: meter.counter("answers", "ok"),
+            rows: meter.total("rows_answered"),
+            rss_mb,
+        });
         node.cpu_s += usage.map_or(0.0, |usage| usage.cpu_s);
         node.sent_bytes += meter.total("bytes_sent");
         node.applied_visits += meter.counter("visits", "applied");

@@ -81,10 +81,12 @@ impl Figures {
         });
         let storms = self.storms.iter().map(|storm| {
             format!(
-                "at {:.0} s, a storm took a host from {} to {} answers/s and from {} to {} MB; {} of failures were refusals",
+                "at {:.0} s, a storm took a host from {} to {} answers/s, from {} to {} rows/s and from {} to {} MB; {} of failures were refusals",
                 storm.t,
                 number(storm.answers_per_s_before),
                 number(storm.answers_per_s_during),
+                number(storm.rows_per_s_before),
+                number(storm.rows_per_s_during),
                 number(storm.rss_mb_before),
                 number(storm.rss_mb_during_max),
                 percent(storm.refused_share_of_failures),
