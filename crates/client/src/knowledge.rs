@@ -270,6 +270,7 @@ impl Knowledge {
             facts.answers || cold <= most_cold
         });
         let greet = |(&host, facts): (&PeerId, &mut HostFacts)| {
+            facts.called_at = Some(now);
             if !facts.unproven.is_empty() {
                 facts.challenged_at = Some(now);
             }

@@ -38,6 +38,8 @@ pub const LISTINGS_PER_TURN: usize = 8;
 pub const GREET_INTERVAL: Duration = Duration::from_secs(20);
 /// Sooner for a host that didn't answer, since its experts are left out until it does.
 pub const GREET_AGAIN_INTERVAL: Duration = Duration::from_secs(3);
+/// How long a greeting leaves a new connection to be made at leisure: just over the longest round trip.
+pub const WARMING_MAX: Duration = Duration::from_millis(1200);
 /// For each refresh. Fewer go to hosts that we may have to connect to: when 1,000 trainers each met 76
 /// hosts a second, the handshakes took more processor than training does.
 pub const GREETINGS_MAX: usize = 96;

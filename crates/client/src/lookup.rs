@@ -84,7 +84,15 @@ impl Client {
         for (host, deeds_wanted) in greetings {
             let (client, greeting) = (self.clone(), Forward { deeds_wanted, ..self.greeting() });
             self.world().spawn(async move {
-                let _unanswered = client.exchange(host, greeting, 0, now + GIVE_UP_AFTER).await;
+                // A handshake that a call waits for is sent twice over, and nobody is waiting for this.
+                let world = client.world();
+                if host != client.net().id() && !client.net().is_connected(host) {
+                    client.net().warm(host);
+                    while !client.net().is_connected(host) && world.since(now) < WARMING_MAX {
+                        world.sleep(WARMING_MAX / 8).await;
+                    }
+                }
+                let _unanswered = client.exchange(host, greeting, 0, world.now() + GIVE_UP_AFTER).await;
             });
         }
     }

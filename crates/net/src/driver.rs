@@ -101,6 +101,7 @@ pub fn drive(shared: Arc<Shared>, socket: Arc<dyn Socket>) -> impl Future<Output
             }
         };
         engine.unread_since = engine.unread_since.or(Some(began)).filter(|_| !drained);
+        engine.unread_since.into_iter().for_each(|since| shared.world.note_lag(since));
         full_turns = if drained { 0 } else { (full_turns + 1) % limits::TURNS_BEFORE_TIMERS };
         let due = if full_turns == 0 { engine.advance() } else { engine.send_due() };
         std::mem::swap(&mut requests, &mut engine.requests);

@@ -30,7 +30,7 @@ pub const TAIL_REPEATS: u8 = 2;
 /// QUIC's default, which the peer allows for.
 pub const ACK_DELAY: Duration = ms(25);
 pub const PACKETS_PER_ACK: u8 = 16;
-/// Packets read before other tasks get a turn, and calls' deadlines with them: about a millisecond of work,
+/// Packets read, and as many timers rung and messages sent, before other tasks get a turn, and calls' deadlines with them: about a millisecond of work,
 /// which a starved thread can take 50 ms over (journal/a-starved-node.md).
 pub const PACKETS_PER_TURN: usize = 64;
 /// A turn ends sooner if its packets are dear, as a handshake's are.

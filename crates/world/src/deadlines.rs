@@ -35,7 +35,7 @@ impl Deadlines {
         })
     }
 
-    /// Notes that a task which was ready at `ready` runs only now.
+    /// Notes that work which was ready at `ready` has waited until now.
     pub fn note_lag(&mut self, ready: Instant, now: Instant) {
         let lag = now.saturating_duration_since(ready).min(LAG_MAX);
         if lag > LAG_USUAL && lag > self.lag(now) {

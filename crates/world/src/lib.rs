@@ -138,7 +138,13 @@ impl World {
         .await
     }
 
-    /// The longest that a new task has lately waited for its first turn, or zero if none has waited long.
+    /// Tells of work that has been waiting for this thread since `ready`.
+    pub fn note_lag(&self, ready: Instant) {
+        let now = self.now();
+        self.0.deadlines.lock().note_lag(ready, now);
+    }
+
+    /// The longest that work has lately waited for this thread, or zero if none has waited long.
     pub fn lag(&self) -> Duration {
         let now = self.now();
         self.0.deadlines.lock().lag(now)

@@ -165,7 +165,8 @@ impl Engine {
 
     /// Does all that is due, and returns when more will be.
     pub fn advance(&mut self) -> Instant {
-        while let Some(&(_, number)) = self.timers.first().filter(|(due, _)| *due <= self.now) {
+        for _ in 0..limits::PACKETS_PER_TURN {
+            let Some(&(_, number)) = self.timers.first().filter(|(due, _)| *due <= self.now) else { break };
             self.timers.pop_first();
             self.ring(number);
         }

@@ -68,7 +68,7 @@ impl Engine {
     /// Returns when to come back.
     pub(super) fn write_queued(&mut self) -> Option<Instant> {
         let mut unflushed = 0;
-        loop {
+        for _ in 0..limits::PACKETS_PER_TURN {
             let earliest = self.queue.earliest()?;
             if earliest > self.now {
                 return Some(earliest);
@@ -92,6 +92,7 @@ impl Engine {
                 unflushed = 0;
             }
         }
+        Some(self.now)
     }
 
     /// Gives a message its turn, if it is still worth sending and its receiver has room.

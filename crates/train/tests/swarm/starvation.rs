@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hivemesh_model::ModelSpec;
+use hivemesh_ids::PartId;
+use hivemesh_model::{Bits, ModelSpec, Packed};
 use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_testbed::Testbed;
 use hivemesh_train::{TrainConfig, Trainer};
@@ -61,6 +62,37 @@ fn no_call_is_late_when_a_game_takes_nearly_all_of_the_processor() {
             let slowest_s = member.client.world().meter().readings().histograms["call_s"].max;
             assert!(slowest_s < CALL_DEADLINE.as_secs_f64(), "a call took {slowest_s} s");
         }
+    });
+}
+
+/// Each short turn of the network's thread shows little lag, and failing so many calls takes over a second.
+#[test]
+fn a_starved_node_that_falls_behind_its_socket_begins_early_to_give_up_its_many_calls() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 4).await;
+        let [starved, dead] = [0, 1].map(|index| &swarm.members[index]);
+        starved.client.watch_all();
+        bed.sleep(seconds(10)).await;
+        dead.machine.kill();
+        let call = |caller: &Member, part, count| {
+            drop(caller.client.forward_packed(vec![(
+                part,
+                Packed::pack(&rows(count), small_spec().expert_width, Bits::Eight),
+            )]))
+        };
+        for tick in 0..100 {
+            swarm.members[3..].iter().for_each(|caller| call(caller, EXPERT, 400));
+            match tick {
+                20 => (0..800).for_each(|_| call(starved, PartId(1), 1)),
+                21 => starved.machine.set_cpu(0.005),
+                _ => {}
+            }
+            bed.sleep(seconds(1) / 10).await;
+        }
+
+        let calls = &starved.client.world().meter().readings().histograms["call_s"];
+        assert_eq!(calls.count, 800);
+        assert!(calls.max < CALL_DEADLINE.as_secs_f64(), "a call took {} s", calls.max);
     });
 }
 
