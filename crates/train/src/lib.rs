@@ -140,9 +140,8 @@ impl Shared {
         let _watching = world.spawn_owned(self.clone().keep_watching_link());
 
         let spec = self.client.spec();
-        let lanes = Arc::new(Semaphore::new(
-            (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, LANES_MAX),
-        ));
+        let lane_count = (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, LANES_MAX);
+        let lanes = Arc::new(Semaphore::new(lane_count));
         let mut budget = Budget::new(world.now(), world.process_time());
         loop {
             let plan = self.plan();
@@ -156,7 +155,8 @@ impl Shared {
                 continue;
             }
 
-            self.wait_for_processor(&mut budget, plan.computing, &lanes).await;
+            let overlaps = || lanes.available_permits() + 1 < lane_count;
+            self.wait_for_processor(&mut budget, plan.computing, overlaps).await;
             if !self.running.load(Ordering::Relaxed) {
                 continue;
             }
@@ -215,15 +215,19 @@ impl Shared {
         }
     }
 
-    async fn wait_for_processor(&self, budget: &mut Budget, step_cost: Duration, lanes: &Semaphore) {
+    async fn wait_for_processor(
+        &self,
+        budget: &mut Budget,
+        step_cost: Duration,
+        overlaps: impl Fn() -> bool,
+    ) {
         let world = self.client.world();
         loop {
             while world.lag() > LAG_MAX {
                 self.idle(Activity::WaitingForProcessor).await;
             }
             let cores = f64::from(*self.cores.lock());
-            let overlaps = lanes.available_permits() + 1 < LANES_MAX;
-            let wait = budget.wait(world.now(), world.process_time(), cores, step_cost, overlaps);
+            let wait = budget.wait(world.now(), world.process_time(), cores, step_cost, overlaps());
             if wait.is_zero() {
                 return;
             }
