@@ -15,6 +15,9 @@ const LAG_MAX: Duration = Duration::from_secs(2);
 /// Any busy machine shows this much, and whoever sets a deadline allows for it.
 const LAG_USUAL: Duration = Duration::from_millis(50);
 
+/// On a healthy thread the work's own timers ring by then, so it ends in its own way.
+const GRACE: Duration = Duration::from_millis(5);
+
 /// A deadline, and a serial number that tells equal ones apart.
 pub type Entry = (Instant, u64);
 
@@ -45,7 +48,7 @@ impl Deadlines {
 
     /// When to give up what must be over by `deadline`.
     pub fn give_up_at(&self, deadline: Instant, now: Instant) -> Instant {
-        deadline.checked_sub(2 * self.lag(now).saturating_sub(LAG_USUAL)).unwrap_or(now)
+        (deadline + GRACE).checked_sub(2 * self.lag(now).saturating_sub(LAG_USUAL)).unwrap_or(now)
     }
 
     pub fn add(&mut self, deadline: Instant, waker: Waker) -> Entry {
