@@ -54,7 +54,11 @@ impl Client {
             let to = owner.map_or(Destination::Unknown(part), |host| self.destination(part, host));
             (to, call.bytes, call)
         });
-        self.send_all(valve, count, self.messages(addressed), Self::ask_forward)
+        let mut messages = self.messages(addressed);
+        if valve.is_some() {
+            self.time_to_arrive_together(&mut messages);
+        }
+        self.send_all(valve, count, messages, Self::ask_forward)
     }
 
     fn ask_forward(self, message: Message<Call>) -> impl Future<Output = Arrival<Answer<Packed>>> {
@@ -67,7 +71,7 @@ impl Client {
 
     async fn send_forward(
         &self,
-        Message { to, calls, bytes }: Message<Call>,
+        Message { to, calls, bytes, .. }: Message<Call>,
         first_number: u64,
         asked: Instant,
     ) -> Arrival<Answer<Packed>> {

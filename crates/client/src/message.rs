@@ -1,7 +1,7 @@
 //! One message a host, and an account of every call in it.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
 use hivemesh_protocol::calls::ITEMS_MAX;
@@ -9,6 +9,11 @@ use hivemesh_world::history::{Event, Op};
 
 use crate::limits::{BATCH_BYTES, SHARD_BATCH_BYTES};
 use crate::{Arrival, CallError, Client, Replies, Valve, valve};
+
+/// Short of 1, so that the replies don't all need the downlink at once, and a near host has time to resend.
+const HELD_SHARE: f32 = 0.75;
+/// A host that is further than this will not be waited for anyway.
+const HELD_ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 
 /// A message is all for experts or all for shards, since their bytes are counted apart.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +38,8 @@ pub struct Message<T> {
     /// Each with its position among the calls that were asked for. Never empty.
     pub calls: Vec<(usize, T)>,
     pub bytes: usize,
+    /// How long it is held before it is asked for.
+    pub hold: Duration,
 }
 
 impl Client {
@@ -57,7 +64,8 @@ impl Client {
             {
                 messages.extend(open.remove(&to));
             }
-            let message = open.entry(to).or_insert(Message { to, calls: Vec::new(), bytes: 0 });
+            let message =
+                open.entry(to).or_insert(Message { to, calls: Vec::new(), bytes: 0, hold: Duration::ZERO });
             message.calls.push((position, call));
             message.bytes += bytes;
         }
@@ -65,6 +73,18 @@ impl Client {
         let round_trip = |message: &Message<T>| self.net().round_trip(message.to.host()?);
         messages.sort_by_cached_key(|message| std::cmp::Reverse(round_trip(message)));
         messages
+    }
+
+    /// Holds back the messages to near hosts, so that a round's replies come at about the same time. The
+    /// round takes no longer, and what the near hosts answer is newer by what it would have lain waiting.
+    pub(crate) fn time_to_arrive_together<T>(&self, messages: &mut [Message<T>]) {
+        let round_trip = |message: &Message<T>| self.net().round_trip(message.to.host()?);
+        let farthest =
+            messages.iter().filter_map(round_trip).max().unwrap_or_default().min(HELD_ROUND_TRIP_MAX);
+        for message in messages {
+            message.hold =
+                farthest.saturating_sub(round_trip(message).unwrap_or(farthest)).mul_f32(HELD_SHARE);
+        }
     }
 
     /// Gives each message to `ask` when its turn comes. They hold `count` calls in all.
@@ -80,7 +100,9 @@ impl Client {
     {
         let send = |message: Message<T>| {
             let (client, wait) = (self.clone(), valve.map(|valve| valve.book(self, message.bytes)));
-            valve::after(self.world().clone(), wait.unwrap_or_default(), move || ask(client, message))
+            valve::after(self.world().clone(), wait.unwrap_or_default().max(message.hold), move || {
+                ask(client, message)
+            })
         };
         Replies::spawn(self.world(), count, messages.into_iter().map(send))
     }
