@@ -108,6 +108,7 @@ def test_the_default_export_runs_in_bf16_at_nearly_the_same_loss(exported):
     folder, tokens = exported[0].with_name("compact"), ids(HELD_OUT.read_text()[:1024]).view(-1, 32)
     model = pretrained(folder)
     assert model.dtype == torch.bfloat16 and len(list(folder.glob("*.safetensors"))) > 2
+    assert model.model.routing.bias.dtype == torch.float32
     exact = load_export(folder).to(DEVICE)(tokens)[:, :-1]
     expected = torch.nn.functional.cross_entropy(exact.flatten(0, 1), tokens[:, 1:].flatten()).item()
     assert model(tokens, labels=tokens).loss.item() == pytest.approx(expected, abs=0.02)

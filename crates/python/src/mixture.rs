@@ -75,7 +75,7 @@ impl Dispatch {
                 .count_visits(chosen.iter().map(|(expert, slots)| (*expert, slots.len())), routes.present());
             let call = |(expert, slots): (&PartId, &Vec<usize>)| {
                 let input = gather(&rows, width, slots.iter().map(|slot| slot / top_k));
-                (*expert, Some(Packed::pack(&input, width, *bits)))
+                (*expert, Packed::pack(&input, width, *bits))
             };
             let calls: Vec<_> = chosen.iter().map(call).collect();
             (chosen, calls)

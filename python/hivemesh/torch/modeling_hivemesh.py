@@ -34,7 +34,6 @@ class HivemeshConfig(PretrainedConfig):
 class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
     config_class = HivemeshConfig
     base_model_prefix = "model"
-    _keep_in_fp32_modules_strict = ["routing"]
 
     def __init__(self, config: HivemeshConfig) -> None:
         super().__init__(config)
