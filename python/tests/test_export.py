@@ -106,7 +106,7 @@ def test_transformers_gives_our_logits(binary, exported, name):
 
 def test_the_default_export_runs_in_bf16_at_nearly_the_same_loss(exported):
     folder, tokens = exported[0].with_name("compact"), ids(HELD_OUT.read_text()[:1024]).view(-1, 32)
-    model = pretrained(folder)
+    model = pretrained(folder, dtype="auto")
     assert model.dtype == torch.bfloat16 and len(list(folder.glob("*.safetensors"))) > 2
     assert model.model.routing.bias.dtype == torch.float32
     exact = load_export(folder).to(DEVICE)(tokens)[:, :-1]
