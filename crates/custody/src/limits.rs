@@ -173,35 +173,7 @@ pub const SEARCH_EVERY: Duration = seconds(10);
 
 // Saves.
 
-/// A save takes 2 to 3 s: a round trip to the holders, and two to commit.
-pub const SAVE_EVERY_MIN: Duration = seconds(2);
-/// For small parts that are no longer young. At 1,000 nodes on one machine, that is 400 syncs a second.
-pub const SAVE_EVERY: Duration = seconds(10);
-/// A young part is saved each time that it has grown older by this share.
-pub const SAVE_AGE_SHARE: f64 = 0.1;
-/// Saves may cost a node this share of what serving does. Without it they were 35% of all bytes at 1,000 nodes.
-pub const SAVE_LOAD_SHARE: f64 = 0.5;
-/// However quiet its parts are, that delays a save no more than this. A third of the 60 s allowed.
-pub const SAVE_EVERY_QUIET: Duration = seconds(20);
-pub const SAVE_AGE_SHARE_QUIET: f64 = 1.0 / 3.0;
-/// The share of its uplink that a node spends on saves, unless that leaves work unsaved too long.
-pub const SAVE_UPLINK_SHARE: f64 = 0.03;
-pub const SAVE_UPLINK_SHARE_YOUNG: f64 = 0.08;
-/// Until its first saves, the saved model knows nothing: in `full-size` it trailed the live one by 50 s.
-pub const SAVE_UPLINK_SHARE_NEWBORN: f64 = 0.3;
-/// At a half, a 10 Mbps uplink gave more than 15% of its first 200 s to saves.
-pub const SAVE_AGE_SHARE_NEWBORN: f64 = 0.6;
-/// Small checkpoints are few of a full-size node's bytes, so they can be saved twice as often.
-pub const SAVE_AGE_SHARE_NEWBORN_SMALL: f64 = 0.3;
-/// However slow the link, a part's first save begins by then: an expert has made four steps, which are its best.
-pub const FIRST_SAVE_AFTER_MAX: Duration = seconds(10);
-/// Covers a full-size expert's first two saves.
-pub const NEWBORN_FOR: Duration = seconds(50);
-/// Shards under this size are exchanged, and so learn, at nearly every step.
-pub const SMALL_CHECKPOINT_BYTES_MAX: usize = 64 << 10;
-/// Leaves slack under the 120 s that full-size parts are allowed.
-pub const UNSAVED_AGE_AIM: Duration = seconds(85);
-/// How long a save that has its three copies waits for the rest. Unless it is in haste, it adds half the time they took.
+/// How long a save that has its three copies waits for the rest, besides half the time that they took.
 pub const STRAGGLER_WAIT: Duration = millis(2500);
 /// How often a save that is under way looks whether its keepers still answer: a round trip.
 pub const KEEPERS_CHECKED_EVERY: Duration = seconds(1);

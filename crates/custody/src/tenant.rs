@@ -46,6 +46,13 @@ pub trait Tenant: Send + Sync + 'static {
     /// every byte, so call it away from the network's thread.
     fn verify(&self, part: PartId, state: &PartState) -> bool;
 
+    /// What turns the bytes of one state into another's. No base means the part's initial state.
+    /// Like `verify`, this and `patch` read every byte.
+    fn diff(&self, part: PartId, base: Option<&[u8]>, state: &[u8]) -> Option<Vec<u8>>;
+
+    /// Undoes `diff`. The delta may be a stranger's, and custody checks the result against its digest.
+    fn patch(&self, part: PartId, base: Option<&[u8]>, delta: &[u8]) -> Option<Vec<u8>>;
+
     /// Applies pending gradients and takes no more, for a handover. Only `install` undoes it.
     async fn freeze(&self, part: PartId) -> Option<PartState>;
 

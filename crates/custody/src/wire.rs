@@ -229,9 +229,11 @@ pub struct Whereabouts {
 }
 
 /// Owner to holder. The reply is true once all of it is synced.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Store {
     pub deposits: Vec<Deposit>,
+    /// In place of its checkpoint's bytes, each has the delta from the copy that it says to keep.
+    pub deltas: Vec<Deposit>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -83,6 +83,14 @@ impl Tenant for Host {
         id.0 < self.spec.parts() && self.spec.verify(id, &state.bytes) == Ok(state.weights)
     }
 
+    fn diff(&self, id: PartId, base: Option<&[u8]>, state: &[u8]) -> Option<Vec<u8>> {
+        self.spec.diff(id, base, state).ok()
+    }
+
+    fn patch(&self, id: PartId, base: Option<&[u8]>, delta: &[u8]) -> Option<Vec<u8>> {
+        self.spec.patch(id, base, delta).ok()
+    }
+
     async fn freeze(&self, id: PartId) -> Option<PartState> {
         let part = self.held(id)?;
         part.summary.lock().closed = true;

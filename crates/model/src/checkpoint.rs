@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::BIAS_MAX;
 use crate::optimizer::Age;
-use crate::{Bits, ModelSpec, Packed, UnpackError};
+use crate::{Bits, Delta, ModelSpec, Packed, UnpackError};
 
 /// Raise it with [`crate::FORMAT`], and whenever the trunk is cut into shards differently.
 const FORMAT: u8 = 3;
@@ -20,6 +20,14 @@ pub(crate) struct Checkpoint {
     pub age: Age,
     pub bias: f32,
     pub weights: Packed,
+}
+
+/// What turns one of a part's checkpoints into another.
+#[derive(Serialize, Deserialize)]
+struct CheckpointDelta {
+    age: Age,
+    bias: f32,
+    weights: Delta,
 }
 
 /// Why bytes are not a checkpoint of the part that was asked for. Fetch another copy.
@@ -74,9 +82,52 @@ impl ModelSpec {
         Ok(Checkpoint::decode(self, part, checkpoint)?.weights.fingerprint())
     }
 
+    /// The delta to `checkpoint` from `base`, or from the part's initial weights.
+    pub fn diff(
+        &self,
+        part: PartId,
+        base: Option<&[u8]>,
+        checkpoint: &[u8],
+    ) -> Result<Vec<u8>, CheckpointError> {
+        let Checkpoint { age, bias, weights, .. } = Checkpoint::decode(self, part, checkpoint)?;
+        let weights = Delta::between(&self.base(part, base)?.weights, &weights);
+        Ok(postcard::to_stdvec(&CheckpointDelta { age, bias, weights })
+            .expect("plain data always serializes"))
+    }
+
+    /// The checkpoint that [`Self::diff`] was given, if the base is the same. Check its hash afterwards.
+    pub fn patch(&self, part: PartId, base: Option<&[u8]>, delta: &[u8]) -> Result<Vec<u8>, CheckpointError> {
+        let CheckpointDelta { age, bias, weights } =
+            postcard::from_bytes(delta).map_err(|_| CheckpointError::Damaged)?;
+        let mut checkpoint = Checkpoint { age, bias, ..self.base(part, base)? };
+        weights.apply(&mut checkpoint.weights)?;
+        Ok(checkpoint.encode())
+    }
+
+    fn base(&self, part: PartId, base: Option<&[u8]>) -> Result<Checkpoint, CheckpointError> {
+        base.map_or_else(|| Ok(Checkpoint::initial(self, part)), |base| Checkpoint::decode(self, part, base))
+    }
+
     /// An upper bound on the size of a part's checkpoint.
     pub fn checkpoint_bytes(&self, part: PartId) -> usize {
         Packed::bytes_for(1, self.shard_len(part), Bits::Eight) + HEADER_BYTES_MAX
+    }
+}
+
+#[test]
+fn a_delta_rebuilds_a_checkpoint_byte_for_byte_however_many_weights_moved() {
+    let (spec, part) = (ModelSpec::tiny(), PartId(0));
+    let initial = Checkpoint::initial(&spec, part);
+    for (every, share_max) in [(1, 0.7), (50, 0.2)] {
+        let mut weights = initial.weights.values();
+        weights.iter_mut().step_by(every).for_each(|weight| *weight *= 0.9);
+        let (base, new) = (initial.encode(), Checkpoint::of(part, &weights, 0.5).encode());
+        for base in [None, Some(&base[..])] {
+            let delta = spec.diff(part, base, &new).unwrap();
+            assert!((delta.len() as f32) < share_max * new.len() as f32, "{} bytes", delta.len());
+            assert_eq!(spec.patch(part, base, &delta).as_ref(), Ok(&new));
+            assert!(spec.patch(part, base, &delta[..delta.len() - 1]).is_err());
+        }
     }
 }
 
@@ -96,5 +147,6 @@ fn golden() {
     let parts = || (0..spec.parts()).map(PartId);
     let checkpoints = parts().map(|part| Checkpoint::initial(&spec, part).encode());
     let loads = |bytes: &[u8], _| parts().any(|part| Checkpoint::decode(&spec, part, bytes).is_ok());
+    hivemesh_golden::value::<CheckpointDelta>("checkpoint-delta");
     hivemesh_golden::check("disk/checkpoint", FORMAT.into(), checkpoints, loads);
 }

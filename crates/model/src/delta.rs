@@ -10,6 +10,7 @@ use std::ops::Range;
 use half::bf16;
 use serde::{Deserialize, Serialize};
 
+use crate::dense::Dense;
 use crate::packed::{GROUP, largest};
 use crate::sparse::{Entry, Sparse};
 use crate::{Packed, UnpackError};
@@ -28,15 +29,58 @@ pub struct Delta {
     /// Added to the bits of each group's step. That group's counts are then rounded to the new step.
     steps: Sparse,
     /// Added to the counts after that.
-    counts: Sparse,
+    counts: Moves,
+}
+
+/// The weights that moved in a step are few. Between an expert's saves, nearly all have.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Moves {
+    Few(Sparse),
+    Many(Dense),
+}
+
+impl Default for Moves {
+    fn default() -> Self {
+        Self::Few(Sparse::default())
+    }
+}
+
+impl Moves {
+    /// A Huffman code spends a whole bit on each zero, so runs are shorter until about a fifth have moved.
+    fn encode(moves: &[u8]) -> Self {
+        if 5 * moves.iter().filter(|&&by| by != 0).count() > moves.len() {
+            return Self::Many(Dense::encode(moves));
+        }
+        let entries =
+            (0..).zip(moves).filter(|&(_, &by)| by != 0).map(|(place, &by)| (place, (by as i8).into()));
+        Self::Few(Sparse::encode(&entries.collect::<Vec<Entry>>()))
+    }
+
+    fn decode(&self, len: usize) -> Option<Vec<u8>> {
+        match self {
+            Self::Many(dense) => dense.decode(len),
+            Self::Few(sparse) => {
+                let mut moves = vec![0; len];
+                sparse.decode(len)?.into_iter().for_each(|(place, by)| moves[place as usize] = by as u8);
+                Some(moves)
+            }
+        }
+    }
+
+    fn wire_bytes(&self) -> usize {
+        1 + match self {
+            Self::Few(sparse) => sparse.wire_bytes(),
+            Self::Many(dense) => dense.wire_bytes(),
+        }
+    }
 }
 
 impl Delta {
     /// Both must be one row of 8-bit weights, of the same length.
     pub fn between(old: &Packed, new: &Packed) -> Self {
-        let (mut steps, mut counts) = (Vec::<Entry>::new(), Vec::<Entry>::new());
+        let (mut steps, mut counts) = (Vec::<Entry>::new(), Vec::with_capacity(new.width()));
         let groups = old.bytes().chunks(GROUP_BYTES).zip(new.bytes().chunks(GROUP_BYTES));
-        for (index, (old, new)) in (0..).zip(groups).filter(|(_, (old, new))| old != new) {
+        for (index, (old, new)) in (0..).zip(groups) {
             let mut expected = [0; GROUP_BYTES];
             let expected = &mut expected[..old.len()];
             expected.copy_from_slice(old);
@@ -44,11 +88,9 @@ impl Delta {
                 steps.push((index, i32::from(step(new).to_bits()) - i32::from(step(old).to_bits())));
                 restep(expected, step(new));
             }
-            let moves =
-                new[2..].iter().zip(&expected[2..]).map(|(new, old)| i32::from(new.wrapping_sub(*old) as i8));
-            counts.extend((index * GROUP as u32..).zip(moves).filter(|&(_, by)| by != 0));
+            counts.extend(new[2..].iter().zip(&expected[2..]).map(|(new, old)| new.wrapping_sub(*old)));
         }
-        Self { steps: Sparse::encode(&steps), counts: Sparse::encode(&counts) }
+        Self { steps: Sparse::encode(&steps), counts: Moves::encode(&counts) }
     }
 
     /// Changes one row of 8-bit weights. Check their hash afterwards: a delta doesn't know its base.
@@ -63,9 +105,8 @@ impl Delta {
             let stepped = bf16::from_bits(step(&bytes[start..]).to_bits().wrapping_add(by as u16));
             restep(&mut bytes[start..end], stepped);
         }
-        for (place, by) in counts {
-            let count = &mut bytes[place as usize / GROUP * GROUP_BYTES + 2 + place as usize % GROUP];
-            *count = count.wrapping_add(by as u8);
+        for (group, moves) in bytes.chunks_mut(GROUP_BYTES).zip(counts.chunks(GROUP)) {
+            group[2..].iter_mut().zip(moves).for_each(|(count, &by)| *count = count.wrapping_add(by));
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ mod batch;
 mod card;
 mod checkpoint;
 mod delta;
+mod dense;
 mod expert;
 pub mod files;
 mod grid;

@@ -106,6 +106,7 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
         let (villain, holder, saved) =
             (villain(&swarm, part), swarm.holders(part)[0], swarm.saved(part).unwrap());
         let store = |checkpoint| Store {
+            deltas: Vec::new(),
             deposits: vec![Deposit { checkpoint, serial: 1, keep: None, since: Version::default() }],
         };
         let in_epoch = |epoch| forgery(part, Version { epoch, ..saved });

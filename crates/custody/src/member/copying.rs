@@ -1,12 +1,12 @@
 //! Getting a round's checkpoints onto other disks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 
-use super::pace::Haste;
 use super::round::Draft;
 use super::{Member, Post};
 use crate::limits::*;
@@ -19,7 +19,7 @@ type Bundle = (PeerId, Vec<usize>);
 impl Member {
     /// Sends each keeper its share in few bundles, and notes who has synced what. If so many fail or fall
     /// silent that a checkpoint would be short of three copies, spares are asked, and the rest go on.
-    pub(super) async fn spread_copies(&self, post: &Post, drafts: &mut [Draft], haste: Haste) {
+    pub(super) async fn spread_copies(&self, post: &Post, drafts: &mut [Draft]) {
         let (keepers, world) = (self.keepers(post), self.world());
         let mut bundles =
             ask(drafts, &keepers, |draft| self.layout.copies_wanted(draft.deposit.checkpoint.part));
@@ -31,10 +31,16 @@ impl Member {
         loop {
             for (peer, places) in bundles.drain(..) {
                 *unanswered.entry(peer).or_default() += 1;
-                let store =
-                    Store { deposits: places.iter().map(|&place| drafts[place].deposit.clone()).collect() };
-                transfers
-                    .push(async move { (peer, places, self.directory.call(peer, &store, patience).await) });
+                let (whole, deltas) =
+                    (self.store_of(drafts, &places, None), self.store_of(drafts, &places, Some(peer)));
+                transfers.push(async move {
+                    let mut reply = self.directory.call(peer, &deltas, patience).await;
+                    // A holder that has lost a base refuses the bundle.
+                    if matches!(reply, Ok(false)) && !deltas.deltas.is_empty() {
+                        reply = self.directory.call(peer, &whole, patience).await;
+                    }
+                    (peer, places, reply)
+                });
             }
             match world.before(deadline.min(world.now() + KEEPERS_CHECKED_EVERY), transfers.next()).await {
                 Some(Some((peer, places, Ok(true)))) => {
@@ -46,7 +52,7 @@ impl Member {
                 Some(None) | None => break,
             }
             if !enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
-                (deadline, enough) = (world.now() + haste.straggler_wait(world.since(began)), true);
+                (deadline, enough) = (world.now() + straggler_wait(drafts, world.since(began)), true);
             }
             let is_lost = |peer: &PeerId| failed.contains(peer) || self.directory.net.is_silent(*peer);
             let lost: Vec<PeerId> = keepers.iter().copied().filter(is_lost).collect();
@@ -68,6 +74,22 @@ impl Member {
         }
     }
 
+    /// With deltas where `to` has their bases, or with none.
+    fn store_of(&self, drafts: &[Draft], places: &[usize], to: Option<PeerId>) -> Store {
+        let mut store = Store::default();
+        for draft in places.iter().map(|&place| &drafts[place]) {
+            let mut deposit = draft.deposit.clone();
+            match to.filter(|&peer| peer != self.id()).and_then(|peer| draft.delta_for(peer)) {
+                Some(delta) => {
+                    deposit.checkpoint.bytes = delta.clone();
+                    store.deltas.push(deposit);
+                }
+                None => store.deposits.push(deposit),
+            }
+        }
+        store
+    }
+
     /// This node and then its partners, with those that have been failing last.
     fn keepers(&self, post: &Post) -> Vec<PeerId> {
         let state = &mut *post.state.lock();
@@ -80,6 +102,17 @@ impl Member {
         });
         keepers
     }
+}
+
+/// How long a save whose three copies `took` this long waits for the rest. A new holder gets time for its
+/// whole checkpoints, or it would always be last and never come by a base.
+fn straggler_wait(drafts: &[Draft], took: Duration) -> Duration {
+    let extra_bytes = |draft: &Draft| {
+        let awaited = draft.asked.iter().filter(|peer| !draft.holders.contains(peer));
+        awaited.map(|&peer| draft.extra_bytes_for(peer)).max().unwrap_or(0)
+    };
+    let extra_s = drafts.iter().map(extra_bytes).sum::<usize>() as f64 / TRANSFER_BYTES_PER_S_MIN;
+    STRAGGLER_WAIT + took / 2 + Duration::from_secs_f64(extra_s)
 }
 
 /// The bundles that bring those asked for each draft up to its `wanted` number: its heir, then keepers in order.

@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use hivemesh_ids::{PartId, Version};
+use bytes::Bytes;
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_world::history::Event;
 
 use super::lease::Circumstances;
+use super::saver::Cost;
 use super::{Member, Post};
 use crate::Deed;
 use crate::chair::{Duty, Task};
@@ -24,7 +26,11 @@ pub(super) struct Owned {
     pub phase: Phase,
     /// What the council has as saved: what the epoch began from, or its last save.
     pub saved: Option<Label>,
-    /// The serial of that save, and of the last attempt.
+    /// That checkpoint, from which the next one's delta is made, and those who have it.
+    pub base: Option<(Bytes, Vec<PeerId>)>,
+    /// Of the last save in this epoch.
+    pub cost: Option<Cost>,
+    /// The serial of the saved one, and of the last attempt.
     pub saved_serial: u32,
     pub serial: u32,
     pub unsaved_since: Option<Instant>,
@@ -61,6 +67,8 @@ impl Owned {
             task,
             phase,
             saved: None,
+            base: None,
+            cost: None,
             saved_serial: 0,
             serial: 0,
             unsaved_since: None,
@@ -139,7 +147,7 @@ impl Member {
                 Some(Task::Start(Some(copies))) => {
                     let bytes_max = self.config.checkpoint_bytes_of(part);
                     if let Ok(checkpoint) = self.retriever.retrieve(part, &copies, bytes_max).await {
-                        break (Some(copies.label), Some(checkpoint.into_state()), turn);
+                        break (Some(copies), Some(checkpoint.into_state()), turn);
                     }
                 }
                 _ => {}
@@ -147,6 +155,11 @@ impl Member {
             drop(turn);
             self.world().sleep(RESTORE_RETRY).await;
         };
+        let base = from
+            .as_ref()
+            .zip(saved.as_ref())
+            .map(|(from, saved)| (from.bytes.clone(), saved.holders.clone()));
+        let saved = saved.map(|saved| saved.label);
         let version = Version { step: saved.map_or(0, |saved| saved.version.step), ..epoch };
         if let Err(error) = self.tenant.install(part, version, from).await {
             return tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");
@@ -154,7 +167,7 @@ impl Member {
         drop(turn);
         let since = self.confirm_owner(part, epoch).await;
         let began = self.with_owned(part, epoch, |owned| {
-            (owned.saved, owned.since, owned.phase) = (saved, since, Phase::Running);
+            (owned.saved, owned.base, owned.since, owned.phase) = (saved, base, since, Phase::Running);
         });
         if began.is_some() {
             self.tenant.entitle(part, deed);

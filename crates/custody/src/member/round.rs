@@ -2,11 +2,11 @@
 
 use std::time::Instant;
 
+use bytes::Bytes;
 use hivemesh_ids::{PartId, PeerId, Version};
 
-use super::pace::Haste;
 use super::parts::Phase;
-use super::saver::Job;
+use super::saver::{Cost, Job};
 use super::{Member, Post};
 use crate::checkpoint::{Checkpoint, hashing};
 use crate::ledger::{Save, SaveBatch};
@@ -16,6 +16,11 @@ use crate::wire::{Commit, Deposit};
 /// A checkpoint on its way to being saved.
 pub(super) struct Draft {
     pub deposit: Deposit,
+    /// From the saved checkpoint, if that is smaller than the whole.
+    delta: Option<Bytes>,
+    /// Those who have the saved checkpoint. Before the first there is no list, since anyone can make the initial one.
+    base_holders: Option<Vec<PeerId>>,
+    cost: Cost,
     taken: Instant,
     pub heir: Option<PeerId>,
     /// Those who were sent it, and those of them who have synced it.
@@ -23,14 +28,27 @@ pub(super) struct Draft {
     pub holders: Vec<PeerId>,
 }
 
+impl Draft {
+    pub fn delta_for(&self, peer: PeerId) -> Option<&Bytes> {
+        self.delta
+            .as_ref()
+            .filter(|_| self.base_holders.as_ref().is_none_or(|holders| holders.contains(&peer)))
+    }
+
+    /// How many bytes more `peer` must be sent than those who have the base.
+    pub fn extra_bytes_for(&self, peer: PeerId) -> usize {
+        self.delta_for(peer).map_or(self.deposit.checkpoint.bytes.len() - self.cost.sent_bytes, |_| 0)
+    }
+}
+
 impl Member {
     /// Returns the parts that did not reach three peers.
-    pub(super) async fn run_round(&self, post: &Post, jobs: &[Job], haste: Haste) -> Vec<PartId> {
+    pub(super) async fn run_round(&self, post: &Post, jobs: &[Job]) -> Vec<PartId> {
         let mut drafts = Vec::new();
         for job in jobs {
             drafts.extend(self.draft(job).await);
         }
-        self.spread_copies(post, &mut drafts, haste).await;
+        self.spread_copies(post, &mut drafts).await;
         let failed: Vec<PartId> = drafts
             .extract_if(.., |draft| draft.holders.len() < COPIES_MIN)
             .map(|draft| draft.deposit.checkpoint.part)
@@ -60,22 +78,32 @@ impl Member {
         })?;
         let state =
             if job.handover { self.tenant.freeze(part).await } else { self.tenant.state(part).await }?;
-        let (serial, keep, since, rollback) = self.with_owned(part, job.epoch, |owned| {
+        let (serial, keep, since, rollback, base) = self.with_owned(part, job.epoch, |owned| {
             let wanted = owned.is_in(state.version) && (job.repair || owned.lacks(state.version));
             owned.serial += u32::from(wanted);
-            wanted.then(|| (owned.serial, owned.saved.map(|saved| saved.digest), owned.since, owned.rollback))
+            let keep = owned.saved.map(|saved| saved.digest);
+            wanted.then(|| (owned.serial, keep, owned.since, owned.rollback, owned.base.clone()))
         })??;
+        let ((base, base_holders), began) = (base.unzip(), self.world().now());
         let (tenant, bytes) = (self.tenant.clone(), state.bytes.len());
-        let seal =
-            move || Some(Checkpoint::new(part, state, rollback)).filter(|sealed| sealed.is_sound(&*tenant));
-        let Some(checkpoint) = hashing(self.world(), bytes, seal).await else {
+        let seal = move || {
+            let sealed = Some(Checkpoint::new(part, state, rollback)).filter(|one| one.is_sound(&*tenant))?;
+            let delta = tenant.diff(part, base.as_deref(), &sealed.bytes).filter(|delta| delta.len() < bytes);
+            Some((sealed, delta.map(Bytes::from)))
+        };
+        let Some((checkpoint, delta)) = hashing(self.world(), bytes, seal).await else {
             tracing::error!(
                 part = part.0,
                 "a checkpoint was damaged in memory, and is not saved; test this machine's memory"
             );
             return None;
         };
+        let sent_bytes = delta.as_ref().map_or(bytes, Bytes::len);
+        tracing::debug!(part = part.0, bytes, sent_bytes, "saving");
         Some(Draft {
+            delta,
+            base_holders,
+            cost: Cost { sent_bytes, work: self.world().since(began) },
             deposit: Deposit { checkpoint, serial, keep, since },
             taken,
             heir: job.heir,
@@ -103,7 +131,7 @@ impl Member {
                 break refused;
             }
         };
-        for Draft { deposit: Deposit { checkpoint, serial, .. }, taken, .. } in drafts {
+        for Draft { deposit: Deposit { checkpoint, serial, .. }, taken, holders, cost, .. } in drafts {
             let (part, label) = (checkpoint.part, checkpoint.label);
             let has_stepped = self.tenant.version(part).is_some_and(|version| version > label.version);
             self.with_owned(part, label.version, |owned| {
@@ -116,6 +144,7 @@ impl Member {
                     self.world().meter().observe("unsaved_age_s", self.world().since(since).as_secs_f64());
                 }
                 (owned.saved, owned.saved_serial) = (Some(label), *serial);
+                (owned.base, owned.cost) = (Some((checkpoint.bytes.clone(), holders.clone())), Some(*cost));
             });
         }
         for &(part, epoch) in released {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-use super::pace::{self, Haste, Size, Workload};
+use super::pace::{ROUND_COST, save_interval};
 use super::parts::{Owned, Phase};
 use super::post::State;
 use super::{Member, Post};
@@ -21,17 +21,35 @@ pub(super) struct Saving {
     pub misses: BTreeMap<PeerId, (u8, Instant)>,
 }
 
+/// Checkpoints that are too large to share a bundle are saved apart, so that the others don't wait for them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Size {
+    Small,
+    Large,
+}
+
+impl Size {
+    const ALL: [Self; 2] = [Self::Small, Self::Large];
+}
+
+/// What one copy of a part's checkpoint takes.
+#[derive(Clone, Copy)]
+pub(super) struct Cost {
+    /// To a holder of the last one.
+    pub sent_bytes: usize,
+    /// By the clock, so that it grows under a cap on the processor. A holder does about as much as the owner.
+    pub work: Duration,
+}
+
 /// One round at a time, so that an owner always knows which of a part's checkpoints is saved.
 #[derive(Default)]
 struct Lane {
     under_way: bool,
-    /// When a part first stepped here that had never been saved.
+    /// When a part first stepped here.
     born: Option<Instant>,
     /// When parts were last marked as due, and how long they took to save.
     began: Option<Instant>,
     took: Duration,
-    /// How much sooner the first save began than the uplink's budget allows. The second waits that much longer.
-    borrowed: Duration,
     /// When the last round ended, if it failed.
     failed: Option<Instant>,
 }
@@ -59,26 +77,17 @@ impl Lane {
         &mut self,
         parts: &mut [(PartId, &mut Owned)],
         now: Instant,
-        workload: &Workload,
+        (cost, load): (Duration, f32),
         leaving: bool,
     ) {
         if parts.iter().any(|(_, owned)| owned.is_due) || !parts.iter().any(|(_, owned)| owned.wants_saving())
         {
             return;
         }
-        if parts.iter().any(|(_, owned)| owned.saved.is_none() && owned.wants_saving()) {
-            // A part that has made one step is hardly worth saving, so its first save waits like any other.
-            self.born.get_or_insert(now);
-            self.began.get_or_insert(now);
-        }
-        let interval = workload.save_interval(self.born.map_or(Duration::MAX, |born| now - born), self.took);
-        let is_first = self.born.is_some() && self.began == self.born;
-        let wait = match is_first {
-            true => interval.min(FIRST_SAVE_AFTER_MAX),
-            false => pace::with_debt(interval, self.borrowed, self.took),
-        };
-        if leaving || self.began.is_none_or(|began| now >= began + wait) {
-            (self.began, self.borrowed) = (Some(now), interval.saturating_sub(wait));
+        // A part that has made one step is hardly worth saving, so its first save waits like any other.
+        let born = *self.born.get_or_insert(now);
+        if leaving || now >= self.began.unwrap_or(born) + save_interval(cost, now - born, self.took, load) {
+            self.began = Some(now);
             parts.iter_mut().for_each(|(_, owned)| owned.is_due = owned.wants_saving());
         }
     }
@@ -120,7 +129,7 @@ impl Member {
     }
 
     fn size_of(&self, part: PartId) -> Size {
-        Size::of(self.config.checkpoint_bytes_of(part))
+        if self.config.checkpoint_bytes_of(part) > BUNDLE_BYTES_MAX { Size::Large } else { Size::Small }
     }
 
     fn tend_lane(self: &Arc<Self>, post: &Post, size: Size) {
@@ -131,7 +140,8 @@ impl Member {
                 return;
             }
         }
-        let (now, leaving, workload) = (self.world().now(), self.wishes.lock().leaving, self.workload(size));
+        let (now, leaving) = (self.world().now(), self.wishes.lock().leaving);
+        let workload = (self.cost(size), self.load());
         let State { parts, saving, brief, .. } = &mut *post.state.lock();
         let lane = &mut saving.lanes[size as usize];
         if lane.under_way || lane.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
@@ -139,7 +149,7 @@ impl Member {
         }
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
-        lane.mark_due(&mut parts, now, &workload, leaving);
+        lane.mark_due(&mut parts, now, workload, leaving);
 
         // A part that can't be saved is better left running where it is.
         let can_save = brief.partners.len() + usize::from(self.vault.is_writable()) >= COPIES_MIN;
@@ -163,10 +173,7 @@ impl Member {
         });
         if !jobs.is_empty() {
             lane.under_way = true;
-            let is_newborn = lane.born.is_some_and(|born| now < born + NEWBORN_FOR);
-            let haste =
-                if is_newborn && jobs.iter().all(|job| !job.handover) { Haste::Much } else { Haste::Little };
-            self.world().spawn(self.clone().save(post.council, size, jobs, haste));
+            self.world().spawn(self.clone().save(post.council, size, jobs));
         }
     }
 
@@ -175,22 +182,27 @@ impl Member {
         self.posts.iter().flat_map(Post::running).map(|part| self.tenant.load(part)).sum()
     }
 
-    fn workload(&self, size: Size) -> Workload {
-        let bytes_of = |part| self.config.checkpoint_bytes_of(part) * (self.layout.copies_wanted(part) - 1);
-        let parts: Vec<PartId> = self.posts.iter().flat_map(Post::running).collect();
-        let seconds = |bytes: usize| bytes as f64 / self.directory.net.uplink_bytes_per_s().max(1) as f64;
-        let in_lane = parts.iter().copied().filter(|&part| self.size_of(part) == size);
-        Workload {
-            upload_s: seconds(in_lane.map(bytes_of).sum()),
-            all_upload_s: seconds(parts.into_iter().map(bytes_of).sum()),
-            size,
-            load: self.load(),
-        }
+    /// The time of the link and of the processor that one save of all this node's parts of a size takes.
+    fn cost(&self, size: Size) -> Duration {
+        let uplink_bytes_per_s = self.directory.net.uplink_bytes_per_s().max(1) as f64;
+        let of_part = |(&part, owned): (&PartId, &Owned)| {
+            // Until a save has shown better, an expert is taken to change all over, and a shard hardly at all.
+            let guess = if self.layout.is_vital(part) { 0 } else { self.config.checkpoint_bytes_of(part) };
+            let Cost { sent_bytes, work } =
+                owned.cost.unwrap_or(Cost { sent_bytes: guess, work: Duration::ZERO });
+            let copies = self.layout.copies_wanted(part) as u32;
+            Duration::from_secs_f64(sent_bytes as f64 / uplink_bytes_per_s) * (copies - 1) + work * copies
+        };
+        let of_post = |post: &Post| {
+            let parts = &post.state.lock().parts;
+            parts.iter().filter(|&(&part, _)| self.size_of(part) == size).map(of_part).sum::<Duration>()
+        };
+        ROUND_COST + self.posts.iter().map(of_post).sum()
     }
 
-    async fn save(self: Arc<Self>, council: u16, size: Size, jobs: Vec<Job>, haste: Haste) {
+    async fn save(self: Arc<Self>, council: u16, size: Size, jobs: Vec<Job>) {
         let post = &self.posts[usize::from(council)];
-        let failed = self.run_round(post, &jobs, haste).await;
+        let failed = self.run_round(post, &jobs).await;
         let mut was_due = false;
         for job in jobs.iter().filter(|job| !failed.contains(&job.part)) {
             self.with_owned(job.part, job.epoch, |owned| was_due |= std::mem::take(&mut owned.is_due));

@@ -4,6 +4,7 @@ mod bundle;
 mod index;
 mod unreadable;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -163,12 +164,21 @@ impl Vault {
 
     /// The checkpoint's bytes, checked just now.
     pub async fn fetch(&self, part: PartId, digest: Digest) -> Option<Bytes> {
-        let name = self.state.lock().index.file_of(part, digest)?;
-        let checkpoints = self.verify(&name).await?.deposits.into_iter().map(|deposit| deposit.checkpoint);
-        checkpoints
-            .into_iter()
-            .find(|checkpoint| checkpoint.label.digest == digest)
-            .map(|checkpoint| checkpoint.bytes)
+        self.fetch_all(&[(part, digest)]).await.remove(&digest)
+    }
+
+    /// The bytes of those that are here, and of any others in their files, each of which is read once.
+    pub async fn fetch_all(&self, wanted: &[(PartId, Digest)]) -> BTreeMap<Digest, Bytes> {
+        let file_of = |&(part, digest): &_| self.state.lock().index.file_of(part, digest);
+        let (names, mut found) =
+            (wanted.iter().filter_map(file_of).collect::<BTreeSet<_>>(), BTreeMap::new());
+        for name in names {
+            let deposits = self.verify(&name).await.into_iter().flat_map(|bundle| bundle.deposits);
+            found.extend(
+                deposits.map(|Deposit { checkpoint, .. }| (checkpoint.label.digest, checkpoint.bytes)),
+            );
+        }
+        found
     }
 
     /// Drops what the council no longer needs. Returns what it counts on this node for, in vain.

@@ -1,5 +1,7 @@
 //! Holders whose disks fail, and parts that have stopped learning.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
@@ -150,6 +152,34 @@ async fn full_size(bed: Testbed) -> Swarm {
     swarm.settle(60).await;
     swarm.train(true);
     swarm
+}
+
+#[test]
+fn saves_travel_as_deltas_and_a_holder_that_lacks_the_base_gets_the_whole() {
+    run(45, async |bed| {
+        let swarm = full_size(bed).await;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).learner.makes_deltas.store(true, Relaxed));
+        swarm.save_all(60).await;
+        let (part, owner) = swarm.ordinary_part();
+        let sent_bytes = swarm.machine(owner).sent_bytes();
+        for _ in 0..3 {
+            swarm.save_all(30).await;
+        }
+        assert!(swarm.machine(owner).sent_bytes() - sent_bytes < 3_000_000, "a whole copy was sent");
+
+        // One holder's base is spoilt, and a newcomer to the part takes the place of another.
+        let holders: Vec<_> = swarm.holders(part).into_iter().filter(|&holder| holder != owner).collect();
+        let leader = swarm.voters()[0];
+        let [spoilt, dead] =
+            if holders[0] == leader { [holders[0], holders[1]] } else { [holders[1], holders[0]] };
+        swarm.machine(spoilt).disk().corrupt_where(|name| name.starts_with("copies-"));
+        swarm.kill(&[dead]);
+        let is_repaired =
+            |swarm: &Swarm| swarm.live_copies(part) == 4 && swarm.holders(part).contains(&spoilt);
+        swarm.until("it has four holders again", 60, is_repaired).await;
+        swarm.rest().await;
+        assert!(copies_on_disk(&swarm, part).await >= 4);
+    });
 }
 
 #[test]

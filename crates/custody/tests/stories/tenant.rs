@@ -20,6 +20,8 @@ pub struct Learner {
     pub load_per_part: Mutex<f32>,
     /// A part whose checkpoints come out with one bit flipped, as from bad memory.
     pub flipping: Mutex<Option<PartId>>,
+    /// Whether a save can travel as a delta of 16 bytes. Full-size ones can't at first, which is the worst case.
+    pub makes_deltas: AtomicBool,
     /// How long a checkpoint takes to load, and the parts that are being loaded.
     pub install_time: Mutex<Duration>,
     pub installing: Mutex<Vec<PartId>>,
@@ -40,6 +42,7 @@ impl Learner {
         let (install_time, installing) = (Mutex::new(Duration::from_millis(5)), Mutex::default());
         let learner = Arc::new(Self {
             world: world.clone(),
+            makes_deltas: AtomicBool::new(config.checkpoint_bytes.0 < 100_000),
             config,
             parts,
             load_per_part,
@@ -80,6 +83,10 @@ impl Learner {
             .map(|(&id, part)| (id, part.version))
             .collect()
     }
+}
+
+fn xor(base: Option<&[u8]>, bytes: &[u8]) -> Vec<u8> {
+    base.unwrap_or(&[0; 8]).iter().zip(bytes).map(|(base, byte)| base ^ byte).collect()
 }
 
 #[async_trait]
@@ -126,6 +133,16 @@ impl Tenant for Learner {
 
     fn verify(&self, _: PartId, state: &PartState) -> bool {
         state.bytes.chunks(8).all(|chunk| chunk == state.weights.0)
+    }
+
+    fn diff(&self, _: PartId, base: Option<&[u8]>, state: &[u8]) -> Option<Vec<u8>> {
+        let delta = [xor(base, &state[..8]), (state.len() as u64).to_le_bytes().into()].concat();
+        self.makes_deltas.load(Ordering::Relaxed).then_some(delta)
+    }
+
+    fn patch(&self, _: PartId, base: Option<&[u8]>, delta: &[u8]) -> Option<Vec<u8>> {
+        let (change, len) = delta.split_last_chunk()?;
+        Some(xor(base, change).repeat(u64::from_le_bytes(*len) as usize / 8))
     }
 
     async fn freeze(&self, part: PartId) -> Option<PartState> {
