@@ -94,6 +94,7 @@ pub struct Report {
     pub parts_max: Option<u32>,
     pub uplink_bytes_per_s: u64,
     /// The shards that its link has room for in a second. It is given shards and copies in proportion.
+    /// Zero says that the link is too slow for any shard.
     pub rating: u8,
 }
 

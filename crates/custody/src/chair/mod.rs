@@ -214,7 +214,8 @@ impl Chair {
     }
 
     pub fn likeliest_first(&self, mut copies: Copies) -> Copies {
-        copies.holders.sort_by_key(|&holder| self.members.silence(holder) >= MEMBER_LATE);
+        let is_slow = |holder| self.members.live(holder).is_some_and(|report| report.rating == 0);
+        copies.holders.sort_by_key(|&holder| (self.members.silence(holder) >= MEMBER_LATE, is_slow(holder)));
         copies
     }
 

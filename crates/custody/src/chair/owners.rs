@@ -12,6 +12,12 @@ use crate::config::Layout;
 use crate::ledger::{Command, Ledger, Line, Owner};
 use crate::limits::*;
 
+/// The capacity of a link that is too slow for shards. It gets one only if nobody else has room.
+const CAPACITY_SLOW: f32 = 1e-6;
+/// Every trainer fetches a trained shard whole when it moves. At one in this long, moves to faster links
+/// take 1% of the slowest planned downlink.
+const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
+
 pub struct Owners {
     layout: Layout,
     me: PeerId,
@@ -19,6 +25,7 @@ pub struct Owners {
     /// Parts whose owners have not yet said that they run.
     starting: BTreeMap<PartId, Wait<()>>,
     last_spread: Duration,
+    next_move_for_speed: Duration,
     /// Whether the last look found nothing to move.
     even: bool,
 }
@@ -40,6 +47,7 @@ impl Owners {
             handovers: BTreeMap::new(),
             starting: BTreeMap::new(),
             last_spread: Duration::ZERO,
+            next_move_for_speed: Duration::ZERO,
             even: false,
         }
     }
@@ -196,12 +204,19 @@ impl Owners {
             let planned = next.and_then(|(part, line)| {
                 let holders = line.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
                 let heir = hosts.choose(part, vital, holders, |peer| peer != from)?;
-                hosts.is_gain(from, heir, vital).then_some((part, line, heir))
+                let is_rationed = vital && line.saved.is_some() && hosts.is_for_speed(from, heir);
+                let must_wait = is_rationed && members.now < self.next_move_for_speed;
+                (hosts.is_gain(from, heir, vital) && !must_wait).then_some((part, line, heir, is_rationed))
             });
             even &= planned.is_none();
-            match planned.filter(|(_, line, _)| line.saved.is_none() || out < out_max || !members.stays(from))
+            match planned
+                .filter(|(_, line, ..)| line.saved.is_none() || out < out_max || !members.stays(from))
             {
-                Some((part, line, heir)) => {
+                Some((part, line, heir, is_rationed)) => {
+                    if is_rationed {
+                        self.next_move_for_speed =
+                            members.now + MOVE_FOR_SPEED_EVERY * self.layout.councils().into();
+                    }
                     out += usize::from(line.saved.is_some());
                     hosts.count(from, vital, -1);
                     hosts.count(heir, vital, 1);
@@ -214,11 +229,14 @@ impl Owners {
     }
 
     fn hosts(&self, ledger: &Ledger, members: &Members) -> Hosts {
+        // Where most links are slow, the few others can't take all the shards.
+        let slow = members.willing().filter(|(_, report)| report.rating == 0).count();
+        let spares_slow = 2 * slow < members.willing().count();
         let host = |(peer, report): (PeerId, &super::Report)| Host {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.vigour)
                 / f32::from(report.councils_served.max(1)),
-            capacity: report.capacity(),
+            capacity: if report.rating == 0 && spares_slow { CAPACITY_SLOW } else { report.capacity() },
             parts_max: report.parts_max.unwrap_or(u32::MAX),
             open: report.open,
             // A leader's uplink has work enough.

@@ -86,6 +86,13 @@ impl Hosts {
             .map_or(f32::INFINITY, |host| host.burden(vital, 0))
     }
 
+    /// Whether a shard would move only because `to` has the faster link, while `from` could well keep it.
+    pub fn is_for_speed(&self, from: PeerId, to: PeerId) -> bool {
+        let (Some(from), Some(to)) = (self.get(from), self.get(to)) else { return false };
+        let may_keep = from.capacity >= 1.0 && from.parts() <= from.parts_max && from.share >= to.share;
+        may_keep && from.capacity < to.capacity
+    }
+
     /// Whether moving a part would leave its new host less burdened than its old one was.
     pub fn is_gain(&self, from: PeerId, to: PeerId, vital: bool) -> bool {
         let Some(to) = self.get(to) else { return false };

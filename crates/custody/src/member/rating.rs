@@ -1,22 +1,36 @@
 //! What this node tells its councils of its link.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::limits::*;
+
+/// A link under this, 2.4 Mbps, is rated 0: the trunk's exchange alone takes half of it.
+const SLOW_BYTES_PER_S: u64 = LINK_RESERVED_BYTES_PER_S / 2;
+/// An estimate may dip for a few seconds, as when the processor stalls. A guess.
+const SLOW_FOR: Duration = Duration::from_secs(8);
 
 /// The shards that the link could carry in a second, beside what every node must. Parts move when it changes, so it seldom does.
 pub(super) struct Rating {
     shards_per_s: u8,
     reviewed: Option<Instant>,
+    slow_since: Option<Instant>,
 }
 
 impl Rating {
     pub fn new() -> Self {
-        Self { shards_per_s: 1, reviewed: None }
+        Self { shards_per_s: 1, reviewed: None, slow_since: None }
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.shards_per_s == 0
     }
 
     pub fn review(&mut self, now: Instant, link_bytes_per_s: u64, shard_bytes: usize) -> u8 {
-        if self.reviewed.is_none_or(|reviewed| now >= reviewed + RATING_EVERY) {
+        self.slow_since = self.slow_since.or(Some(now)).filter(|_| link_bytes_per_s < SLOW_BYTES_PER_S);
+        if self.slow_since.is_some_and(|since| now >= since + SLOW_FOR) {
+            // Every trainer waits for such a node's shards, so this doesn't wait for the next review.
+            (self.shards_per_s, self.reviewed) = (0, Some(now));
+        } else if self.reviewed.is_none_or(|reviewed| now >= reviewed + RATING_EVERY) {
             let spare = link_bytes_per_s.saturating_sub(LINK_RESERVED_BYTES_PER_S).max(link_bytes_per_s / 3);
             let found = (spare / shard_bytes.max(1) as u64).clamp(1, RATING_MAX.into()) as u8;
             let ratio = f32::from(found) / f32::from(self.shards_per_s);
@@ -40,6 +54,15 @@ mod tests {
         let at = |(turn, bytes_per_s)| rating.review(began + RATING_EVERY * turn / 2, bytes_per_s, 100_000);
         let links = [(0, 1_000_000), (1, 4_000_000), (2, 4_000_000), (4, 4_400_000), (6, 2_000_000)];
         assert_eq!(links.map(at), [4, 4, 34, 34, 14]);
+    }
+
+    #[test]
+    fn a_link_that_stays_slow_is_rated_zero_at_once_and_a_dip_is_not() {
+        let (mut rating, began) = (Rating::new(), Instant::now());
+        let at = |(s, bytes_per_s)| rating.review(began + Duration::from_secs(s), bytes_per_s, 100_000);
+        let (fast, slow) = (1_000_000, 125_000);
+        let links = [(0, fast), (2, slow), (6, fast), (12, slow), (20, slow), (22, fast), (80, fast)];
+        assert_eq!(links.map(at), [4, 4, 4, 4, 0, 0, 4]);
     }
 
     #[test]

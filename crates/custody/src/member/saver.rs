@@ -142,6 +142,7 @@ impl Member {
         }
         let (now, leaving) = (self.world().now(), self.wishes.lock().leaving);
         let workload = (self.cost(size), self.load());
+        let is_slow = self.rating.lock().is_slow();
         let State { parts, saving, brief, .. } = &mut *post.state.lock();
         let lane = &mut saving.lanes[size as usize];
         if lane.under_way || lane.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
@@ -158,6 +159,8 @@ impl Member {
             .iter()
             .filter_map(|(part, owned)| owned.job(*part, now, can_save, may_stop_unsaved))
             .collect();
+        // An heir needs the whole checkpoint, which the other holders can send it sooner than a slow link can.
+        jobs.iter_mut().filter(|_| is_slow).for_each(|job| job.heir = None);
         jobs.sort_by_key(|job| (!job.handover, !self.layout.is_vital(job.part)));
         jobs.truncate(ROUND_PARTS_MAX);
         // A part that is handed over learns nothing until its round has ended, so that round is short.
@@ -168,7 +171,11 @@ impl Member {
         let mut bytes = 0;
         jobs.retain(|job| {
             let had_room = bytes < bytes_max;
-            bytes += self.config.checkpoint_bytes_of(job.part);
+            let cost = parts.iter().find(|(part, _)| *part == job.part).and_then(|(_, owned)| owned.cost);
+            bytes += match cost.filter(|_| job.handover && is_slow) {
+                Some(cost) => cost.sent_bytes,
+                None => self.config.checkpoint_bytes_of(job.part),
+            };
             had_room
         });
         if !jobs.is_empty() {

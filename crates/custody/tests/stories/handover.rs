@@ -1,5 +1,7 @@
 //! Parts that move while their owners live.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use hivemesh_testbed::run;
 
 use crate::swarm::Swarm;
@@ -103,5 +105,63 @@ fn parts_move_off_an_overloaded_host_and_off_one_whose_limit_falls() {
         swarm.until("both have shed parts", 120, |swarm| owned(swarm, 1) <= 4 && owned(swarm, 2) == 3).await;
         swarm.settle(30).await;
         assert_eq!(steps_dropped(&swarm), 0);
+    });
+}
+
+/// Six nodes, each with an expert and ten full-size shards.
+async fn with_many_shards(bed: hivemesh_testbed::Testbed) -> Swarm {
+    let mut swarm = Swarm::new(bed, 66);
+    (swarm.config.vital_from, swarm.config.checkpoint_bytes) = (6, (2000, 136_000));
+    swarm.grow(6).await;
+    swarm.up().into_iter().for_each(|node| swarm.life(node).learner.makes_deltas.store(true, Relaxed));
+    swarm.settle(60).await;
+    swarm.train(true);
+    swarm.save_all(30).await;
+    swarm
+}
+
+fn shards(swarm: &Swarm, node: usize) -> usize {
+    swarm.served().into_iter().filter(|&(part, (_, owner))| part.0 >= 6 && owner == node).count()
+}
+
+#[test]
+fn a_node_whose_upload_falls_to_one_mbps_is_soon_rid_of_its_shards() {
+    run(46, async |bed| {
+        let swarm = with_many_shards(bed).await;
+        let (_, slow) = swarm.ordinary_part();
+        assert!(shards(&swarm, slow) >= 10);
+        swarm.life(slow).net.set_upload_limit(Some(125_000));
+        let is_rid = |swarm: &Swarm| shards(swarm, slow) == 0 && swarm.served().len() == 66;
+        eprintln!("RID {:?}", swarm.until("others serve its shards", 40, is_rid).await);
+        swarm.wait(130).await;
+        assert_eq!((shards(&swarm, slow), steps_dropped(&swarm)), (0, 0));
+    });
+}
+
+#[test]
+fn a_node_whose_link_falls_to_one_mbps_finds_out_and_is_rid_of_its_shards() {
+    run(47, async |bed| {
+        let swarm = with_many_shards(bed).await;
+        let (_, slow) = swarm.ordinary_part();
+        swarm.machine(slow).set_mbps(1.0, 1.0);
+        // Only traffic shows what a link can carry, and here there is none but saves.
+        swarm.life(slow).learner.makes_deltas.store(false, Relaxed);
+        swarm.until("it has noticed", 40, |swarm| swarm.life(slow).net.uplink_bytes_per_s() < 250_000).await;
+        swarm.life(slow).learner.makes_deltas.store(true, Relaxed);
+        let is_rid = |swarm: &Swarm| shards(swarm, slow) == 0 && swarm.served().len() == 66;
+        eprintln!("RID2 {:?}", swarm.until("others serve its shards", 120, is_rid).await);
+        assert_eq!(steps_dropped(&swarm), 0);
+    });
+}
+
+#[test]
+fn trained_shards_move_to_a_faster_link_one_at_a_time() {
+    run(48, async |bed| {
+        let swarm = with_many_shards(bed).await;
+        let ((_, slower), epochs) = (swarm.ordinary_part(), swarm.epochs());
+        swarm.life(slower).net.set_upload_limit(Some(400_000));
+        swarm.until("a shard moves", 80, |swarm| swarm.epochs() > epochs).await;
+        swarm.wait(30).await;
+        assert!((3..=5).contains(&(swarm.epochs() - epochs)), "{} moves", swarm.epochs() - epochs);
     });
 }
