@@ -177,7 +177,6 @@ fn saves_travel_as_deltas_and_a_holder_that_lacks_the_base_gets_the_whole() {
         let is_repaired =
             |swarm: &Swarm| swarm.live_copies(part) == 4 && swarm.holders(part).contains(&spoilt);
         swarm.until("it has four holders again", 60, is_repaired).await;
-        swarm.rest().await;
         assert!(copies_on_disk(&swarm, part).await >= 4);
     });
 }
