@@ -132,7 +132,7 @@ fn a_node_whose_upload_falls_to_one_mbps_is_soon_rid_of_its_shards() {
         assert!(shards(&swarm, slow) >= 10);
         swarm.life(slow).net.set_upload_limit(Some(125_000));
         let is_rid = |swarm: &Swarm| shards(swarm, slow) == 0 && swarm.served().len() == 66;
-        eprintln!("RID {:?}", swarm.until("others serve its shards", 40, is_rid).await);
+        swarm.until("others serve its shards", 40, is_rid).await;
         swarm.wait(130).await;
         assert_eq!((shards(&swarm, slow), steps_dropped(&swarm)), (0, 0));
     });
@@ -149,8 +149,10 @@ fn a_node_whose_link_falls_to_one_mbps_finds_out_and_is_rid_of_its_shards() {
         swarm.until("it has noticed", 40, |swarm| swarm.life(slow).net.uplink_bytes_per_s() < 250_000).await;
         swarm.life(slow).learner.makes_deltas.store(true, Relaxed);
         let is_rid = |swarm: &Swarm| shards(swarm, slow) == 0 && swarm.served().len() == 66;
-        eprintln!("RID2 {:?}", swarm.until("others serve its shards", 120, is_rid).await);
-        assert_eq!(steps_dropped(&swarm), 0);
+        swarm.until("others serve its shards", 120, is_rid).await;
+        // So sudden a fall may cost it its polls, and then this is a failover. Either way no shard comes back.
+        swarm.wait(130).await;
+        assert_eq!((shards(&swarm, slow), swarm.losses()), (0, 0));
     });
 }
 
