@@ -4,7 +4,7 @@
 copies lie. A holder drops a copy when its own calendar and its peers' agree that the run file's time is up. Each checkpoint says which rollback it came after.
 
 By the forecast that costs a volunteer at most 12 KB/s, 0.7% of its upload, and 354 MB of disk. On 14 real processes, with one killed every 15 s, a model that a tenfold rate had taken from 2.27 to 4.18 bits a byte
-was back at 2.26 within 7 s of the order to roll back, and had beaten its snapshot within 18 s.
+was back at 2.26 within 7 s of the order to roll back, and had beaten its snapshot within 18 s (54 s in a second run).
 
 ## The problem
 
@@ -54,6 +54,9 @@ The rate travels in the same order, and an owner waits for that order before it 
 | seed | snapshot | after a minute at rate 10 | the order returned after | first export after it | beat the snapshot after | kills |
 | --- | --- | --- | --- | --- | --- | --- |
 | 1 | 2.268 | 4.179 | 4 s | 2.261 | 18 s | 11 |
+| 2 | 2.196 | 2.832 | 13 s | 2.178 | 54 s | 18 |
+
+The second ran on a later build and a busier machine. One export and its score then took about 20 s, and not 4, which the times include.
 
 No saved version fell, and the snapshot exported to the same bytes before and after. With seed 1 the loss rose to 2.36 a few seconds after the rollback, and then fell. We think that this is the restored parts' optimizers starting afresh, together with
 gradients from trainers that still held the ruined trunk, but didn't separate the two. Nothing here has been run with full-size parts or on slow links.
@@ -64,7 +67,7 @@ We broke six rules at once, and ran the 22 stories. Five failed, one for each ru
 the order, and snapshots that may fill the disk.
 
 The sixth was that a member waits for its copies to be replaced before it leaves. Nothing noticed, because repair was quicker than leaving. Looking for a case in which it isn't, we found a real gap: a new leader
-would release a member before it had heard what that member held. It now releases only those that it knows to be dispensable, and the story kills the leader first.
+would release a member before it had heard what that member held. It now releases only those that it knows to be dispensable, and the story kills the leader first. It fails without the rule.
 
 ## The cost
 
