@@ -73,3 +73,7 @@ would release a member before it had heard what that member held. It now release
 
 `scripts/forecasting/snapshots.py` assumes the worst: all 23 snapshots that the default rule and the organiser can have at once, and that no crashed holder ever returns. It is arithmetic, and not a play of the links.
 Repair is nearly all of it: a tenth of 354 MB an hour, against 3 MB for the fifth copies of the hourly snapshot. On the slowest planned link, 10 Mbps, 12 KB/s is 1%.
+
+## In the simulator
+
+Three seeds in ten order a snapshot and a rollback among their faults. With that raised to every seed, seeds 510000 to 510099 all passed.
