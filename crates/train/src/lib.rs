@@ -15,7 +15,7 @@ mod step;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use hivemesh_client::{Client, Valve};
 use hivemesh_corpus::Batches;
@@ -143,12 +143,13 @@ impl Shared {
         let lane_count = (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, LANES_MAX);
         let lanes = Arc::new(Semaphore::new(lane_count));
         let mut budget = Budget::new(world.now(), world.process_time());
+        let mut had_experts = None;
         loop {
             let plan = self.plan();
             let Ok(lane) = lanes.clone().acquire_owned().await else {
                 return;
             };
-            self.wait_for_parts(&exchange).await;
+            self.wait_for_parts(&exchange, &mut had_experts).await;
             if !self.running.load(Ordering::Relaxed) {
                 self.resumed.notified().await;
                 world.sleep(self.plan().spacing.clamp(STAGGER_MIN, STAGGER_MAX).mul_f32(rng.random())).await;
@@ -169,13 +170,17 @@ impl Shared {
                 continue;
             };
             self.status.lock().activity = Activity::Training;
-            let next_start = asked + plan.spacing;
             let (trainer, exchange) = (self.clone(), exchange.clone());
             world.spawn(async move {
                 step::run(&trainer, &exchange, Batch::new(tokens, length)).await;
                 drop(lane);
             });
-            world.sleep_until(next_start).await;
+            // The spacing may be minutes, in which the link's budget can change.
+            while let Some(left) =
+                self.plan().spacing.checked_sub(world.since(asked)).filter(|left| !left.is_zero())
+            {
+                world.sleep(left.min(LINK_READ_EVERY)).await;
+            }
         }
     }
 
@@ -197,18 +202,21 @@ impl Shared {
         })
     }
 
-    async fn wait_for_parts(&self, exchange: &Exchange) {
+    /// `had_experts` is when there were last enough of them, or when the wait for them began.
+    async fn wait_for_parts(&self, exchange: &Exchange, had_experts: &mut Option<Instant>) {
         let spec = self.client.spec();
         let of = spec.shards() as usize;
         while exchange.fetched() < of {
             self.idle(Activity::FetchingTrunk { shards: exchange.fetched(), of }).await;
         }
 
-        let (began, of) = (self.client.world().now(), spec.experts() as usize);
+        let (world, of) = (self.client.world(), spec.experts() as usize);
         loop {
             let found = self.client.offers().len();
-            let impatient = self.client.world().since(began) > EXPERTS_PATIENCE;
-            if found as f32 >= EXPERTS_WANTED_SHARE * of as f32 || (found > 0 && impatient) {
+            if found as f32 >= EXPERTS_WANTED_SHARE * of as f32 {
+                return *had_experts = Some(world.now());
+            }
+            if world.since(*had_experts.get_or_insert(world.now())) > EXPERTS_PATIENCE && found > 0 {
                 return;
             }
             self.idle(Activity::WaitingForExperts { found, of }).await;

@@ -77,6 +77,22 @@ fn training_goes_on_without_a_crashed_host() {
 }
 
 #[test]
+fn training_goes_on_at_its_usual_pace_when_most_experts_stay_away() {
+    hivemesh_testbed::run(7, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
+        let trainer = start_trainers(&swarm).remove(0);
+        bed.sleep(seconds(20)).await;
+        let usual = trainer.status().steps;
+
+        swarm.members[2..HOSTS].iter().for_each(|member| member.machine.kill());
+        bed.sleep(seconds(40)).await;
+        let before = trainer.status().steps;
+        bed.sleep(seconds(20)).await;
+        assert!(trainer.status().steps - before >= usual * 3 / 4, "{:?} from {before}", trainer.status());
+    });
+}
+
+#[test]
 fn a_trainer_that_owns_shards_trains_them_too() {
     for hosts in [1, 3] {
         hivemesh_testbed::run(4, |bed| async move {
