@@ -9,6 +9,9 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against the top 3% and against local steps.
 - [Pulling the trunk](pulling-the-trunk.md): when a trainer pulls and pushes small shards, and large ones.
 - [Exact deltas](exact-deltas.md): one set of weights for each version of a shard, and a trunk that goes round at every step.
+- [Staying with calls](staying-with-calls.md): why trainers don't hold copies of the experts.
+- [The link's budget](link-budget.md): twice the tokens through the same links.
+- [The trunk's arithmetic](trunk-arithmetic.md): a backward pass written by hand, for a third of the memory.
 - [Slow links](slow-links.md): a full downlink that nobody could see, and a trunk that goes round twice as fast.
 - [Full links](full-links.md): which of the trunk's bytes teach anything, two bits a weight, and saves that come sooner.
 - [Rounds](rounds.md): what it costs for several layers to call their experts together.
