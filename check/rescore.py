@@ -49,6 +49,8 @@ class Model:
             [self.config["width"] * k // 16 for k in (0, 6, 11, 14, 16)],
             self.w["embedding"][tokens],
         )
+        if not self.config.get("lagged_embedding", True):
+            return whole
         h = np.zeros_like(whole)
         for back in range(min(4, tokens.shape[1])):
             channels = slice(cuts[back], cuts[back + 1])

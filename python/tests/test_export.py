@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import socket
 import subprocess
 
@@ -102,6 +103,16 @@ def test_transformers_gives_our_logits(binary, exported, name):
         expected = torch.tensor(json.loads(ours(binary, folder, text[:length], "--logits")))
         assert expected.std() > 0.5
         torch.testing.assert_close(logits[length - 1], expected, atol=1e-4, rtol=0)
+
+
+def test_an_ordinary_embedding_gives_our_logits_too(binary, exported, tmp_path):
+    folder, text = shutil.copytree(exported[0], tmp_path / "model"), "pub fn load"
+    config = json.loads((folder / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | {"lagged_embedding": False}))
+    lagged, expected = (json.loads(ours(binary, each, text, "--logits")) for each in (exported[0], folder))
+    assert lagged != pytest.approx(expected, abs=0.01)
+    logits = pretrained(folder, dtype=torch.float32)(ids(text)).logits[0, -1].cpu()
+    torch.testing.assert_close(logits, torch.tensor(expected), atol=1e-4, rtol=0)
 
 
 def test_the_default_export_runs_in_bf16_at_nearly_the_same_loss(exported):

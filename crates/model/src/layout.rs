@@ -199,10 +199,15 @@ impl ModelSpec {
         Packed::pack(&weights, weights.len(), Bits::Eight)
     }
 
-    /// With the sizes of its shards written in, so that it is cut alike by builds whose defaults differ.
+    /// With its defaults written in, so that builds whose defaults differ cut it and compute it alike.
     pub fn pinned(&self) -> Self {
         let (usual, vocabulary) = self.shard_sizes();
-        Self { shard_params: Some(usual), vocabulary_shard_params: Some(vocabulary), ..self.clone() }
+        Self {
+            shard_params: Some(usual),
+            vocabulary_shard_params: Some(vocabulary),
+            lagged_embedding: Some(self.has_lagged_embedding()),
+            ..self.clone()
+        }
     }
 
     /// The most weights in a shard, and in one of the embedding or the head.

@@ -11,7 +11,7 @@ use crate::limits::STEP_INTERVAL_PER_WEIGHT;
 use crate::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::{Optimizer, Pace};
 use crate::outliers::Outliers;
-use crate::recipe::{self, Recipe};
+use crate::recipe::Recipe;
 use crate::{ModelSpec, Packed, balance, delta};
 
 /// A part's weights and its optimizer.
@@ -43,7 +43,7 @@ impl Learner {
     }
 
     fn new(spec: &Arc<ModelSpec>, named: Checkpoint) -> Self {
-        let recipe = if spec.is_expert(named.part) { recipe::EXPERT } else { recipe::SHARD };
+        let recipe = Recipe::of(spec, named.part);
         let weights = named.weights.values();
         Self {
             spec: spec.clone(),

@@ -1,8 +1,7 @@
-//! Muon (Jordan et al., 2024) on whitened inputs.
+//! The heart of Muon (Jordan et al., 2024).
 //!
 //! A swarm's steps are few and its batches huge, so each step must get all that it can out of its gradient.
-//! Muon steps equally far in every direction that the gradient has. Whitening before and after it measures
-//! "equally far" by the change in the matrix's output, and not in its weights.
+//! Muon steps equally far in every direction that the gradient has.
 
 use crate::matrix::{add_product, add_scaled, dot, product, root_mean_square, scale, view};
 
@@ -48,4 +47,25 @@ fn inverse_square_root(mut gram: Vec<f32>, side: usize) -> Vec<f32> {
         root = times(&factor, &root);
     }
     root
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn faint_directions_get_about_as_large_a_step_as_strong_ones() {
+        for (rows, columns) in [(3, 8), (8, 3)] {
+            let mut matrix = vec![0.0; rows * columns];
+            let diagonal = |index: usize| index * (columns + 1);
+            (0..).zip([50.0, -5.0, 0.5]).for_each(|(index, value)| matrix[diagonal(index)] = value);
+            orthogonalize(&mut matrix, columns);
+            let [strong, negative, faint] = [0, 1, 2].map(|index| matrix[diagonal(index)]);
+            assert!(
+                [-negative, faint].iter().all(|value| (0.5..2.0).contains(&(value / strong))),
+                "{matrix:?}"
+            );
+            assert!(strong > 0.0 && (root_mean_square(&matrix) - 1.0).abs() < 1e-4);
+        }
+    }
 }

@@ -6,9 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::layout::Block;
 use crate::limits::RATE_SCALE_MAX;
-use crate::matrix::{add_scaled, blend};
+use crate::matrix::{add_scaled, blend, dot, root_mean_square, scale};
 use crate::muon::orthogonalize;
-use crate::recipe::{self, MEAN_MEMORY, NEWEST_SHARE, Recipe, SQUARE_MEMORY};
+use crate::recipe::{self, NEWEST_SHARE, Recipe, SQUARE_MEMORY, WEIGHT_DECAY};
 use crate::whitener::Whitener;
 
 /// A wait between steps of this many times the usual one is a pause of the run, and ages a part no more than that.
@@ -85,20 +85,25 @@ impl Optimizer {
             age.seconds += trained.as_secs_f64();
         }
         age.turnarounds += f64::from(share);
+        let turnarounds = age.turnarounds as f32;
 
         let progress = pace.planned.map_or(0.0, |planned| age.seconds / planned.as_secs_f64()) as f32;
         let warm_up = self.seen.min(1.0);
         let signal = (1.0 + self.recipe.plenty_of_rows * share / rows).sqrt().recip();
-        let schedule = recipe::schedule(age.turnarounds as f32, progress);
-        let scale = share * warm_up * signal * schedule * tamed(pace.rate_scale, RATE_SCALE_MAX);
+        let schedule = recipe::schedule(turnarounds, progress);
+        let factor = share * warm_up * signal * schedule * tamed(pace.rate_scale, RATE_SCALE_MAX);
         // Until a running mean has a past, it forgets faster, which makes it a plain mean.
         let forget = |memory: f32| (-share / memory).exp_m1() / (-self.seen / memory).exp_m1();
-        let forgetting = Forgetting { mean: forget(MEAN_MEMORY), square: forget(SQUARE_MEMORY) };
+        let forgetting =
+            Forgetting { mean: forget(recipe::momentum_memory(turnarounds)), square: forget(SQUARE_MEMORY) };
 
         let mut start = 0;
         for matrix in &mut self.matrices {
             let own = start..start + matrix.block.len();
-            let rate = scale * recipe::rate(&matrix.block, age.turnarounds as f32);
+            let rate = factor * self.recipe.rate(&matrix.block, turnarounds);
+            if matrix.block.columns > 1 {
+                scale(&mut self.master[own.clone()], 1.0 - factor * WEIGHT_DECAY);
+            }
             matrix.step(&mut self.master[own.clone()], &gradient[own.clone()], forgetting, rate);
             start = own.end;
         }
@@ -115,49 +120,55 @@ struct Forgetting {
 struct Matrix {
     block: Block,
     momentum: Vec<f32>,
-    method: Method,
-}
-
-enum Method {
-    /// For a single column, with the running mean of each entry's square.
-    Adam(Vec<f32>),
-    Muon(Whitener),
+    whitener: Whitener,
+    /// Adam's second moment, one for each row, if the matrix is not stepped by Muon.
+    squares: Option<Vec<f32>>,
 }
 
 impl Matrix {
     fn new(block: Block) -> Self {
-        let method = match block.columns {
-            1 => Method::Adam(vec![0.0; block.len()]),
-            columns => Method::Muon(Whitener::new(columns)),
-        };
-        Self { momentum: vec![0.0; block.len()], method, block }
+        Self {
+            momentum: vec![0.0; block.len()],
+            whitener: Whitener::new(block.columns),
+            squares: recipe::has_separate_rows(block.weight).then(|| vec![0.0; block.rows.len()]),
+            block,
+        }
     }
 
+    /// Whitens the momentum, gives it a standard size, and whitens it again. The step is then measured by the
+    /// change in the matrix's output, and not in its weights.
     fn step(&mut self, weights: &mut [f32], gradient: &[f32], forgetting: Forgetting, rate: f32) {
         blend(&mut self.momentum, forgetting.mean, gradient);
         let mut update = self.momentum.clone();
         blend(&mut update, NEWEST_SHARE, gradient);
-        match &mut self.method {
-            Method::Adam(squares) => adam(&mut update, squares, gradient, forgetting.square),
-            Method::Muon(whitener) => {
-                whitener.update(gradient, forgetting.square);
-                whitener.whiten(&mut update);
-                orthogonalize(&mut update, self.block.columns);
-                whitener.whiten(&mut update);
+        self.whitener.update(gradient, forgetting.square);
+        self.whitener.whiten(&mut update);
+        match &mut self.squares {
+            None => orthogonalize(&mut update, self.block.columns),
+            Some(squares) => {
+                let mut gradient = gradient.to_vec();
+                self.whitener.whiten(&mut gradient);
+                adam(&mut update, squares, &gradient, forgetting.square);
             }
         }
+        self.whitener.whiten(&mut update);
         add_scaled(weights, -rate, &update);
     }
 }
 
-/// Divides each entry of `update` by the usual size of its gradient.
+/// Divides each row of `update` by the usual size of its gradient, to a root mean square of at most 1.
 fn adam(update: &mut [f32], squares: &mut [f32], gradient: &[f32], share: f32) {
-    // Without a floor, an entry that holds only rounding errors would get a full step.
+    // Without a floor, a row that holds only rounding errors would get a full step.
     const FLOOR_OF_MEAN: f32 = 0.003;
-    blend(squares, share, &Vec::from_iter(gradient.iter().map(|entry| entry * entry)));
+    let columns = gradient.len() / squares.len();
+    blend(
+        squares,
+        share,
+        &Vec::from_iter(gradient.chunks(columns).map(|row| dot(row, row) / columns as f32)),
+    );
     let floor = FLOOR_OF_MEAN * (squares.iter().sum::<f32>() / squares.len() as f32).sqrt() + 1e-15;
-    for (update, square) in update.iter_mut().zip(squares) {
-        *update = (*update / (square.sqrt() + floor)).clamp(-1.0, 1.0);
+    for (row, square) in update.chunks_mut(columns).zip(squares) {
+        scale(row, (square.sqrt() + floor).max(root_mean_square(row)).recip());
     }
 }
 

@@ -45,6 +45,10 @@ pub struct ModelSpec {
     /// trainers send and ask for them. See [`Self::precision`].
     #[serde(default)]
     pub row_bits: Option<[u8; 4]>,
+    /// Whether a position takes its channels from the embeddings of the last four tokens, and not just its own.
+    /// See [`Self::has_lagged_embedding`].
+    #[serde(default)]
+    pub lagged_embedding: Option<bool>,
 }
 
 /// Why a [`ModelSpec`] can't be trained.
@@ -83,6 +87,7 @@ impl ModelSpec {
             shard_params: None,
             vocabulary_shard_params: None,
             row_bits: None,
+            lagged_embedding: None,
         }
     }
 
@@ -125,6 +130,11 @@ impl ModelSpec {
     /// Of the trunk and all the experts.
     pub fn params(&self) -> usize {
         self.trunk_params() + self.experts() as usize * self.expert_params()
+    }
+
+    /// `lagged_embedding`, or else what suits the vocabulary: it helps bytes, and hurts words (journal/word-tokens.md).
+    pub fn has_lagged_embedding(&self) -> bool {
+        self.lagged_embedding.unwrap_or(self.vocab <= 256)
     }
 
     pub fn expert_params(&self) -> usize {

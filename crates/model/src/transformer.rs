@@ -46,9 +46,9 @@ pub(crate) struct Activations {
 }
 
 impl Transformer {
-    /// `[N, W]`. Each position takes its channels from the embeddings of the last four tokens. So the
-    /// first gate and experts see a short context from the first step on, long before attention has
-    /// learned where to look.
+    /// `[N, W]`. With a lagged embedding, each position takes its channels from the embeddings of the last four
+    /// tokens. So the first gate and experts see a short context from the first step on, long before attention
+    /// has learned where to look.
     pub fn embed(&self) -> Vec<f32> {
         let (table, mut h) =
             (self.trunk.matrix(Weight::Embedding), vec![0.0; self.batch.tokens() * self.trunk.spec.width]);
@@ -64,8 +64,9 @@ impl Transformer {
 
     fn for_each_embedding(&self, mut visit: impl FnMut(Range<usize>, Range<usize>)) {
         let (width, tokens) = (self.trunk.spec.width, self.within_vocabulary(self.batch.inputs()));
+        let edges: &[usize] = if self.trunk.spec.has_lagged_embedding() { &LAG_EDGES } else { &[0, 16] };
         for position in 0..tokens.len() {
-            for (lag, edges) in LAG_EDGES.windows(2).enumerate().take(position % self.batch.length() + 1) {
+            for (lag, edges) in edges.windows(2).enumerate().take(position % self.batch.length() + 1) {
                 let channels =
                     |row: usize| row * width + edges[0] * width / 16..row * width + edges[1] * width / 16;
                 visit(channels(position), channels(tokens[position - lag]));

@@ -10,8 +10,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::matrix::{add_product, dot, product, scale, view};
 
-/// The directions that get a variance of their own. At full size, 24 was clearly worse.
-const RANK: usize = 64;
+/// The directions that get a variance of their own. At full size, 24 and 64 were worse.
+const RANK: usize = 160;
 
 /// Added to every variance, so that directions which hold only noise don't get enormous steps.
 const DAMPING: f32 = 0.03;
@@ -58,7 +58,8 @@ impl Whitener {
     /// Multiplies rows by the covariance's inverse square root.
     pub fn whiten(&self, rows: &mut [f32]) {
         let (columns, rank) = self.basis.shape();
-        let rest = (columns as f32 - self.variances.iter().sum::<f32>()).max(0.0) / (columns - rank) as f32;
+        let rest =
+            (columns as f32 - self.variances.iter().sum::<f32>()).max(0.0) / (columns - rank).max(1) as f32;
         let gain = |variance: f32| (variance.max(rest) + DAMPING).sqrt().recip();
         let corrections: Vec<f32> =
             self.variances.iter().map(|&variance| gain(variance) - gain(rest)).collect();
@@ -69,5 +70,28 @@ impl Whitener {
         }
         scale(rows, gain(rest));
         add_product(rows, 1.0, view(&along, rank), basis.transpose());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_all_rows_have_in_common_is_scaled_down_to_the_size_of_the_rest() {
+        const COLUMNS: usize = 16;
+        let (mut whitener, mut rng) = (Whitener::new(COLUMNS), ChaCha8Rng::seed_from_u64(1));
+        let mut gradient = Vec::new();
+        for _ in 0..20 {
+            gradient = (0..200 * COLUMNS).map(|_| 1.0 + rng.random_range(-1.0..1.0f32)).collect();
+            whitener.update(&gradient, 0.3);
+        }
+        let common_share = |rows: &[f32]| {
+            let along = rows.chunks(COLUMNS).map(|row| row.iter().sum::<f32>().powi(2) / COLUMNS as f32);
+            along.sum::<f32>() / dot(rows, rows)
+        };
+        assert!(common_share(&gradient) > 0.7);
+        whitener.whiten(&mut gradient);
+        assert!(common_share(&gradient) < 1.5 / COLUMNS as f32, "{}", common_share(&gradient));
     }
 }

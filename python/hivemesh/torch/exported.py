@@ -93,12 +93,14 @@ class ExportedModel(nn.Module):
         return functional.linear(normalize(h), self.head, self.head_bias.flatten())
 
     def embed(self, tokens: Tensor, mask: Tensor | None, cache: Cache) -> tuple[Tensor, int]:
-        """Each position takes its channels from the embeddings of the last four tokens. Also returns `S`."""
+        """A lagged embedding takes its channels from the last four tokens'. Also returns `S`."""
         embedded = functional.embedding(tokens, self.embedding)[:, None]
         # The next tokens will need these, so the cache has one slot more than there are layers.
         embedded = cache(embedded, embedded[..., :1], self.config.layers)[0][:, 0]  # [B, S, W]
         if mask is not None:
             embedded = embedded * mask[..., None].to(embedded.dtype)
+        if not getattr(self.config, "lagged_embedding", True):
+            return embedded[:, -tokens.shape[1] :], embedded.shape[1]
         length, edges = tokens.shape[1], [edge * self.config.width // 16 for edge in LAG_EDGES]
         padded = functional.pad(embedded, (0, 0, 3, 0))[:, -3 - length :]  # [B, 3 + T, W]
         lagged = [padded[:, 3 - lag : 3 - lag + length, edges[lag] : edges[lag + 1]] for lag in range(4)]

@@ -25,6 +25,10 @@ const MODEL_KEYS: &[(&str, &str)] = &[
         "row_bits",
         "Bits a number for an expert's input, output and their two gradients [default for `loom`: 3, 3, 2, 1].",
     ),
+    (
+        "lagged_embedding",
+        "Build each position from its last four tokens [default: only if tokens are bytes].",
+    ),
 ];
 
 /// Every setting is written out, so that the file means the same if a preset changes.

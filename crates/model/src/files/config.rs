@@ -38,6 +38,7 @@ fn extras(precision: Precision) -> [(&'static str, Value); 5] {
 
 pub fn config_json(spec: &ModelSpec, precision: Precision) -> Value {
     let mut config = json!(spec);
+    config["lagged_embedding"] = json!(spec.has_lagged_embedding());
     extras(precision).into_iter().for_each(|(key, value)| config[key] = value);
     config
 }
@@ -49,6 +50,8 @@ pub fn read_spec(dir: &Path) -> Result<ModelSpec, FileError> {
             return Err(format!("its format is not {FORMAT}, so another version of hivemesh wrote it").into());
         }
         extras(Precision::F32).into_iter().for_each(|(key, _)| _ = config.remove(key));
+        // Every model had one before it was a setting.
+        config.entry("lagged_embedding").or_insert(true.into());
         let spec: ModelSpec = serde_json::from_value(config.into())?;
         spec.validate()?;
         match spec.dense_params {

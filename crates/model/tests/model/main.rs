@@ -33,6 +33,7 @@ fn small() -> Arc<ModelSpec> {
         expert_width: 6,
         expert_hidden: 7,
         rounds: 2,
+        lagged_embedding: Some(true),
         ..ModelSpec::tiny()
     };
     spec.validate().unwrap();

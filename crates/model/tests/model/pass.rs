@@ -77,7 +77,9 @@ fn every_shards_gradient_matches_finite_differences() {
         [(1, 6, None), (2, 6, Some(PartId(1))), (3, 6, None), (2, 16, None)]
     {
         // Every token visits every expert, so that no nudge changes a choice and makes the loss jump.
-        let spec = ModelSpec { rounds, expert_width, top_k: 6, ..ModelSpec::clone(&small()) };
+        let lagged_embedding = Some(rounds < 3);
+        let spec =
+            ModelSpec { rounds, expert_width, top_k: 6, lagged_embedding, ..ModelSpec::clone(&small()) };
         let (mut bench, mut rng) = (Bench { failing, ..Bench::new(spec) }, rng(2));
         let batch = Batch::new(tokens(&mut rng, &bench.spec, 2 * 8), 7);
         for (shard, gradient) in bench.gradients(&batch).iter().enumerate() {
