@@ -6,6 +6,9 @@ that lost is no longer in the tree; its entry names the commit that has it.
 ## Learning
 
 - [Optimizer](optimizer.md): how much an asynchronous swarm can learn from one turnaround of a gradient.
+- [Whitened Muon](whitened-muon.md): the optimizer that replaced SOAP, and a bias that swung.
+- [Word tokens](word-tokens.md): which of the choices made on bytes hold for a vocabulary of words.
+- [What compression costs](what-to-compress.md): rows at 1 to 4 bits, pushes at a low rank, and weights that follow.
 - [Trunk exchange](trunk-exchange.md): pushed gradients, against the top 3% and against local steps.
 - [Pulling the trunk](pulling-the-trunk.md): when a trainer pulls and pushes small shards, and large ones.
 - [Exact deltas](exact-deltas.md): one set of weights for each version of a shard, and a trunk that goes round at every step.

@@ -1,5 +1,7 @@
 # How fast an asynchronous swarm can learn
 
+*SOAP has since given way to [whitened Muon](whitened-muon.md). Rates are still given per turnaround.*
+
 **The problem.** A trainer's step takes about 3 s of round trips, whatever the batch, so a run gets 20 gradient turnarounds a
 minute and no more. Our first toy simulation, with Adam, needed about 100 steps to reach 2.75 bits a byte. The main number depends
 on what one turnaround can be made to teach.

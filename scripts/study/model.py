@@ -1,5 +1,6 @@
-"""The model of docs/model.md. Weights have a leading axis of trainers, so that each gets a gradient of its own."""
+"""The model of docs/model.md. Weights have a leading axis of trainers, so each gets its own gradient."""
 
+import itertools
 import math
 
 import torch
@@ -72,22 +73,26 @@ class Model:
             replies = 0
             for layer in range(round_ * s.layers // s.rounds, (round_ + 1) * s.layers // s.rounds):
                 x = _norm(h)
-                h = h + apply("output", layer, self._attend(apply("query_key", layer, x), apply("value", layer, x)))
+                h = h + apply(
+                    "output", layer, self._attend(apply("query_key", layer, x), apply("value", layer, x))
+                )
                 x = _norm(h)
                 own = [weights[layer * self.experts : (layer + 1) * self.experts] for weights in experts]
                 mixed = self._mix(layer, apply("down", layer, x), apply("gate", layer, x), own, calls)
                 replies = replies + apply("up", layer, mixed)
             h = h + replies
         logits = torch.baddbmm(layers["head_bias"][0].mT, _norm(h), layers["head"][0].mT).flatten(0, 1)
-        return functional.cross_entropy(logits if s.vocab > 256 else logits.float(), tokens[:, 1:].flatten(), reduction="none").float().mean()
+        # A large vocabulary's logits are too many to copy at 32 bits.
+        logits = logits if s.vocab > 256 else logits.float()
+        return functional.cross_entropy(logits, tokens[:, 1:].flatten(), reduction="none").float().mean()
 
     def _embed(self, table, tokens):
         s, trainers = self.settings, len(table)
         offsets = torch.arange(len(tokens), device=self.device) * trainers // len(tokens) * s.vocab
         h = functional.embedding(tokens + offsets[:, None], table.flatten(0, 1))
         if s.lags:
-            edges = {1: (0, 6, 11, 14, 16), 2: (0, 12, 16), 3: (0, 10, 14, 16)}[s.lags]
-            runs = h.split([(end - start) * s.width // 16 for start, end in zip(edges, edges[1:])], 2)
+            edges = {1: (0, 6, 11, 14, 16), 2: (0, 12, 16)}[s.lags]
+            runs = h.split([(end - start) * s.width // 16 for start, end in itertools.pairwise(edges)], 2)
             h = torch.cat([functional.pad(run, (0, 0, lag, -lag)) for lag, run in enumerate(runs)], 2)
         return h.view(trainers, -1, s.width)
 
@@ -97,11 +102,17 @@ class Model:
         if s.qk_norm:
             query_key = _norm(query_key) * s.qk_norm
         if s.positions != "alibi":
-            query_key = query_key * self.cos[:, None] + query_key.roll(s.head_width // 2, -1) * self.sin[:, None]
+            query_key = (
+                query_key * self.cos[:, None] + query_key.roll(s.head_width // 2, -1) * self.sin[:, None]
+            )
         query, key = query_key.transpose(1, 2).chunk(2, 1)
         mask = {"is_causal": True} if s.positions == "rotary" else {"attn_mask": self.penalty}
         heads = value.view(-1, s.context, s.heads, s.head_width).transpose(1, 2)
-        return functional.scaled_dot_product_attention(query, key, heads, **mask).transpose(1, 2).reshape_as(value)
+        return (
+            functional.scaled_dot_product_attention(query, key, heads, **mask)
+            .transpose(1, 2)
+            .reshape_as(value)
+        )
 
     def _mix(self, layer, x, scores, weights, calls):
         """Each expert gets a block of `capacity` times its fair share of rows, and refuses any more."""
@@ -111,7 +122,9 @@ class Model:
         chosen = (scores + self.bias[layer]).topk(2).indices  # [tokens, 2]
         sorted_, order = chosen.flatten().sort(stable=True)
         starts = torch.searchsorted(sorted_, torch.arange(self.experts + 1, device=self.device))
-        place = torch.empty_like(order).scatter_(0, order, torch.arange(len(order), device=self.device) - starts[sorted_])
+        place = torch.empty_like(order).scatter_(
+            0, order, torch.arange(len(order), device=self.device) - starts[sorted_]
+        )
         place, counts = place.view_as(chosen), starts.diff()
         block = int(s.capacity * len(order) / self.experts)
         if not training or self.device == "cpu":
@@ -121,7 +134,9 @@ class Model:
             answered &= torch.rand(chosen.shape, device=self.device) > s.lost / 2
         # Rows that get no answer all go to one spare slot.
         slots = torch.where(answered, chosen * block + place, self.experts * block).flatten()
-        sent = rows.new_zeros(self.experts * block + 1, s.expert_width).index_copy(0, slots, rows.repeat_interleave(2, 0))
+        sent = rows.new_zeros(self.experts * block + 1, s.expert_width).index_copy(
+            0, slots, rows.repeat_interleave(2, 0)
+        )
         sent = sent[:-1].view(self.experts, block, -1)
         if training:
             sent = Wire.apply(
@@ -140,7 +155,9 @@ class Model:
                 return call["dy"]
 
             replies = Wire.apply(replies, lambda y: send_rows(y, s.y, s, False), back)
-        replies = functional.pad(replies.flatten(0, 1), (0, 0, 0, 1)).index_select(0, slots).view(len(rows), 2, -1)
+        replies = (
+            functional.pad(replies.flatten(0, 1), (0, 0, 0, 1)).index_select(0, slots).view(len(rows), 2, -1)
+        )
         shares = scores.gather(1, chosen).masked_fill(~answered, -1e4).softmax(1)
         return (replies * shares.to(self.dtype)[..., None]).sum(1).view_as(x)
 

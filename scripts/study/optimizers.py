@@ -1,4 +1,4 @@
-"""Ways to turn a batch of gradients `[parts, rows, columns]` into steps whose entries are of about unit size."""
+"""Ways to turn gradients `[parts, rows, columns]` into steps whose entries are of about unit size."""
 
 import math
 
@@ -52,38 +52,43 @@ class Muon:
         self.settings, self.mean, self.square, self.row_squares = settings, 0, 0, 0
         self.whitening = {
             "none": None,
-            "low": LowRank(settings.rank, settings.damping, settings.diagonal),
+            "low": LowRank(settings.rank, settings.damping),
             "full": Full(settings.damping),
         }[settings.whiten]
 
     def step(self, gradient, forget_mean, forget_square, inputs=None):
         settings = self.settings
-        self.mean = self.mean + forget_mean * (gradient - self.mean)
-        update = self.mean.lerp(gradient, settings.newest)
         if self.whitening:
             self.whitening.update(gradient if inputs is None else inputs, forget_square)
-            update = self.whitening.apply(update, settings.before)
-        size = 1
+        self.mean = self.mean + forget_mean * (gradient - self.mean)
+        update = self._whitened(self.mean.lerp(gradient, settings.newest), settings.before)
+        if settings.row_adam or settings.shrink:
+            squares = self._whitened(gradient, settings.before).square().mean(-1, keepdim=True)
+            self.square = self.square + forget_square * (squares - self.square)
         if settings.row_adam:
-            white = self.whitening.apply(gradient, settings.before) if self.whitening else gradient
-            self.square = self.square + forget_square * (white.square().mean(-1, keepdim=True) - self.square)
-            update = 0.6 * update / (self.square.sqrt() + 0.003 * self.square.mean(1, keepdim=True).sqrt() + 1e-15)
-            return self.whitening.apply(update, settings.after, back=True) if self.whitening else update
-        if settings.shrink or not settings.polar:
+            floor = 0.003 * self.square.mean(1, keepdim=True).sqrt() + 1e-15
+            update = 0.6 * update / (self.square.sqrt() + floor)
+        else:
+            update = self._orthogonalized(update, forget_square)
+        return self._whitened(update, settings.after, back=True)
+
+    def _whitened(self, matrices, power, back=False):
+        return self.whitening.apply(matrices, power, back) if self.whitening else matrices
+
+    def _orthogonalized(self, update, forget_square):
+        # Adam's steps have entries of about this size, so the same rates suit both.
+        settings, size = self.settings, 0.4
+        if settings.shrink:
             # As in Adam, a step shrinks when gradients disagree.
-            white = self.whitening.apply(gradient, settings.before) if self.whitening else gradient
-            self.square = self.square + forget_square * (white.square().mean(-1, keepdim=True) - self.square)
-            mean_square = self.square.mean(1, keepdim=True) + 1e-30
-            size = (_mean_square(update) / mean_square).sqrt().clamp(max=1)
+            size = (_mean_square(update) / (self.square.mean(1, keepdim=True) + 1e-30)).sqrt().clamp(max=1)
         if settings.row_norm:
             self.row_squares += forget_square * (update.square().mean(-1, keepdim=True) - self.row_squares)
-            rows = (self.row_squares + 1e-5 * self.row_squares.mean(1, keepdim=True) + 1e-30).rsqrt()
-            update = update * rows
+            update = (
+                update * (self.row_squares + 1e-5 * self.row_squares.mean(1, keepdim=True) + 1e-30).rsqrt()
+            )
         if settings.polar:
-            update = polar(update, 5 if settings.polar == 1 else settings.polar)
-        # Adam's steps have entries of about this size, so the same rates suit both.
-        update = update * ((size if settings.shrink else 0.4) * (_mean_square(update) + 1e-30).rsqrt())
-        return self.whitening.apply(update, settings.after, back=True) if self.whitening else update
+            update = polar(update, settings.polar)
+        return update * size * (_mean_square(update) + 1e-30).rsqrt()
 
 
 def _mean_square(matrices):

@@ -27,7 +27,7 @@ RECIPE = {
 class Owners:
     def __init__(self, settings, name: str, shape: tuple[int, int, int], device):
         self.settings = settings = settings.of(name)
-        self.shape, (matrices, rows, columns) = shape, shape
+        self.shape, (_, rows, columns) = shape, shape
         unit = 1 if name == "embedding" else columns**-0.5
         spread, rate = RECIPE[name]
         self.rate = rate * unit * settings.rate * settings.scale

@@ -5,7 +5,8 @@
 
 Each line of the plan is one run's settings (see settings.py). `NAME: words` defines `$NAME` for later lines,
 and `{a,b}` makes a run of each. A corpus `data=NAME` is FOLDER/NAME.dz (gzipped text, read as bytes) or
-FOLDER/NAME.xz (16-bit tokens). Its last 2% are held out.
+FOLDER/NAME.xz (16-bit tokens). Its last 2% are held out. Losses are in bits a token, at equal intervals.
+It uses a CUDA card if there is one. The plans behind the journal's tables are in plans/.
 """
 
 import argparse
@@ -38,7 +39,9 @@ def corpus(folder: Path, name: str) -> tuple[torch.Tensor, torch.Tensor]:
 def experiment(words: str, folder: Path, deadline: float) -> str:
     settings, began = Settings(words), time.time()
     train, held_out = corpus(folder, settings.data)
-    starts = torch.linspace(0, len(held_out) - settings.context - 2, settings.held_out // settings.context).long()
+    starts = torch.linspace(
+        0, len(held_out) - settings.context - 2, settings.held_out // settings.context
+    ).long()
     windows = held_out[(starts[:, None] + torch.arange(settings.context + 1)).to(DEVICE)].long()
     swarm, live, saved = Swarm(settings, train), [], []
     for score in range(1, settings.scores + 1):
@@ -95,7 +98,9 @@ def main():
     parser.add_argument("--threads", type=int, default=1, help="for each run")
     parser.add_argument("--limit-s", type=float, default=1e9, help="stop after this long")
     args = parser.parse_args()
-    work = functools.partial(attempt, folder=args.data, deadline=time.time() + args.limit_s, threads=args.threads)
+    work = functools.partial(
+        attempt, folder=args.data, deadline=time.time() + args.limit_s, threads=args.threads
+    )
     with multiprocessing.get_context("fork").Pool(args.workers) as pool:
         for line in pool.imap_unordered(work, read_plan(args.plan)):
             print(line, end="", flush=True)

@@ -1,9 +1,10 @@
-"""The settings of a run, written as words: `full-size rate.head=2 method.expert=muon`.
+"""The settings of a run, written as words: `small muon rate.head=2`.
 
 A bare word names a preset. A setting may be given for one matrix (`rate.head`), for a group of them
 (`rate.expert`), or for all (`rate`); the most particular wins.
 """
 
+# The `full-size` scenario, with the optimizer that came before Muon and with nothing compressed.
 DEFAULTS = """
     data=gcide seed=1 vocab=256
     width=1024 layers=2 rounds=1 heads=12 head_width=64 context=1024
@@ -15,7 +16,8 @@ DEFAULTS = """
 
     method=soap panel=64 rate=1 scale=1 memory=1 square_memory=5 newest=0.3 decay=0
     warm_up=1 settle=200 settle_power=0.5 cooldown=1 plenty=4000 plenty.expert=30 balance=1
-    whiten=none source=gradient rank=64 damping=0.1 before=0.5 after=0.5 diagonal=0 polar=1 row_norm=0 shrink=0 row_adam=0
+    whiten=none source=gradient rank=64 damping=0.1 before=0.5 after=0.5 polar=5
+    row_norm=0 shrink=0 row_adam=0
 
     x=0 y=0 dy=0 dx=0 center=0 by_size=0 unbiased=0 fresh_signs=1
     push=dense push_share=0.02 feedback=1 push_whiten=0 push_rank=32 rotate=0 push_whole=1
@@ -23,16 +25,11 @@ DEFAULTS = """
 """
 
 PRESETS = {
-    "muon": """method=muon whiten=low damping=0.03 newest=0.5 polar=4 scale=0.5 rate.embedding=2 rate.query_key=6
+    "muon": """method=muon whiten=low damping=0.03 newest=0.5 polar=4 scale=0.5
+               rate.embedding=2 rate.query_key=6
                rate.value=5 rate.output=5 rate.expert_input=1.6 rate.expert_output=2 rate.head=0.625
                rate.head_bias=3 settle.head_bias=4 settle_power.head_bias=1""",
-    "full-size": "",
-    "half-size": "width=256 heads=3 expert_width=128 hidden=704 context=256 sequences=16 shard=16384 panel=16",
-    "deep": """layers=16 rounds=4 grid=1x2 capacity=1 tick_s=6 sequences=5 trainers=20 stop_s=300 planned_s=900
-               every.expert=1 save_s=30 save_s.expert=30 held_out=8192""",
-    "home": """width=64 layers=4 heads=2 head_width=32 context=64 grid=2x8x8 expert_width=64 hidden=64 shard=4096
-               tick_s=0.6 sequences=768 trainers=64 lost=0.01 capacity=3 stop_s=140 planned_s=540 held_out=65536
-               every.expert=1 save_s=6 save_s.expert=6""",
+    "small": "width=256 heads=3 expert_width=128 hidden=704 context=256 sequences=16 shard=16384 panel=16",
 }
 
 GROUPS = {

@@ -19,7 +19,9 @@ class Swarm:
         self.settings, self.train, self.device = settings, train, train.device.type
         self.text_order = torch.Generator(self.device).manual_seed(settings.seed)
         self.model = Model(settings, self.device)
-        self.owners = {name: Owners(settings, name, shape, self.device) for name, shape in self.model.shapes().items()}
+        self.owners = {
+            name: Owners(settings, name, shape, self.device) for name, shape in self.model.shapes().items()
+        }
         self.pushers = {
             name: Pusher(owners.settings, owners.master, owners.shape[0])
             for name, owners in self.owners.items()
@@ -33,17 +35,21 @@ class Swarm:
     def tick(self):
         s = self.settings
         now_s, tokens = self.ticks * s.tick_s, s.sequences * s.context
-        starts = torch.randint(len(self.train) - s.context - 1, (s.sequences, 1), generator=self.text_order, device=self.device)
+        starts = torch.randint(
+            len(self.train) - s.context - 1, (s.sequences, 1), generator=self.text_order, device=self.device
+        )
         batch = self.train[starts + torch.arange(s.context + 1, device=self.device)].long()
         trunk, experts = self._weights("served")
         trunk = {name: w.expand(self.at_once, *w.shape[1:]).requires_grad_() for name, w in trunk.items()}
         calls = []
-        gradients = torch.autograd.grad(self.model.loss(trunk, experts, batch, calls) * tokens, list(trunk.values()))
+        gradients = torch.autograd.grad(
+            self.model.loss(trunk, experts, batch, calls) * tokens, list(trunk.values())
+        )
         first = self.ticks * self.at_once % s.trainers
-        self.pushes.append({
-            name: self.pushers[name].push(gradient.float(), first) * self.at_once if name in self.pushers else gradient.sum(0)
-            for name, gradient in zip(trunk, gradients)
-        })  # fmt: skip
+        pushes = dict(zip(trunk, gradients, strict=True))
+        for name, pusher in self.pushers.items():
+            pushes[name] = pusher.push(pushes[name].float(), first)[None] * self.at_once
+        self.pushes.append({name: gradients.sum(0) for name, gradients in pushes.items()})
         self.calls.append(calls)
         self.answered = self.answered + calls[-1]["answered"]
 
@@ -63,7 +69,9 @@ class Swarm:
         s = self.settings
         block = max(call["x"].shape[1] for call in calls)
         x, dy = (
-            torch.cat([torch.nn.functional.pad(call[key], (0, 0, 0, block - call[key].shape[1])) for call in calls])
+            torch.cat(
+                [torch.nn.functional.pad(call[key], (0, 0, 0, block - call[key].shape[1])) for call in calls]
+            )
             for key in ("x", "dy")
         )
         active = (x @ experts[0].mT).relu_()
@@ -80,12 +88,20 @@ class Swarm:
         self.model.bias.clamp_(-8, 8)
 
     def _weights(self, which: str):
-        weights = {name: getattr(o, which).view(o.shape).to(self.model.dtype) for name, o in self.owners.items()}
-        return {name: w[None] for name, w in weights.items() if name not in EXPERT}, [weights[name] for name in EXPERT]
+        weights = {
+            name: getattr(o, which).view(o.shape).to(self.model.dtype) for name, o in self.owners.items()
+        }
+        return {name: w[None] for name, w in weights.items() if name not in EXPERT}, [
+            weights[name] for name in EXPERT
+        ]
 
     @torch.no_grad()
     def score(self, which: str, windows: torch.Tensor) -> float:
         """Bits a token of the `served` or the `saved` model."""
         trunk, experts = self._weights(which)
         batches = windows.split(max(1, self.settings.sequences // 2))
-        return float(sum(self.model.loss(trunk, experts, batch) * len(batch) for batch in batches)) / len(windows) / math.log(2)
+        return (
+            float(sum(self.model.loss(trunk, experts, batch) * len(batch) for batch in batches))
+            / len(windows)
+            / math.log(2)
+        )

@@ -18,11 +18,11 @@ def orthonormal(columns: torch.Tensor):
 
 
 class LowRank:
-    """The leading eigenvectors, by one subspace iteration at each update, and one variance for all the rest."""
+    """The leading eigenvectors, by one subspace iteration an update, and one variance for all the rest."""
 
-    def __init__(self, rank: int, damping: float, diagonal: bool):
-        self.rank, self.damping, self.diagonal = rank, damping, diagonal
-        self.basis, self.variances, self.squares, self.scales = None, 0, 0, 1
+    def __init__(self, rank: int, damping: float):
+        self.rank, self.damping = rank, damping
+        self.basis, self.variances = None, 0
 
     def update(self, samples: torch.Tensor, forget: float):
         batch, _, columns = samples.shape
@@ -30,25 +30,21 @@ class LowRank:
         if self.basis is None:
             rank, forget = min(self.rank, columns // 2), 1
             self.basis = orthonormal(torch.randn(batch, columns, rank, device=samples.device))[0]
-        if self.diagonal:
-            self.squares = (1 - forget) * self.squares + forget * samples.square().sum(1, keepdim=True)
-            self.scales = ((self.squares + self.damping) / (1 + self.damping)).rsqrt()
-            samples = samples * self.scales
-            samples = samples * (samples.square().sum((1, 2), keepdim=True) / columns + 1e-30).rsqrt()
         for _ in range(3 if forget == 1 else 1):
-            moved = self.basis * ((1 - forget) * self.variances + 1e-3) + forget * samples.mT @ (samples @ self.basis)
+            moved = self.basis * ((1 - forget) * self.variances + 1e-3) + forget * samples.mT @ (
+                samples @ self.basis
+            )
             self.basis, self.variances = orthonormal(moved)
-        self.rest = (columns - self.variances.sum(-1, keepdim=True)).clamp(min=0) / (columns - self.basis.shape[-1])
+        self.rest = (columns - self.variances.sum(-1, keepdim=True)).clamp(min=0) / (
+            columns - self.basis.shape[-1]
+        )
 
     def apply(self, matrix: torch.Tensor, power: float, back: bool = False) -> torch.Tensor:
         if not power:
             return matrix
         rest = (self.rest + self.damping) ** -power
         leading = (torch.maximum(self.variances, self.rest) + self.damping) ** -power
-        if self.diagonal and not back:
-            matrix = matrix * self.scales ** (2 * power)
-        matrix = matrix * rest + ((matrix @ self.basis) * (leading - rest)) @ self.basis.mT
-        return matrix * self.scales ** (2 * power) if self.diagonal and back else matrix
+        return matrix * rest + ((matrix @ self.basis) * (leading - rest)) @ self.basis.mT
 
 
 class Full:

@@ -93,16 +93,16 @@ def follow(served: torch.Tensor, master: torch.Tensor, share: float, overshoot: 
 
 
 class Pusher:
-    """The trainers' side of one matrix's exchange. Every way costs what `push_share` does at 9 bits an entry."""
+    """The trainers' side of one matrix's exchange. Each way costs 9 bits for `push_share` of the entries."""
 
     def __init__(self, settings, shards: torch.Tensor, matrices: int):
         self.settings, self.shape, self.matrices = settings, shards.shape, matrices
         self.owed = shards.new_zeros(settings.trainers, *shards.shape)
-        self.whitening = LowRank(settings.push_rank, settings.damping, diagonal=False)
-        self.basis, self.turn = {}, 0
+        self.whitening = LowRank(settings.push_rank, settings.damping)
+        self.turn = 0
 
     def push(self, gradients: torch.Tensor, first: int) -> torch.Tensor:
-        """The mean of what arrives from trainers `first` onward, given their `[trainers, matrices, rows, columns]`."""
+        """The mean of what arrives from trainers `first` onward, given a gradient from each."""
         settings = self.settings
         if settings.push_whiten:
             # One trainer's estimate stands for everyone's.
@@ -116,9 +116,6 @@ class Pusher:
         owed -= sent
         sent = sent.mean(0)
         return sent @ rotation(self.shape[-1], sent.device).T if settings.rotate else sent
-
-    def all(self, owed, _):
-        return owed.clone()
 
     def largest(self, owed, _):
         """A uniform quantizer with a dead zone."""

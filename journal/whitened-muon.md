@@ -1,0 +1,93 @@
+# Muon on whitened inputs
+
+**Decision.** Every hidden matrix is stepped by Muon, between two whitenings of its inputs at a rank of up to 160. The embedding and the head get Adam between the same whitenings. The head's bias slows down
+after its first turnarounds. In [the study](optimizer.md), `loom` with 2 layers reached in 40 s a loss (2.78) that had taken about 90 s, and `tiny` in about 65 s one (2.165) that had taken 120 s.
+
+## The problem
+
+SOAP whitened inputs in panels of 64 columns. That is all of `tiny`'s, but an expert of `loom` has 2,816, and what they have in common was met 44 times over. We had divided the rate by the root of the number of panels to keep that
+stable, which slowed every other direction too.
+
+## The twin
+
+`scripts/study/` is the model and the swarm's timing in PyTorch, where an idea takes ten lines. Time passes in ticks. A shard's gradient comes 5 s late and an expert's 2.5 s, 5% of calls are lost, and owners step on their own clocks.
+It has no skew, no failures and no network. It was written for a graphics card, and none was to be had, so **it has only run on a CPU, at widths of 128 and 256.** What it chose was then tuned in the Rust study at the real sizes.
+
+Every figure on this page is one run, in held-out bits a byte on gcide. Differences under 0.02 are noise, and at full size under 0.05.
+
+## Which optimizer
+
+The twin at width 256, with panels of 16 to keep the proportions (`plans/whitened-muon.plan`). The loss at 75 s:
+
+| | rate × 0.5 | × 1 | × 2 |
+| --- | --- | --- | --- |
+| SOAP in panels | | 2.90 | 3.35 |
+| Muon | 2.93 | 3.18 | |
+| Muon, whitened by the inputs' whole covariance | | 2.66 | 3.49 |
+| the same at rank 32 | 2.47 | 2.63 | 3.36 |
+| **at rank 32, estimated from the gradient** | 2.50 | 2.67 | 3.38 |
+| from the inputs, with all the whitening before Muon | | 2.65 | |
+| from the inputs, with steps that shrink when gradients disagree | | 2.79 | |
+| from the inputs, and no Muon | | 3.27 | |
+
+Muon alone, which we had expected to win, was no better than SOAP. The gain is in the whitening, and a low rank gets all of it. The gradient alone shows the directions well enough, so a shard's owner,
+which never sees an input, can use the same rule as an expert's. The last three rows were tried at one rate only, and may have wanted a lower one.
+
+A step of a full-size expert takes about 190 ms where it took 60, measured on a busy machine at rank 64. Newton-Schulz iterates on the 512 × 512 Gram matrix, and so meets the long side only twice. The optimizer keeps one number a weight fewer.
+
+## At full size
+
+`loom` with 2 layers, and 16 trainers of 1,024 tokens (in sequences of 256) every 5 s. Each block starts from its first row.
+
+| | 40 s | 60 s | 80 s | 100 s |
+| --- | --- | --- | --- | --- |
+| SOAP in panels | 3.22 | 2.94 | 2.84 | 2.71 |
+| | | | | |
+| whitened Muon at rank 64, with the twin's rates | 2.86 | 2.69 | 2.61 | 2.49 |
+| rank 24 | 2.95 | 2.81 | 2.69 | 2.61 |
+| rates × 0.6; × 1.6 | 2.95; 2.85 | 2.73; 2.83 | 2.62; 2.68 | 2.50; 2.65 |
+| 3 iterations, not 5 | 2.83 | 2.75 | 2.61 | 2.61 |
+| | | | | |
+| with a bias that slows down, faster attention and 4 iterations | 2.83 | 2.73 | 2.60 | |
+| rank 160 | 2.80 | 2.65 | 2.57 | |
+| 6 iterations | 2.85 | 2.66 | 2.56 | |
+| Adam for the embedding and the head | 2.81 | 2.67 | 2.56 | |
+| rates × 1.6, falling as `1 / sqrt(1 + turnarounds / 3)` | 2.80 | 2.63 | 2.51 | |
+| the embedding starts at 0.3 of its size; the experts' input matrix at 0.5 | 2.82; 2.89 | 2.72; 2.71 | 2.58; 2.59 | |
+| | | | | |
+| **rank 160, Adam for those two, a head that slows down, and smaller steps for an expert with fewer rows than hidden units** | 2.78 | 2.61 | 2.49 | |
+| rank 400 | 2.79 | 2.61 | 2.51 | |
+| damping of 0.1, not 0.03 | 2.79 | 2.61 | 2.50 | |
+| attention's rates × 0.4 | 2.81 | 2.65 | 2.57 | |
+
+Rates that fall quickly gained as much as the last block did. We left them out because [they had cost a longer run](optimizer.md#one-recipe-for-every-swarm) before.
+
+## `tiny`
+
+Here SOAP had already whitened everything, and at first the new optimizer was no better. But the loss jumped about from sample to sample under both. **The head's bias was swinging.** It must be fast at first,
+to learn which bytes are common, and under delay a fast Adam step never settles. 64 trainers and 45,000 tokens a second:
+
+| | 20 s | 60 s | 120 s |
+| --- | --- | --- | --- |
+| SOAP | 2.56 | 2.34 | 2.165 |
+| whitened Muon, with the twin's rates | 2.54 | 2.33 | 2.180 |
+| faster attention and a slower head | 2.68 | 2.35 | 2.161 |
+| and the bias at 0.2 of its rate; at 0.04 | 3.20; 3.85 | 2.31; 2.61 | 2.093; 2.185 |
+| | | | |
+| a bias that starts fast and slows down, rank 32 and a longer momentum | 2.63 | 2.22 | 2.044 |
+| Adam for the embedding and the head | 2.55 | 2.19 | 2.026 |
+| the experts' input × 2.5 and output × 1.5 | 2.60 | 2.23 | 2.018 |
+| attention's rates × 2.5 | 2.76 | 2.31 | 2.095 |
+| rates × 1.5 with a weight decay of 0.01 | 2.60 | 2.27 | 2.065 |
+| | | | |
+| the first two of those changes, and a head that slows down | 2.51 | 2.18 | 2.008 |
+| all rates × 1.4 | 2.53 | 2.18 | 2.004 |
+| **a momentum that lengthens with age** | 2.52 | 2.18 | 2.004 |
+
+So much of `tiny`'s gain is not Muon's, and SOAP would probably have had it too; we didn't go back to try. With few trainers, where noise is the limit, the new optimizer was at first *worse*: 16 trainers ended 540 s at 2.168 against SOAP's 2.115.
+With the changes above that was 2.131, and the longer momentum made it 2.094.
+
+## A test that failed
+
+The test in which one trainer of four is broken allows the loss to be 0.05 worse than its healthy twin's, and it was 0.052 worse. A gradient that weighed almost nothing still counted in full toward the rows that set a step's size.
+It now counts as much as it weighs. We lengthened the momentum in the same commit, so we don't know which of the two mended it. The test is unchanged.
