@@ -67,6 +67,7 @@ def found(nodes, options):
         nodes[0].address,
         "--set",
         f"grid={options.grid}",
+        "--bytes",
         "--preset",
         options.preset,
         *(f"--set={size}" for size in options.set),

@@ -4,14 +4,17 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
+use hivemesh_corpus::{Digest, fetch_piece};
 use hivemesh_net::Identity;
 use hivemesh_node::{Guest, remembered_members};
 use hivemesh_run::Invite;
 use hivemesh_world::real::{self, Folder, NoDisk, Udp};
 
 use crate::control::Control;
-use crate::files;
 use crate::home::Home;
+use crate::limits::PIECE_TIMEOUT;
+use crate::{address, files, mirror};
 
 /// Which swarm to visit.
 #[derive(clap::Args)]
@@ -56,5 +59,14 @@ pub async fn connect(invite: &Invite) -> Result<Guest> {
     let socket =
         Udp::bind(SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0))).context("can't open a UDP socket")?;
     let world = real::world(Arc::new(NoDisk));
-    Ok(hivemesh_node::connect(world, Arc::new(socket), Identity::from_seed(rand::random()), invite).await?)
+    let invite = address::resolved(invite).await?;
+    Ok(hivemesh_node::connect(world, Arc::new(socket), Identity::from_seed(rand::random()), &invite).await?)
+}
+
+/// A replicated piece of the run's corpus, from its mirrors or its members.
+pub async fn piece(guest: &Guest, digest: Digest) -> Option<Bytes> {
+    let mirror = mirror::on_the_web(&guest.run.data.as_ref()?.urls);
+    tokio::time::timeout(PIECE_TIMEOUT, fetch_piece(&guest.net, &guest.dht, Some(&*mirror), digest))
+        .await
+        .ok()
 }

@@ -19,6 +19,8 @@ pub const CURVE_STEP_S_MIN: f64 = 4.0;
 /// Between progress lines, when the output is a log and not a terminal.
 pub const PROGRESS_EVERY: Duration = Duration::from_secs(30);
 
+/// How often a node that has found nobody yet looks up its invite's host names again.
+pub const RESOLVE_EVERY: Duration = Duration::from_secs(30);
 /// How often a node without peers asks whether it is being turned away.
 pub const REFUSAL_CHECK_EVERY: Duration = Duration::from_secs(10);
 

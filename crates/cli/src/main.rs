@@ -1,6 +1,7 @@
 //! The `hivemesh` command. It faces the real machine and the person at it, and holds no protocol logic.
 #![allow(clippy::disallowed_methods)]
 
+mod address;
 mod commands;
 mod compatibility;
 mod control;

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use hivemesh_corpus::Mirror;
 use hivemesh_corpus::limits::PIECE_BYTES_MAX;
-use rand::seq::IndexedRandom;
+use rand::seq::SliceRandom;
 
 use crate::limits::MIRROR_TIMEOUT;
 
@@ -30,10 +30,13 @@ pub fn on_the_web(urls: &[String]) -> Arc<dyn Mirror> {
 
 #[async_trait]
 impl Mirror for Web {
-    async fn fetch(&self, file_name: &str) -> Option<Bytes> {
-        let url = format!("{}/{file_name}", self.urls.choose(&mut rand::rng())?.trim_end_matches('/'));
+    /// Tries the URLs in a random order.
+    async fn fetch(&self, path: &str) -> Option<Bytes> {
+        let mut urls: Vec<_> =
+            self.urls.iter().map(|url| format!("{}/{path}", url.trim_end_matches('/'))).collect();
+        urls.shuffle(&mut rand::rng());
         let agent = self.agent.clone();
-        let get = move || {
+        let get = move |url: String| {
             let limit = PIECE_BYTES_MAX as u64 + 1;
             let body = agent
                 .get(&url)
@@ -41,7 +44,7 @@ impl Mirror for Web {
                 .and_then(|reply| reply.into_body().into_with_config().limit(limit).read_to_vec());
             body.inspect_err(|error| tracing::debug!("{url}: {error}")).ok()
         };
-        let bytes = tokio::task::spawn_blocking(get).await.ok()??;
+        let bytes = tokio::task::spawn_blocking(move || urls.into_iter().find_map(get)).await.ok()??;
         FETCHED_BYTES.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         Some(bytes.into())
     }

@@ -17,6 +17,8 @@ pub const KEY: &str = "organiser.key";
 pub const RUN_FILE: &str = "run.toml";
 pub const INVITE: &str = "invite.txt";
 pub const CORPUS: &str = "corpus";
+/// Where text is cut, until all of it has been.
+pub const STAGING: &str = "corpus.partial";
 pub const WEIGHTS: &str = "weights";
 
 /// What the key has been used for is kept in the key's own file, so that copies of it know too.

@@ -46,6 +46,11 @@ impl Census {
         self.0.insert(peer, (now, inventory));
     }
 
+    /// The peers in it other than the organiser.
+    pub fn len(&self) -> usize {
+        self.0.values().filter(|(_, inventory)| !inventory.is_organiser).count()
+    }
+
     pub fn forget(&mut self, peer: PeerId) {
         self.0.remove(&peer);
     }

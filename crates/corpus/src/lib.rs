@@ -18,6 +18,6 @@ pub use batches::{Batches, FileBatches};
 pub use library::{Library, LibraryConfig, LibraryStatus, Replication};
 pub use manifest::{Attachment, Manifest, Source, TooLarge};
 pub use piece::{Digest, Piece};
-pub use text::{Text, TextError, looks_like_text, read_text};
+pub use text::{Text, TextError, looks_like_text, read_text, refuse_piece};
 pub use tokens::{Token, Tokens};
 pub use transfer::{Mirror, fetch_piece};

@@ -156,6 +156,10 @@ impl Manifest {
         self.sources[source].weight / self.sources.iter().map(|source| source.weight).sum::<f64>()
     }
 
+    pub fn tokens(&self) -> u64 {
+        self.sources.iter().map(Source::tokens).sum()
+    }
+
     /// Those that are in mirrored volumes, which the swarm doesn't undertake to keep.
     pub fn mirrored_tokens(&self) -> u64 {
         self.sources.iter().map(Source::mirrored_tokens).sum()

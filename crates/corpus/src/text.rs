@@ -73,9 +73,7 @@ fn append(path: &Path, text: &mut Vec<u8>) -> Result<(), TextError> {
         entries.sort_by_key(fs::DirEntry::file_name);
         return entries.iter().try_for_each(|entry| append(&entry.path(), text));
     }
-    if path.file_name().and_then(|name| Digest::from_name(name.to_str()?, FILE_PREFIX)).is_some() {
-        return Err(TextError::Tokens(path.into()));
-    }
+    refuse_piece(path)?;
     let (bytes, start) = (fs::read(path).map_err(unreadable)?, text.len());
     if bytes.starts_with(&GZIP_MAGIC) {
         let unpacked = MultiGzDecoder::new(&bytes[..]).read_to_end(text);
@@ -84,6 +82,12 @@ fn append(path: &Path, text: &mut Vec<u8>) -> Result<(), TextError> {
         text.extend(bytes);
     }
     if looks_like_text(&text[start..]) { Ok(()) } else { Err(TextError::NotText(path.into())) }
+}
+
+/// The shards of a model of bytes look like text, but are passages out of order.
+pub fn refuse_piece(path: &Path) -> Result<(), TextError> {
+    let digest = path.file_name().and_then(|name| Digest::from_name(name.to_str()?, FILE_PREFIX));
+    digest.map_or(Ok(()), |_| Err(TextError::Tokens(path.into())))
 }
 
 /// Real text has the odd control character or byte of another encoding. Compressed or random bytes are

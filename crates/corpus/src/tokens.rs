@@ -23,8 +23,14 @@ impl Tokens {
         Self { bytes, width }
     }
 
+    /// `width` is one that [`Tokens::width_for`] gives.
     pub fn pack(ids: &[u32], width: usize) -> Self {
-        Self::new(ids.iter().flat_map(|id| id.to_le_bytes().into_iter().take(width)).collect(), width)
+        let bytes: Vec<u8> = match width {
+            1 => ids.iter().map(|&id| id as u8).collect(),
+            2 => ids.iter().flat_map(|&id| (id as u16).to_le_bytes()).collect(),
+            _ => ids.iter().flat_map(|id| id.to_le_bytes()).collect(),
+        };
+        Self::new(bytes.into(), width)
     }
 
     pub fn bytes(&self) -> &Bytes {

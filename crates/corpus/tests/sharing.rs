@@ -1,8 +1,9 @@
 //! A corpus spreads through a swarm on home links, on virtual time.
 #![allow(clippy::unwrap_used)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -341,5 +342,118 @@ fn a_mirror_is_enough_and_is_believed_only_where_it_is_right() {
         bed.sleep(Duration::from_secs(120)).await;
         assert_eq!(alone.library.status().in_memory, 2);
         assert!(alone.library.draw(&mut bed.rng(), 100, 65).unwrap().iter().all(|&token| token < 128));
+    });
+}
+
+/// A mirror that can be switched off.
+struct Server {
+    site: Website,
+    is_up: AtomicBool,
+}
+
+#[async_trait]
+impl Mirror for Server {
+    async fn fetch(&self, path: &str) -> Option<Bytes> {
+        self.site.fetch(path).await.filter(|_| self.is_up.load(Ordering::Relaxed))
+    }
+}
+
+/// Sources of which nothing is replicated, each given as a weight and a number of volumes. A source's tokens
+/// are its number, but for a serial number that starts each passage.
+fn mirrored(sources: &[(f64, usize)]) -> (Digest, Arc<Server>) {
+    let (mut manifest, mut pieces, mut serial) = (Manifest::new(1), Vec::new(), 0u32);
+    for (source, &(weight, volumes)) in sources.iter().enumerate() {
+        manifest.sources.push(Source::new(source.to_string(), weight));
+        for _ in 0..volumes {
+            let mut tokens = vec![source as u8; 32 << 18];
+            for passage in tokens.chunks_mut(8 << 10) {
+                serial += 1;
+                passage[..4].copy_from_slice(&serial.to_le_bytes());
+            }
+            pieces.extend(manifest.add_volume(source, &tokens, false));
+        }
+    }
+    pieces.push(manifest.encode().unwrap());
+    let digest = pieces[pieces.len() - 1].digest;
+    let site = Website(pieces.into_iter().map(|piece| (piece.path, piece.bytes)).collect());
+    (digest, Arc::new(Server { site, is_up: true.into() }))
+}
+
+fn through(server: &Arc<Server>, manifest: Digest, disk_bytes_max: u64) -> LibraryConfig {
+    LibraryConfig { manifest, originals: None, mirror: Some(server.clone()), disk_bytes_max }
+}
+
+#[test]
+fn sequences_come_from_each_source_by_its_weight_and_from_one_that_is_added() {
+    hivemesh_testbed::run(9, |bed| async move {
+        let (first, _) = mirrored(&[(3.0, 1), (1.0, 2)]);
+        let (second, mut server) = mirrored(&[(3.0, 1), (1.0, 2), (4.0, 1)]);
+        Arc::get_mut(&mut server).unwrap().site.0.extend(mirrored(&[(3.0, 1), (1.0, 2)]).1.site.0.clone());
+        let alone = member(&bed, bed.machine(), None, through(&server, first, PLENTY)).await;
+        for (manifest, percents) in [(first, [75, 25, 0]), (second, [37, 12, 50])] {
+            alone.library.set_manifest(manifest);
+            bed.sleep(Duration::from_secs(5)).await;
+            let tokens = alone.library.draw(&mut bed.rng(), 10_000, 1).unwrap();
+            for (source, percent) in (0..).zip(percents) {
+                let drawn = tokens.iter().filter(|&&token| token == source).count();
+                assert!((drawn / 100).abs_diff(percent) <= 2, "{drawn} from {source}");
+            }
+        }
+    });
+}
+
+#[test]
+fn a_week_of_text_is_read_ahead_survives_a_restart_and_is_lent_to_a_newcomer() {
+    hivemesh_testbed::run(10, |bed| async move {
+        let (manifest, server) = mirrored(&[(1.0, 16)]);
+        let early = member(&bed, bed.machine(), None, through(&server, manifest, PLENTY)).await;
+        let small = member(&bed, bed.machine(), None, through(&server, manifest, 20 << 20)).await;
+        bed.sleep(Duration::from_secs(2400)).await;
+        assert_eq!(early.library.status().hours_ahead, 7 * 24);
+        assert!(early.machine.disk().used_bytes() < 80 << 20 && small.machine.disk().used_bytes() < 20 << 20);
+
+        server.is_up.store(false, Ordering::Relaxed);
+        early.machine.power_loss();
+        let early = member(&bed, early.machine, None, through(&server, manifest, PLENTY)).await;
+        let late =
+            member(&bed, bed.machine(), Some(&early.machine), through(&server, manifest, PLENTY)).await;
+        bed.sleep(Duration::from_secs(30)).await;
+        assert!(late.library.draw(&mut bed.rng(), 1, 1024).is_some());
+        late.machine.kill();
+
+        // Most of a week's training at 30 tokens a second, in a few minutes. Were it going round in a few
+        // shards, the passages would repeat.
+        let mut passages = BTreeSet::new();
+        for _ in 0..250 {
+            let tokens = early.library.draw(&mut bed.rng(), 8, 8 << 10).unwrap();
+            passages.extend(tokens.chunks(8 << 10).map(|passage| passage[..4].to_vec()));
+            bed.sleep(Duration::from_secs(1)).await;
+        }
+        assert!(passages.len() > 250 * 8 * 4 / 5, "{}", passages.len());
+    });
+}
+
+#[test]
+fn the_organiser_may_not_leave_until_the_mirror_has_what_is_not_replicated() {
+    hivemesh_testbed::run(11, |bed| async move {
+        let (manifest, server) = mirrored(&[(1.0, 1)]);
+        server.is_up.store(false, Ordering::Relaxed);
+        let originals = bed.machine().disk().clone();
+        for (path, piece) in &server.site.0 {
+            hivemesh_world::Disk::write(&originals, path, piece.clone()).await.unwrap();
+        }
+        let config =
+            LibraryConfig { originals: Some(Arc::new(originals)), ..through(&server, manifest, PLENTY) };
+        let first = member(&bed, bed.machine(), None, config).await;
+        let other =
+            member(&bed, bed.machine(), Some(&first.machine), through(&server, manifest, PLENTY)).await;
+        bed.sleep(Duration::from_secs(30)).await;
+        assert!(other.library.draw(&mut bed.rng(), 1, 1024).is_some(), "the organiser lends meanwhile");
+        let join = |_| member(&bed, bed.machine(), Some(&first.machine), through(&server, manifest, PLENTY));
+        let _more = join_all((0..3).map(join)).await;
+        bed.sleep(Duration::from_secs(30)).await;
+        assert!(!first.library.status().replication.unwrap().safe_to_leave);
+        server.is_up.store(true, Ordering::Relaxed);
+        until_safe_to_leave(&bed, &first, Duration::from_secs(20)).await;
     });
 }

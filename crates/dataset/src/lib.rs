@@ -1,5 +1,18 @@
-//! Reads the text that people have, and turns it into tokens. Nodes never need this crate.
+//! Reads the text that people have, and turns it into a corpus of tokens. Nodes never need this crate.
+//!
+//! [`build`] is a pipeline with bounded queues: a few threads read files into batches of text, every
+//! core encodes them, and one more thread stores each volume and notes how far it has come.
 
+mod build;
+mod encoder;
+mod error;
+mod files;
+mod read;
+mod staging;
+mod stream;
 mod tokenizer;
 
-pub use tokenizer::{TOKENIZER_FILE, Tokenized, Tokenizer, TokenizerError};
+pub use build::{Built, Input, Job, Progress, SourceReport, build};
+pub use error::DatasetError;
+pub use staging::{discard, publish};
+pub use tokenizer::{END_OF_TEXT, TOKENIZER_FILE, Tokenized, Tokenizer, TokenizerError};

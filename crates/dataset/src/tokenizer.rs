@@ -2,18 +2,33 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::thread;
 
 use hivemesh_corpus::{Text, Token, Tokens};
+use serde_json::{Value, json};
+
+use crate::encoder::{Encoder, cut_before, runs, word_starts};
+use crate::read::BATCH_BYTES;
 
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
 
-/// The library keeps some 100 bytes for each token of a call, so text goes in by the batch.
-const BATCH_BYTES: usize = 4 << 20;
-const RUN_BYTES: usize = 32 << 10;
+/// ASCII's end of text. It ends each document of a text, and is itself the token in a model of bytes.
+pub const END_OF_TEXT: u8 = 3;
+/// What the tokenizers of GPT-2 and Qwen, Llama 3, SentencePiece, Gemma, DeepSeek and BERT call that token.
+const END_OF_TEXT_NAMES: [&str; 6] =
+    ["<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>", "<｜end▁of▁sentence｜>", "[SEP]"];
 
 pub enum Tokenizer {
     Bytes,
-    Learned { tokenizer: Box<tokenizers::Tokenizer>, json: Vec<u8> },
+    Learned(Box<Learned>),
+}
+
+pub struct Learned {
+    pub(crate) inner: tokenizers::Tokenizer,
+    pub(crate) end_of_text: Option<u32>,
+    pub(crate) word_starts: Vec<u8>,
+    vocab: usize,
+    json: Vec<u8>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -37,10 +52,36 @@ impl Tokenizer {
     pub fn read(path: Option<&Path>) -> Result<Self, TokenizerError> {
         let Some(path) = path else { return Ok(Self::Bytes) };
         let json = std::fs::read(path).map_err(|error| TokenizerError::Unreadable(path.into(), error))?;
-        let invalid = |error| TokenizerError::Invalid(path.into(), error);
-        let mut tokenizer = tokenizers::Tokenizer::from_bytes(&json).map_err(invalid)?;
-        tokenizer.with_padding(None).with_truncation(None).map_err(invalid)?;
-        Ok(Self::Learned { tokenizer: Box::new(tokenizer), json })
+        Self::from_json(json).map_err(|error| TokenizerError::Invalid(path.into(), error))
+    }
+
+    pub fn from_json(json: Vec<u8>) -> tokenizers::Result<Self> {
+        let mut inner = tokenizers::Tokenizer::from_bytes(&json)?;
+        inner.with_padding(None).with_truncation(None)?;
+        Ok(Self::Learned(Box::new(Learned {
+            end_of_text: END_OF_TEXT_NAMES.iter().find_map(|name| inner.token_to_id(name)),
+            word_starts: word_starts(&inner),
+            vocab: inner.get_vocab(true).into_values().max().unwrap_or(0) as usize + 1,
+            inner,
+            json,
+        })))
+    }
+
+    /// Adds a token to end documents with, if there is none.
+    pub fn with_end_of_text(self) -> Result<Self, TokenizerError> {
+        let Self::Learned(learned) = &self else { return Ok(self) };
+        if learned.end_of_text.is_some() {
+            return Ok(self);
+        }
+        // The library's own writer prints complaints, so the file is edited here.
+        let mut file: Value = serde_json::from_slice(&learned.json).map_err(tokenizers::Error::from)?;
+        let mut added = file["added_tokens"].as_array().cloned().unwrap_or_default();
+        added.push(json!({
+            "id": learned.inner.get_vocab_size(true), "content": END_OF_TEXT_NAMES[0], "special": true,
+            "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
+        }));
+        file["added_tokens"] = added.into();
+        Ok(Self::from_json(file.to_string().into())?)
     }
 
     /// That of an exported model.
@@ -52,7 +93,7 @@ impl Tokenizer {
     pub fn json(&self) -> &[u8] {
         match self {
             Self::Bytes => &[],
-            Self::Learned { json, .. } => json,
+            Self::Learned(learned) => &learned.json,
         }
     }
 
@@ -60,44 +101,51 @@ impl Tokenizer {
     pub fn vocab(&self) -> usize {
         match self {
             Self::Bytes => 256,
-            Self::Learned { tokenizer, .. } => {
-                tokenizer.get_vocab(true).into_values().max().unwrap_or(0) as usize + 1
-            }
+            Self::Learned(learned) => learned.vocab,
         }
     }
 
-    /// On all cores.
+    pub(crate) fn token_bytes(&self) -> usize {
+        Tokens::width_for(self.vocab())
+    }
+
     pub fn tokenize(&self, text: &Text) -> Result<Tokenized, TokenizerError> {
         let train = match self {
             Self::Bytes => Tokens::new(text.train.clone(), 1),
-            Self::Learned { .. } => Tokens::pack(&self.encode(&text.train)?, Tokens::width_for(self.vocab())),
+            Self::Learned(_) => Tokens::pack(&self.encode(&text.train)?, self.token_bytes()),
         };
         Ok(Tokenized { train, held_out: self.measure(&text.held_out)? })
     }
 
-    pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
-        let Self::Learned { tokenizer, .. } = self else {
-            return Ok(text.iter().map(|&byte| byte.into()).collect());
+    /// On all cores, if the text is long. The tokens don't depend on how many there are.
+    pub fn encode(&self, mut text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
+        let next_batch = || text.split_off(..cut_before(text, BATCH_BYTES)).filter(|batch| !batch.is_empty());
+        let batches: Vec<_> = std::iter::from_fn(next_batch).collect();
+        let threads = thread::available_parallelism().map_or(1, usize::from);
+        let encode = |share: &[&[u8]]| -> Vec<_> {
+            let mut encoder = Encoder::new(self, threads);
+            share.iter().map(|batch| encoder.encode(batch)).collect()
         };
-        let mut tokens = Vec::new();
-        for batch in lines_of_about(BATCH_BYTES, text) {
-            let runs: Vec<_> = lines_of_about(RUN_BYTES, batch).map(String::from_utf8_lossy).collect();
-            tokens.extend(tokenizer.encode_batch_fast(runs, false)?.iter().flat_map(|run| run.get_ids()));
-        }
-        Ok(tokens)
+        let encoded: Result<Vec<_>, _> = thread::scope(|scope| {
+            let shares = batches.chunks(batches.len().div_ceil(threads).max(1));
+            let workers: Vec<_> = shares.map(|share| scope.spawn(|| encode(share))).collect();
+            workers.into_iter().flat_map(|worker| worker.join().expect("encoding doesn't panic")).collect()
+        });
+        Ok(encoded?.concat())
     }
 
     /// The tokens, each with the bytes of text since the end of the one before.
     pub fn measure(&self, text: &[u8]) -> Result<Vec<Token>, TokenizerError> {
-        let Self::Learned { tokenizer, .. } = self else { return Ok(Token::of_bytes(text)) };
+        let Self::Learned(learned) = self else { return Ok(Token::of_bytes(text)) };
         let mut tokens = Vec::new();
-        for run in lines_of_about(RUN_BYTES, text) {
-            let (encoded, mut counted) = (tokenizer.encode(String::from_utf8_lossy(run), false)?, 0);
+        for (run, ends_document) in runs(text) {
+            let (encoded, mut counted) = (learned.inner.encode(String::from_utf8_lossy(run), false)?, 0);
             for (index, (&id, &(_, end))) in encoded.get_ids().iter().zip(encoded.get_offsets()).enumerate() {
                 let end = if index + 1 == encoded.len() { run.len() } else { end.clamp(counted, run.len()) };
                 tokens.push(Token { id, bytes: (end - counted) as u32 });
                 counted = end;
             }
+            tokens.extend(learned.end_of_text.filter(|_| ends_document).map(|id| Token { id, bytes: 1 }));
         }
         Ok(tokens)
     }
@@ -108,19 +156,9 @@ impl Tokenizer {
                 let bytes: Vec<u8> = tokens.iter().filter_map(|&token| u8::try_from(token).ok()).collect();
                 Ok(String::from_utf8_lossy(&bytes).into())
             }
-            Self::Learned { tokenizer, .. } => Ok(tokenizer.decode(tokens, true)?),
+            Self::Learned(learned) => Ok(learned.inner.decode(tokens, false)?),
         }
     }
-}
-
-/// Cuts only after a line's end, where no word is split.
-fn lines_of_about(bytes: usize, mut text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let line_end = text.iter().skip(bytes).position(|&byte| byte == b'\n');
-        let (run, rest) = text.split_at(line_end.map_or(text.len(), |end| bytes + end + 1));
-        text = rest;
-        (!run.is_empty()).then_some(run)
-    })
 }
 
 #[cfg(test)]

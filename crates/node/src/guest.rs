@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use hivemesh_client::Client;
+use hivemesh_corpus::Digest;
 use hivemesh_custody::{Archive, ArchiveError, PartState};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
-use hivemesh_run::{Invite, Order, Organiser, RunFile};
+use hivemesh_run::{Invite, Order, OrderBook, Organiser, RunFile};
 use hivemesh_world::{Socket, World};
 
 use crate::bulletin::Bulletin;
@@ -53,6 +54,11 @@ impl Guest {
     /// The part's last save. `None` if it is still at its initial weights.
     pub async fn fetch(&self, part: PartId) -> Result<Option<PartState>, ArchiveError> {
         self.archive.fetch(part, self.run.model.checkpoint_bytes(part)).await
+    }
+
+    /// That of the corpus which the run trains on now.
+    pub fn manifest(&self) -> Option<Digest> {
+        self.bulletin.read(OrderBook::manifest).or(Some(self.run.data.as_ref()?.manifest))
     }
 
     /// Signs an order and hands it to a few members, who pass it on. Returns how many took it.

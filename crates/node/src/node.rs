@@ -130,6 +130,10 @@ impl Node {
         let (paused, orders) = self.0.bulletin.read(|book| (book.paused(), book.snapshot_orders()));
         self.0.host.set_rate_scale(orders.rate_scale);
         self.0.custody.set_orders(orders);
+        if let (Some(library), Some(manifest)) = (&self.0.library, self.0.bulletin.read(OrderBook::manifest))
+        {
+            library.set_manifest(manifest);
+        }
         if let Some(trainer) = &self.0.trainer {
             trainer.set_running(*self.0.wants_to_train.lock() && !paused);
         }

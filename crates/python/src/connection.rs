@@ -56,6 +56,7 @@ impl Connection {
         let worker = Worker::start(Arc::new(NoDisk))?;
         let world = worker.world.clone();
         let guest = worker.run(py, async move {
+            let invite = world.compute(move || invite.resolved()).await;
             // A swarm on this machine alone is no reason for a firewall to ask questions.
             let local = invite.addresses().iter().all(|address| address.ip().is_loopback());
             let ip = IpAddr::from(if local { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED });

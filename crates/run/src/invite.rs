@@ -1,7 +1,7 @@
 //! The one string that a volunteer needs.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 
 use data_encoding::BASE32_DNSSEC;
@@ -20,6 +20,22 @@ pub struct Invite {
     secret: [u8; 16],
     founding: Option<FoundingId>,
     addresses: Vec<SocketAddr>,
+    host_names: Vec<HostName>,
+}
+
+/// A member's name in the DNS. An invite that has one outlasts the member's changes of address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HostName {
+    pub name: String,
+    pub port: u16,
+}
+
+impl HostName {
+    /// The addresses at which it could be dialled. This blocks and asks the real network, so a node never calls it.
+    pub fn resolve(&self) -> Vec<SocketAddr> {
+        let found = (self.name.as_str(), self.port).to_socket_addrs().into_iter().flatten();
+        found.filter(|found| found.is_ipv4() && found.port() != 0 && !found.ip().is_unspecified()).collect()
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,7 +50,7 @@ pub enum InviteError {
 
 impl Invite {
     pub(crate) fn new(organiser: PeerId, secret: [u8; 16]) -> Self {
-        Self { organiser, secret, founding: None, addresses: Vec::new() }
+        Self { organiser, secret, founding: None, addresses: Vec::new(), host_names: Vec::new() }
     }
 
     /// The run's identity, and the key that signs its charter and orders.
@@ -61,15 +77,32 @@ impl Invite {
         &self.addresses
     }
 
-    /// An invite to the same run, through the first few distinct `addresses`.
+    /// An invite to the same run, through its host names and the first few distinct `addresses`.
     pub fn with_addresses(&self, addresses: impl IntoIterator<Item = SocketAddr>) -> Self {
-        let mut invite = Self::new(self.organiser, self.secret).or_founding(self.founding);
+        let mut invite = Self { addresses: Vec::new(), ..self.clone() };
         for address in addresses {
             if invite.addresses.len() < INVITE_ADDRESSES_MAX && !invite.addresses.contains(&address) {
                 invite.addresses.push(address);
             }
         }
         invite
+    }
+
+    pub fn with_host_names(&self, names: impl IntoIterator<Item = HostName>) -> Self {
+        Self { host_names: names.into_iter().take(INVITE_ADDRESSES_MAX).collect(), ..self.clone() }
+    }
+
+    /// With its host names' present addresses after its first, which may be a node on this machine. Nodes
+    /// dial only addresses, so whoever starts one calls this first. See [`HostName::resolve`].
+    pub fn resolved(&self) -> Self {
+        let (known, found) =
+            (self.addresses.iter().copied(), self.host_names.iter().flat_map(HostName::resolve));
+        self.with_addresses(known.clone().take(1).chain(found).chain(known))
+    }
+
+    /// The port on which the first member that it leads to must listen.
+    pub fn port(&self) -> Option<u16> {
+        self.host_names.first().map(|host| host.port).or(self.addresses.first().map(SocketAddr::port))
     }
 }
 
@@ -109,7 +142,7 @@ impl FromStr for Invite {
             return Err(InviteError::Damaged);
         }
         let invite: Self = postcard::from_bytes(body).map_err(|_| InviteError::Damaged)?;
-        Ok(invite.with_addresses(invite.addresses.iter().copied()))
+        Ok(invite.with_addresses(invite.addresses.iter().copied()).with_host_names(invite.host_names))
     }
 }
 
@@ -134,6 +167,15 @@ mod tests {
         let mut text = invite().to_string().to_uppercase();
         text.insert_str(40, "\r\n ");
         assert_eq!(text.parse(), Ok(invite()));
+    }
+
+    #[test]
+    fn a_host_name_travels_as_a_name_and_is_resolved_when_used() {
+        let named =
+            invite().with_addresses([]).with_host_names([HostName { name: "localhost".into(), port: 9 }]);
+        let read: Invite = named.to_string().parse().unwrap();
+        assert_eq!((read.addresses(), read.port()), (&[][..], Some(9)));
+        assert_eq!(read.resolved().addresses(), ["127.0.0.1:9".parse().unwrap()]);
     }
 
     #[test]

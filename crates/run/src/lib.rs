@@ -12,6 +12,6 @@ mod organiser;
 
 pub use charter::{Charter, CharterError};
 pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError, default_councils};
-pub use invite::{Invite, InviteError};
+pub use invite::{HostName, Invite, InviteError};
 pub use orders::{Order, OrderBook, SignedOrder};
 pub use organiser::Organiser;

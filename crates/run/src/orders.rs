@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use hivemesh_corpus::Digest;
 use hivemesh_custody::{Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Identity, Signature, verify};
@@ -29,6 +30,8 @@ pub enum Order {
         /// Whether parts that the snapshot lacks go on as they are.
         partial: bool,
     },
+    /// Names a manifest that has the sources of the one before it, and more.
+    AddData(Digest),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +40,7 @@ enum Subject {
     Rate,
     Snapshot,
     Rollback,
+    Data,
     Peer(PeerId),
 }
 
@@ -48,6 +52,7 @@ impl Order {
             Self::Ban(peer) => Subject::Peer(peer),
             Self::Snapshot(_) => Subject::Snapshot,
             Self::Rollback { .. } => Subject::Rollback,
+            Self::AddData(_) => Subject::Data,
         }
     }
 }
@@ -161,6 +166,14 @@ impl OrderBook {
             }
         }
         orders
+    }
+
+    /// The corpus's manifest, if it is no longer the run file's.
+    pub fn manifest(&self) -> Option<Digest> {
+        match self.newest.get(&Subject::Data)?.order {
+            Order::AddData(manifest) => Some(manifest),
+            _ => None,
+        }
     }
 
     pub fn bans(&self, peer: PeerId) -> bool {

@@ -1,34 +1,38 @@
-//! `hivemesh init`: prepares a run. Nothing is written until every input has been checked.
+//! `hivemesh init`: prepares a run. A mistake leaves nothing behind, and work that is cut off is resumed.
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
-use hivemesh_corpus::limits::VOLUME_BYTES;
-use hivemesh_corpus::{Attachment, Manifest, Piece, Source, Text, Token, Tokens};
-use hivemesh_dataset::{TOKENIZER_FILE, Tokenized, Tokenizer};
+use anyhow::{Result, anyhow, ensure};
+use hivemesh_corpus::Digest;
+use hivemesh_dataset::{Built, Input, Job, TOKENIZER_FILE, Tokenizer};
 use hivemesh_model::files::Export;
 use hivemesh_run::{Data, Invite, Organiser, RunFile};
 
-use super::{import, run_template};
-use crate::limits::DEFAULT_PORT;
-use crate::organiser_folder::{CORPUS, INVITE, KEY, KeyFile, RUN_FILE, WEIGHTS};
-use crate::{files, words};
+use super::{data, import, run_template};
+use crate::organiser_folder::{CORPUS, INVITE, KEY, KeyFile, RUN_FILE, STAGING, WEIGHTS};
+use crate::{address, files, words};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A new or empty folder for the run file, the key and the corpus
     dir: PathBuf,
-    /// A text file, gzipped or not, or a folder of them. Without it nodes only host, for PyTorch trainers
-    #[arg(long)]
-    data: Option<PathBuf>,
-    /// Text kept for scoring, so that all of --data can be trained on [default: its last 2%]
+    /// Parquet, JSONL or text (plain, gzip or zstd), or a folder of them such as a Hugging Face dataset's.
+    /// Repeat it to mix sources, by their weights or else their sizes. Without it nodes only host, for PyTorch
+    #[arg(long, value_name = "PATH[:WEIGHT]")]
+    data: Vec<Input>,
+    #[command(flatten)]
+    data_flags: data::Flags,
+    /// Text kept for scoring, so that all of --data can be trained on [default: its last 2%, up to 1 MB]
     #[arg(long, requires = "data")]
     held_out: Option<PathBuf>,
-    /// A Hugging Face tokenizer.json [default: one token a byte]
+    /// A Hugging Face tokenizer.json [default for `tiny`: one token a byte]
     #[arg(long, requires = "data")]
     tokenizer: Option<PathBuf>,
+    /// Train `loom` on one token a byte
+    #[arg(long, conflicts_with = "tokenizer")]
+    bytes: bool,
     /// Where volunteers reach your first node, as HOST or HOST:PORT [default: this machine's address]
     #[arg(long)]
     address: Vec<String>,
@@ -57,13 +61,14 @@ pub struct Args {
 pub fn main(mut args: Args) -> Result<()> {
     let dir = std::path::absolute(&args.dir)?;
     ensure!(
-        !dir.exists() || fs::read_dir(&dir).is_ok_and(|mut entries| entries.next().is_none()),
+        !dir.exists() || is_free(&dir),
         "{} already exists and is not an empty folder; choose a new one",
         args.dir.display()
     );
-    let mut addresses = args.address.iter().map(|address| resolve(address)).collect::<Result<Vec<_>>>()?;
-    if addresses.is_empty() {
-        addresses.push(SocketAddr::new(own_address(), DEFAULT_PORT));
+    let organiser = Organiser::from_seed(rand::random());
+    let mut invite = organiser.invite([address::own()]);
+    if !args.address.is_empty() {
+        invite = address::leading_to(&invite, &args.address)?;
     }
     let export = args.from.as_deref().map(Export::open).transpose()?;
     if let Some(from) = &args.from {
@@ -73,40 +78,31 @@ pub fn main(mut args: Args) -> Result<()> {
     if let Some(export) = &export {
         run.model = export.spec().clone();
     }
-    let corpus = args.data.as_deref().map(|data| cut(data, &args, &mut run)).transpose()?;
-    run.validate()?;
+    // Only an empty folder goes, and not one in which an earlier attempt waits.
+    let corpus = cut(&args, &dir, &mut run).inspect_err(|_| _ = fs::remove_dir(&dir))?;
     let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
 
-    let organiser = Organiser::from_seed(rand::random());
-    let invite = organiser.invite(addresses);
     let run_text = run_template::write(&run, &args.preset)?;
-    write(&dir, &run_text, &organiser, &invite, corpus).inspect_err(|_| undo(&dir))?;
+    write(&dir, &run_text, &organiser, &invite, corpus.is_some()).inspect_err(|_| undo(&dir))?;
 
     if args.json {
         println!(
             "{}",
-            serde_json::json!({ "invite": invite.to_string(), "run": organiser.id().to_string() })
+            serde_json::json!({ "invite": invite.to_string(), "run": organiser.id().to_string(), "corpus": corpus.as_ref().map(data::summary) })
         );
     } else {
+        corpus.iter().for_each(|corpus| data::explain(corpus, &args.dir.join(CORPUS), &args.url));
         explain(&args.dir, &run, &invite);
     }
     Ok(())
 }
 
-pub fn resolve(address: &str) -> Result<SocketAddr> {
-    let found = address.to_socket_addrs().or_else(|_| (address, DEFAULT_PORT).to_socket_addrs());
-    let usable = |found: &SocketAddr| found.is_ipv4() && found.port() != 0 && !found.ip().is_unspecified();
-    found.ok().and_then(|mut found| found.find(usable)).with_context(|| {
-        format!("{address:?} is not an address that volunteers can reach; give an IPv4 HOST or HOST:PORT")
-    })
-}
-
-/// Connecting a UDP socket sends nothing. It only makes the system choose a route, here to a reserved address.
-fn own_address() -> IpAddr {
-    let routed = UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))
-        .and_then(|socket| socket.connect(("192.0.2.1", 9)).and_then(|()| socket.local_addr()));
-    routed.map_or(Ipv4Addr::LOCALHOST.into(), |address| address.ip())
+/// Empty, or holding only what an attempt that was cut off left.
+fn is_free(dir: &Path) -> bool {
+    let is_ours = |name| dir.join(STAGING).exists() && (name == STAGING || name == WEIGHTS);
+    fs::read_dir(dir)
+        .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|entry| is_ours(entry.file_name()))))
 }
 
 fn draft(args: &Args, dir: &Path) -> Result<RunFile> {
@@ -121,54 +117,46 @@ fn draft(args: &Args, dir: &Path) -> Result<RunFile> {
     Ok(RunFile::from_toml(&file.to_string())?)
 }
 
-/// Also fits the run to the corpus.
-fn cut(data: &Path, args: &Args, run: &mut RunFile) -> Result<Vec<Piece>> {
-    let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
-    let json = tokenizer.json();
-    let text = Text::load(data, args.held_out.as_deref())?;
+/// Also fits the run to the corpus, and checks it before the long work begins.
+fn cut(args: &Args, dir: &Path, run: &mut RunFile) -> Result<Option<Built>> {
+    if args.data.is_empty() {
+        return Ok(run.validate().map(|()| None)?);
+    }
+    ensure!(
+        args.preset != "loom" || args.tokenizer.is_some() || args.bytes,
+        "`loom` is made for a tokenizer, and on bytes would read a quarter as much text; give --tokenizer, or --bytes"
+    );
+    let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?.with_end_of_text()?;
     let vocab = tokenizer.vocab();
     ensure!(
-        json.is_empty() || vocab != Tokenizer::Bytes.vocab(),
+        tokenizer.json().is_empty() || vocab != Tokenizer::Bytes.vocab(),
         "a tokenizer of exactly {vocab} tokens would be taken for bytes; add a token, or leave it out"
     );
-    let Tokenized { train: tokens, held_out } = tokenizer.tokenize(&text)?;
-    ensure!(
-        tokens.count() > run.model.context,
-        "the corpus is shorter than the model's context; give more text"
-    );
-
-    let mut manifest = Manifest::new(Tokens::width_for(vocab));
-    manifest.sources.push(Source::new("text".into(), 1.0));
-    let mut pieces: Vec<_> =
-        tokens.bytes().chunks(VOLUME_BYTES).flat_map(|volume| manifest.add_volume(0, volume, true)).collect();
-    pieces.extend(manifest.attach(Attachment::Tokenizer, json));
-    pieces.extend(manifest.attach(Attachment::HeldOutText, &text.held_out));
-    pieces.extend(manifest.attach(Attachment::HeldOutTokens, &Token::FORMAT.encode(&held_out)));
-    let manifest = manifest.encode()?;
     if args.from.is_none()
         && !args.set.iter().any(|setting| setting.trim_start_matches("model.").starts_with("vocab"))
     {
         run.model.vocab = vocab;
     }
-    run.data = Some(Data { manifest: manifest.digest, vocab, urls: args.url.clone() });
-    pieces.push(manifest);
-    Ok(pieces)
+    let data = |manifest| Some(Data { manifest, vocab, urls: args.url.clone() });
+    RunFile { data: data(Digest::of(&[])), ..run.clone() }.validate()?;
+    let built = data::build(&Job {
+        inputs: &args.data,
+        column: &args.data_flags.column,
+        tokenizer: &tokenizer,
+        context: run.model.context,
+        held_out: args.held_out.as_deref(),
+        base: None,
+        replicated_bytes: args.data_flags.replicated_bytes(&args.url),
+        staging: &dir.join(STAGING),
+    })?;
+    run.data = data(built.digest);
+    Ok(Some(built))
 }
 
-fn write(
-    dir: &Path,
-    run_text: &str,
-    organiser: &Organiser,
-    invite: &Invite,
-    corpus: Option<Vec<Piece>>,
-) -> Result<()> {
-    let make = |folder: &Path| fs::create_dir_all(folder).map_err(|error| files::unwritable(folder, error));
-    make(dir)?;
-    if let Some(corpus) = corpus {
-        make(&dir.join(CORPUS))?;
-        for piece in corpus {
-            files::create(&dir.join(CORPUS).join(piece.path), &piece.bytes)?;
-        }
+fn write(dir: &Path, run_text: &str, organiser: &Organiser, invite: &Invite, has_corpus: bool) -> Result<()> {
+    fs::create_dir_all(dir).map_err(|error| files::unwritable(dir, error))?;
+    if has_corpus {
+        hivemesh_dataset::publish(&dir.join(STAGING), &dir.join(CORPUS))?;
     }
     files::create(&dir.join(RUN_FILE), run_text.as_bytes())?;
     files::replace(&dir.join(INVITE), format!("{invite}\n").as_bytes())?;
@@ -177,8 +165,9 @@ fn write(
 
 /// The folder was empty, so these are ours.
 fn undo(dir: &Path) {
-    let _ = fs::remove_dir_all(dir.join(CORPUS));
-    let _ = fs::remove_dir_all(dir.join(WEIGHTS));
+    for name in [CORPUS, STAGING, WEIGHTS] {
+        let _ = fs::remove_dir_all(dir.join(name));
+    }
     for name in [RUN_FILE, INVITE, KEY] {
         let _ = fs::remove_file(dir.join(name));
     }
@@ -207,10 +196,12 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
     println!("Then give volunteers this line:\n\n    hivemesh join {invite}\n");
     let private =
         |address: &SocketAddr| matches!(address.ip(), IpAddr::V4(ip) if ip.is_private() || ip.is_loopback());
-    if invite.addresses().iter().all(private) {
-        println!("The invite leads to {}, which only your own network can reach.", invite.addresses()[0]);
+    if let addresses @ [first, ..] = invite.resolved().addresses()
+        && addresses.iter().all(private)
+    {
+        println!("The invite leads to {first}, which only your own network can reach.");
         println!(
-            "For volunteers elsewhere, delete {dir} and run `init` again with --address YOUR_PUBLIC_ADDRESS."
+            "For volunteers elsewhere, found the run and use `hivemesh invite --address YOUR_PUBLIC_ADDRESS`."
         );
     }
 }

@@ -73,8 +73,7 @@ pub fn main(args: Args) -> Result<()> {
             println!("If the run is new, stop it and add --found.");
         }
         // Nobody can find a founder anywhere but where the invite says.
-        let promised =
-            invite.addresses().first().filter(|_| is_unfounded && args.found).map(SocketAddr::port);
+        let promised = invite.port().filter(|_| is_unfounded && args.found);
         let port = args.port.or(promised).filter(|&port| port != 0);
         let wished = args.port.or(port).or(settings.port).unwrap_or(DEFAULT_PORT);
         let mut config = NodeConfig::new(identity.clone(), invite.clone());

@@ -4,7 +4,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use hivemesh_run::Invite;
 use serde::Serialize;
 use serde_json::json;
 
@@ -108,10 +107,9 @@ pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()
 }
 
 pub fn invite(InviteArgs { node: args, address }: InviteArgs) -> Result<()> {
-    let chosen = address.iter().map(|address| super::init::resolve(address)).collect::<Result<Vec<_>>>()?;
     let Invites { mut invite, .. } = Control::find(&args.home)?.get("invite")?;
-    if !chosen.is_empty() {
-        invite = invite.parse::<Invite>()?.with_addresses(chosen).to_string();
+    if !address.is_empty() {
+        invite = crate::address::leading_to(&invite.parse()?, &address)?.to_string();
     }
     args.print(&json!({ "invite": invite }), &invite)
 }

@@ -1,5 +1,7 @@
 //! What each command reads, does and prints.
 
+mod add_data;
+mod data;
 pub mod export;
 mod give_up;
 mod import;

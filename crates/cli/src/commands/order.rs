@@ -10,7 +10,7 @@ use hivemesh_node::Guest;
 use hivemesh_run::limits::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Order};
 
-use super::{give_up, snapshots};
+use super::{add_data, give_up, snapshots};
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -67,6 +67,8 @@ enum What {
         #[arg(long, conflicts_with = "parts")]
         all: bool,
     },
+    /// Add text to train on
+    AddData(add_data::Args),
     /// Re-found, on the local node, a council that has lost its majority for good
     Recover { council: u16 },
 }
@@ -106,6 +108,7 @@ pub fn main(args: Args) -> Result<()> {
         What::GiveUp { parts, all } => {
             return give_up::main(&folder, &invite(&folder, &args.target)?, &parts, all);
         }
+        What::AddData(data) => return add_data::main(&folder, &args.target, &data),
         What::Recover { council } => return recover(&folder, &args.target, council),
     };
     visit(&folder, &args.target, async |guest| {
@@ -118,24 +121,28 @@ pub fn main(args: Args) -> Result<()> {
                  or add --force"
             );
         }
-        let mut takers = guest.give(&folder.organiser, order).await;
-        for _ in 1..TRIES {
-            if takers < TAKERS_WANTED {
-                tokio::time::sleep(Duration::from_secs(1)).await;
-                takers = takers.max(guest.repeat_orders().await);
-            }
-        }
-        ensure!(takers > 0, "no member confirmed the order; check your connection and give it again");
-        println!("Handed to {}, who will pass it on.", words::some(takers, "member"));
-        Ok(())
+        hand_over(guest, &folder, order).await
     })
 }
 
-fn visit(
+pub(super) async fn hand_over(guest: &Guest, folder: &OrganiserFolder, order: Order) -> Result<()> {
+    let mut takers = guest.give(&folder.organiser, order).await;
+    for _ in 1..TRIES {
+        if takers < TAKERS_WANTED {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            takers = takers.max(guest.repeat_orders().await);
+        }
+    }
+    ensure!(takers > 0, "no member confirmed the order; check your connection and give it again");
+    println!("Handed to {}, who will pass it on.", words::some(takers, "member"));
+    Ok(())
+}
+
+pub(super) fn visit<T>(
     folder: &OrganiserFolder,
     target: &Target,
-    act: impl AsyncFnOnce(&Guest) -> Result<()>,
-) -> Result<()> {
+    act: impl AsyncFnOnce(&Guest) -> Result<T>,
+) -> Result<T> {
     let invite = invite(folder, target)?;
     guest::block_on(async {
         let guest = guest::connect(&invite).await?;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::{Text, read_text};
-use hivemesh_dataset::Tokenizer;
+use hivemesh_dataset::{END_OF_TEXT, Tokenizer};
 use hivemesh_model::files::Export;
 use hivemesh_world::Rng;
 use rand::SeedableRng;
@@ -67,7 +67,7 @@ fn text_to_score(args: &EvalArgs) -> Result<(Bytes, bool)> {
     let held_out = std::fs::read(args.model.join(HELD_OUT_FILE)).ok().map(Bytes::from);
     if let Some(path) = &args.held_out {
         let text = read_text(path)?;
-        return Ok((text.clone(), Some(text) == held_out));
+        return Ok((text.clone(), held_out.is_some_and(|held_out| without_ends(&held_out) == text)));
     }
     let Some(data) = &args.data else {
         return Ok((held_out.context("this export has no held-out text; give some with --held-out")?, true));
@@ -75,11 +75,15 @@ fn text_to_score(args: &EvalArgs) -> Result<(Bytes, bool)> {
     let end = Text::load(data, None)?.held_out;
     let Some(held_out) = held_out else { return Ok((end, false)) };
     ensure!(
-        end.ends_with(&held_out),
+        end.ends_with(&without_ends(&held_out)),
         "the end of {} is not the text that this run held out, and may have been trained on; leave out --data",
         data.display()
     );
     Ok((held_out, true))
+}
+
+fn without_ends(text: &[u8]) -> Vec<u8> {
+    text.iter().copied().filter(|&byte| byte != END_OF_TEXT).collect()
 }
 
 pub fn eval(args: EvalArgs) -> Result<()> {

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use hivemesh_corpus::limits::COPIES_WANTED;
 use hivemesh_node::{Node, NodeConfig};
 use hivemesh_portmap::Router;
+use hivemesh_run::Invite;
 use hivemesh_world::{Readings, Socket};
 use time::OffsetDateTime;
 use tokio::time::{sleep, timeout};
@@ -15,10 +16,10 @@ use tokio::time::{sleep, timeout};
 use super::Volunteer;
 use super::life::{self, Life};
 use super::memory::{self, Diet};
-use crate::limits::{CORPUS_PATIENCE, HAND_OVER_TIMEOUT, REFUSAL_CHECK_EVERY, TICK};
-use crate::mirror;
+use crate::limits::{CORPUS_PATIENCE, HAND_OVER_TIMEOUT, REFUSAL_CHECK_EVERY, RESOLVE_EVERY, TICK};
 use crate::organiser_folder::OrganiserFolder;
 use crate::status::{Phase, Rest};
+use crate::{address, mirror};
 
 /// How each life starts.
 pub struct Plan {
@@ -62,7 +63,8 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: Plan) -> Result<()> {
 async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
     let mut config = plan.config.clone();
     let founding = volunteer.state.lock().settings.invite().and_then(|known| known.founding());
-    config.invite = config.invite.or_founding(founding);
+    config.invite = address::resolved(&config.invite.or_founding(founding)).await?;
+    let addresses = config.invite.addresses().to_vec();
     config.allowance = volunteer.state.lock().settings.limits.allowance(None);
     volunteer.state.lock().phase = Phase::Joining { since: Instant::now() };
     // Only now that the port is ours, so that a taken one doesn't tie the key to this folder.
@@ -78,6 +80,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
         biased;
         started = start => started.context("the node's thread ended")??,
         _ = reason_to_rest(volunteer) => return Ok(()),
+        () = new_address(&plan.config.invite, &addresses), if !founds => return Ok(()),
     };
     plan.folder.iter().try_for_each(|folder| folder.note_founded(node.net().founding()))?;
     if founds {
@@ -117,6 +120,19 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &Plan) -> Result<()> {
         volunteer.change_settings(|settings| settings.folder_needed = !is_done);
     }
     Ok(())
+}
+
+/// Ends when one of the invite's host names has come to lead somewhere new, as a home's does.
+async fn new_address(invite: &Invite, known: &[SocketAddr]) {
+    loop {
+        sleep(RESOLVE_EVERY).await;
+        if address::resolved(invite)
+            .await
+            .is_ok_and(|now| now.addresses().iter().any(|address| !known.contains(address)))
+        {
+            return;
+        }
+    }
 }
 
 async fn map_port(node: Node, port: u16) {

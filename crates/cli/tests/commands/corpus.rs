@@ -16,7 +16,7 @@ fn web_server(folder: PathBuf) -> String {
                 .map_while(Result::ok)
                 .take_while(|line| !line.is_empty())
                 .collect();
-            let name = head.first().and_then(|line| line.split(['/', ' ']).nth(2));
+            let name = head.first().and_then(|line| line.split(' ').nth(1)?.strip_prefix('/'));
             let body = name.and_then(|name| fs::read(folder.join(name)).ok()).unwrap_or_default();
             let head =
                 format!("HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n", body.len());
@@ -103,7 +103,65 @@ fn eval_calls_held_out_only_what_the_run_held_out() {
     until("it is exported", || desk.output(&format!("export model --dir {}", founder.name)).status.success());
 
     desk.refuses("eval model --data text", "not the text that this run held out");
-    assert!(desk.run("eval model").contains("on 12000 bytes of held-out text"));
+    assert!(desk.run("eval model").contains("on 12001 bytes of held-out text"));
     assert!(!desk.run("eval model --held-out text --bytes 100").contains("held-out"));
     desk.refuses("eval model --held-out run/corpus", "holds a run's tokens");
+}
+
+fn write_jsonl(desk: &Desk, name: &str, animal: &str) {
+    let row =
+        |n: usize| format!("{}\n", json!({ "id": n, "body": format!("the {animal} saw {n} {animal}s") }));
+    fs::write(desk.path(name), (0..30_000).map(row).collect::<String>()).unwrap();
+}
+
+#[test]
+fn text_is_mixed_by_weight_and_added_to_a_running_swarm_through_a_mirror_and_a_host_name() {
+    let desk = Desk::new();
+    ["yak", "elk", "gnu"].iter().for_each(|animal| write_jsonl(&desk, &format!("{animal}.jsonl"), animal));
+    let url = web_server(desk.path("run/corpus"));
+    let data = "--data yak.jsonl:3 --data elk.jsonl:1 --column body --replicate-mb 0";
+    let said =
+        desk.run(&format!("init run --address localhost:{} {SMALL_MODEL} {data} --url {url}", free_port()));
+    assert!(
+        said.contains("75.0% of training") && said.contains("the elk saw 0 elks<end of text>the"),
+        "{said}"
+    );
+    let invite = fs::read_to_string(desk.path("run/invite.txt")).unwrap();
+    assert_eq!(invite.parse::<hivemesh_run::Invite>().unwrap().addresses(), []);
+
+    let _founder = desk.join("founder", "--key run --found --host-only");
+    let volunteer = desk.join("volunteer", &format!("{invite} --port 0"));
+    volunteer.until("it trains", |status| status["state"] == "training");
+    let tokens = |status: &Value| status["node"]["corpus"]["mirrored_tokens"].as_u64().unwrap_or(0);
+    let before = tokens(&volunteer.json("status"));
+
+    desk.refuses("order --key run add-data gnu.jsonl", "gnu.jsonl, row 1: there is no column \"text\"");
+    let said = desk.run("order --key run add-data gnu.jsonl:1 --column body --replicate-mb 0");
+    assert!(said.contains("37.5% of training") && !desk.path("run/corpus.partial").exists(), "{said}");
+    volunteer.until("it has the new text", |status| tokens(status) > before * 3 / 2);
+    desk.refuses("order --key run add-data gnu.jsonl --column body", "already trains on gnu.jsonl");
+    let newcomer = desk.join("newcomer", &format!("{invite} --port 0"));
+    newcomer.until("it trains on it too", |status| tokens(status) > before && status["state"] == "training");
+}
+
+#[test]
+fn an_init_that_is_killed_goes_on_from_its_last_volume_and_gives_the_same_corpus() {
+    let desk = Desk::new();
+    fs::create_dir(desk.path("rows")).unwrap();
+    let filler = "all work and no play ".repeat(500);
+    for file in 0..3 {
+        let rows = (0..10_000).map(|row| format!("{{\"text\": \"{file} {row} {filler}\"}}\n"));
+        fs::write(desk.path(&format!("rows/{file}.jsonl")), rows.collect::<String>()).unwrap();
+    }
+    let whole = desk.json("init whole --data rows")["corpus"].clone();
+
+    let mut cut_off = desk.command("init run --data rows").spawn().unwrap();
+    while !desk.path("run/corpus.partial/.progress").exists() {
+        assert!(cut_off.try_wait().unwrap().is_none(), "it ended without noting its progress");
+    }
+    cut_off.kill().and_then(|()| cut_off.wait()).unwrap();
+    let resumed = desk.json("init run --data rows")["corpus"].clone();
+    assert!(resumed["resumed_tokens"].as_u64() > Some(0) && whole["resumed_tokens"] == 0);
+    assert_eq!((&resumed["manifest"], &resumed["read"]), (&whole["manifest"], &whole["read"]));
+    assert_eq!(pieces_in(desk.path("run/corpus")).len(), pieces_in(desk.path("whole/corpus")).len());
 }

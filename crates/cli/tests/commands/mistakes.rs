@@ -11,6 +11,8 @@ fn a_bad_corpus_address_model_or_folder_leaves_nothing_behind() {
     desk.refuses("init run --set layers=0", "layers is 0");
     desk.refuses("init run --set depth=3", "unknown field `depth`");
     desk.refuses("init run --data text --set vocab=100", "vocab must be at least");
+    desk.refuses("init run --data text --preset loom", "give --tokenizer, or --bytes");
+    desk.refuses("init run --data text:1 --data text", "a weight for every source");
     desk.refuses("init text/run", "can't write");
     assert!(!desk.path("run").exists());
 

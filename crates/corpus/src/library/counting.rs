@@ -58,9 +58,11 @@ impl Shelves {
         self.ask(corpus, known.into_iter().chain(new.into_iter().take(4 * CENSUS_ASKS_AT_ONCE))).await;
 
         let mut census = corpus.census.lock();
+        // The manifest counts too, and all who answered have it.
         let short_of = |wanted: usize| -> usize {
             let pieces = 0..corpus.manifest.pieces.len();
-            pieces.map(|piece| wanted.saturating_sub(census.replicas(piece).count())).sum()
+            let copies = pieces.map(|piece| census.replicas(piece).count()).chain([census.len()]);
+            copies.map(|copies| wanted.saturating_sub(copies)).sum()
         };
         let (copies_missing, copies_awaited) =
             (short_of(COPIES_WANTED), short_of(COPIES_WANTED.min(peers.len())));

@@ -179,7 +179,7 @@ impl Library {
             lost: if shelves.mirror_works.load(Ordering::Relaxed) { 0 } else { losses.lock().count() },
             manifest_lost: false,
             replication: shelves.replication(&corpus),
-            tokens: manifest.sources.iter().map(|source| source.tokens()).sum(),
+            tokens: manifest.tokens(),
             mirrored_tokens: manifest.mirrored_tokens(),
             hours_ahead: shelves.time_ahead(manifest).as_secs() / 3600,
             in_memory,

@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 use bytes::Bytes;
-use hivemesh_corpus::{Digest, fetch_piece};
+use hivemesh_corpus::Digest;
 use hivemesh_custody::{PartState, SnapshotId, SnapshotReader};
 use hivemesh_ids::PartId;
 use hivemesh_node::Guest;
 use hivemesh_run::{Invite, RunFile};
 
-use crate::limits::{EXPORT_TRIES, PIECE_TIMEOUT};
-use crate::mirror;
+use crate::guest;
+use crate::limits::EXPORT_TRIES;
 
 pub enum Fetched {
     Saved(PartState),
@@ -61,9 +61,7 @@ impl Source for Swarm<'_> {
     }
 
     async fn piece(&self, digest: Digest) -> Option<Bytes> {
-        let mirror = mirror::on_the_web(&self.run().data.as_ref()?.urls);
-        let fetch = fetch_piece(&self.guest.net, &self.guest.dht, Some(&*mirror), digest);
-        tokio::time::timeout(PIECE_TIMEOUT, fetch).await.ok()
+        guest::piece(self.guest, digest).await
     }
 }
 

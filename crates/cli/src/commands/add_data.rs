@@ -1,0 +1,80 @@
+//! `hivemesh order add-data`: more sources for a running swarm.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use hivemesh_corpus::{Attachment, Digest, Manifest, Source};
+use hivemesh_dataset::{Input, Job, Tokenizer};
+use hivemesh_node::Guest;
+use hivemesh_run::{Order, RunFile};
+
+use super::data;
+use super::order::{hand_over, visit};
+use crate::guest::{self, Target};
+use crate::organiser_folder::{CORPUS, OrganiserFolder, STAGING};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// As for `init --data`. With a weight of 0.25, it is drawn a quarter as often as all earlier text
+    #[arg(required = true, value_name = "PATH[:WEIGHT]")]
+    data: Vec<Input>,
+    #[command(flatten)]
+    flags: data::Flags,
+}
+
+/// What the swarm trains on now. The organiser's folder may be an old copy, so it is not asked.
+struct Current {
+    run: RunFile,
+    digest: Digest,
+    manifest: Manifest,
+    tokenizer: Tokenizer,
+}
+
+pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()> {
+    let current = visit(folder, target, Current::fetch)?;
+    let urls = current.run.data.as_ref().map_or(&[][..], |data| &data.urls);
+    let (staging, corpus) = (folder.dir.join(STAGING), folder.dir.join(CORPUS));
+    let built = data::build(&Job {
+        inputs: &args.data,
+        column: &args.flags.column,
+        tokenizer: &current.tokenizer,
+        context: current.run.model.context,
+        held_out: None,
+        base: Some(&current.manifest),
+        replicated_bytes: args.flags.replicated_bytes(urls),
+        staging: &staging,
+    })?;
+    let (old, new) = built.manifest.sources.split_at(current.manifest.sources.len());
+    let is_repeat =
+        |new: &&Source| old.iter().any(|old| (&old.name, old.tokens()) == (&new.name, new.tokens()));
+    if let Some(repeat) = new.iter().find(is_repeat) {
+        hivemesh_dataset::discard(&staging);
+        return Err(anyhow!("the run already trains on {}", repeat.name));
+    }
+    // That may have taken hours. If the swarm can't be reached now, the work waits for the next attempt.
+    visit(folder, target, async |guest| {
+        ensure!(guest.manifest() == Some(current.digest), "other text was added meanwhile; run this again");
+        hivemesh_dataset::publish(&staging, &corpus)?;
+        data::explain(&built, &corpus, urls);
+        hand_over(guest, folder, Order::AddData(built.digest)).await
+    })?;
+    println!(
+        "Keep `hivemesh join --key` running until `hivemesh status` says that it is safe for you to leave."
+    );
+    Ok(())
+}
+
+impl Current {
+    async fn fetch(guest: &Guest) -> Result<Self> {
+        let digest =
+            guest.manifest().context("this run has no corpus to add to; its trainers bring their own")?;
+        let lacking = "no member in touch has the run's corpus; start your node with `hivemesh join --key`";
+        let manifest = guest::piece(guest, digest).await.context(lacking)?;
+        let manifest = Manifest::decode(&manifest).context("can't read the run's manifest")?;
+        let json = manifest.attachment(Attachment::Tokenizer, |digest| guest::piece(guest, digest)).await;
+        let tokenizer = match json.context(lacking)? {
+            json if json.is_empty() => Tokenizer::Bytes,
+            json => Tokenizer::from_json(json)
+                .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?,
+        };
+        Ok(Self { run: guest.run.clone(), digest, manifest, tokenizer })
+    }
+}

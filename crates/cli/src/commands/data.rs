@@ -1,0 +1,88 @@
+//! Turning an organiser's text into a corpus, for `init` and `order add-data`.
+
+use std::path::Path;
+
+use anyhow::Result;
+use hivemesh_dataset::{Built, END_OF_TEXT, Job, Progress};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::{Value, json};
+
+use crate::words::{self, count, some};
+
+const PREVIEW_CHARS: usize = 200;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// The column of parquet, Arrow or JSONL that holds the text
+    #[arg(long, default_value = "text")]
+    pub column: String,
+    /// If the run has a mirror: how many megabytes of tokens the swarm also keeps copies of
+    #[arg(long, value_name = "N", default_value_t = 1000)]
+    replicate_mb: u32,
+}
+
+impl Flags {
+    /// Without a mirror the swarm keeps everything.
+    pub fn replicated_bytes(&self, urls: &[String]) -> Option<u64> {
+        (!urls.is_empty()).then_some(u64::from(self.replicate_mb) * 1_000_000)
+    }
+}
+
+pub fn build(job: &Job) -> Result<Built> {
+    let style =
+        ProgressStyle::with_template("{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {eta} to go")?;
+    let bar = ProgressBar::no_length().with_style(style);
+    let built = hivemesh_dataset::build(job, &|Progress { done, total }| {
+        let is_first = bar.length().is_none();
+        bar.set_length(total);
+        bar.set_position(done);
+        // What an earlier attempt did says nothing of the pace.
+        if is_first {
+            bar.reset_eta();
+        }
+    });
+    bar.finish_and_clear();
+    Ok(built?)
+}
+
+pub fn summary(built: &Built) -> Value {
+    let sources = built.manifest.sources.iter().enumerate().map(|(index, source)| {
+        json!({ "name": source.name, "tokens": source.tokens(), "share": built.manifest.share(index) })
+    });
+    json!({
+        "manifest": built.digest, "tokens": built.manifest.tokens(), "sources": Vec::from_iter(sources),
+        "resumed_tokens": built.resumed_tokens, "read": built.reports,
+    })
+}
+
+pub fn explain(built: &Built, corpus: &Path, urls: &[String]) {
+    let Built { manifest, reports, .. } = built;
+    if built.resumed_tokens > 0 {
+        println!(
+            "Went on from an earlier attempt, which had done {} tokens.",
+            count(built.resumed_tokens as f64)
+        );
+    }
+    println!("The corpus has {} tokens.", count(manifest.tokens() as f64));
+    for (index, source) in manifest.sources.iter().enumerate() {
+        let (tokens, percent) = (count(source.tokens() as f64), 100.0 * manifest.share(index));
+        println!("  {}: {tokens} tokens, {percent:.1}% of training", source.name);
+        let Some(report) = (index + reports.len()).checked_sub(manifest.sources.len()).map(|at| &reports[at])
+        else {
+            continue;
+        };
+        let (documents, files) = (some(report.documents as usize, "document"), some(report.files, "file"));
+        println!("    from {documents} in {files}, {} of text", words::bytes(report.text_bytes));
+        if !report.left_out.is_empty() {
+            println!("    left out: {}", words::list(&report.left_out));
+        }
+        let preview = report.preview.replace(char::from(END_OF_TEXT), "<end of text>");
+        println!("    it begins {:?}", String::from_iter(preview.chars().take(PREVIEW_CHARS)));
+    }
+    if built.held_out_bytes > 0 {
+        println!("{} bytes of text are held out for scoring.", built.held_out_bytes);
+    }
+    if let Some(url) = urls.first() {
+        println!("Copy all that is in {} to {url}", corpus.display());
+    }
+}

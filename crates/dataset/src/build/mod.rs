@@ -1,0 +1,231 @@
+//! Turns sources into a corpus, one after another, and goes on from where an earlier attempt was cut off.
+
+mod pipeline;
+
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use hivemesh_corpus::limits::VOLUME_BYTES;
+use hivemesh_corpus::{Attachment, Digest, Manifest, Source, Token};
+use hivemesh_format::Format;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{self, DataFile};
+use crate::read::read;
+use crate::staging::Staging;
+use crate::stream::Cursor;
+use crate::{DatasetError, Tokenizer, discard};
+
+const FORMAT: Format<State> = Format::new("corpus-progress", 1);
+/// Taken from the ends of the sources. A quarter of a million words measure a loss to a fraction of a percent.
+const HELD_OUT_BYTES: usize = 1 << 20;
+/// For text that the organiser chose.
+const HELD_OUT_BYTES_MAX: usize = 16 << 20;
+const TEXT_BYTES_MIN: u64 = 10_000;
+
+/// A file or folder, written `PATH` or `PATH:WEIGHT`.
+#[derive(Clone, Debug)]
+pub struct Input {
+    pub path: PathBuf,
+    /// Relative to the other inputs, and to the whole of an earlier corpus as 1. Without one, by its size.
+    pub weight: Option<f64>,
+}
+
+pub struct Job<'a> {
+    pub inputs: &'a [Input],
+    /// Of the tables among them.
+    pub column: &'a str,
+    pub tokenizer: &'a Tokenizer,
+    /// The model's. A source must be longer.
+    pub context: usize,
+    /// Text to score on, in place of the sources' ends.
+    pub held_out: Option<&'a Path>,
+    /// The corpus to add to. It keeps its tokenizer and its held-out text, so that losses stay comparable.
+    pub base: Option<&'a Manifest>,
+    /// How much the swarm is to keep, if there is a mirror for the rest.
+    pub replicated_bytes: Option<u64>,
+    pub staging: &'a Path,
+}
+
+/// In bytes of the input files.
+#[derive(Clone, Copy)]
+pub struct Progress {
+    pub done: u64,
+    pub total: u64,
+}
+
+pub struct Built {
+    pub manifest: Manifest,
+    pub digest: Digest,
+    /// One for each input.
+    pub reports: Vec<SourceReport>,
+    pub held_out_bytes: usize,
+    /// Those that an earlier attempt had stored.
+    pub resumed_tokens: u64,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct SourceReport {
+    pub files: usize,
+    /// A dataset's card, its other splits and the like.
+    pub left_out: Vec<String>,
+    pub documents: u64,
+    pub text_bytes: u64,
+    /// The first tokens, turned back into text.
+    pub preview: String,
+}
+
+/// All that is needed to go on. It is noted after each volume.
+#[derive(Serialize, Deserialize)]
+struct State {
+    /// Of the job and its files.
+    fingerprint: Digest,
+    manifest: Manifest,
+    held_out: Vec<u8>,
+    /// One for each input that has been begun.
+    reports: Vec<SourceReport>,
+    /// Within the last of them, unless it is finished: a batch, and how many bytes of its tokens are stored.
+    position: Option<(Cursor, usize)>,
+}
+
+impl FromStr for Input {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let weighted = text.rsplit_once(':').filter(|_| !Path::new(text).exists());
+        match weighted.and_then(|(path, weight)| Some((path, weight.parse::<f64>().ok()?))) {
+            Some((path, weight)) if (1e-9..=1e9).contains(&weight) => {
+                Ok(Self { path: path.into(), weight: Some(weight) })
+            }
+            Some(_) => Err("a weight must be a positive number"),
+            None => Ok(Self { path: text.into(), weight: None }),
+        }
+    }
+}
+
+/// Leaves the pieces in `job.staging`, to be published. An error in the data leaves nothing.
+pub fn build(job: &Job, progress: &(dyn Fn(Progress) + Sync)) -> Result<Built, DatasetError> {
+    if job.inputs.iter().any(|input| input.weight.is_some() != job.inputs[0].weight.is_some()) {
+        return Err(DatasetError::Weights);
+    }
+    let listings = job.inputs.iter().map(|input| files::list(&input.path)).collect::<Result<Vec<_>, _>>()?;
+    // So that a missing column or a truncated download is found now, and not after hours.
+    for table in listings.iter().flat_map(|(files, _)| files).filter(|file| file.table().is_some()) {
+        read(table, job.column, &mut |_| false)?;
+    }
+    let held_out = job.held_out.map(|path| read_whole(path, job.column)).transpose()?.unwrap_or_default();
+
+    let staging = Staging::open(job.staging)?;
+    let built = job
+        .resume(&staging, &listings, held_out)
+        .and_then(|state| job.finish(state, &staging, &listings, progress));
+    drop(staging);
+    built.inspect_err(|_| discard(job.staging))
+}
+
+/// The files to read, and those left out.
+type Listing = (Vec<DataFile>, Vec<DataFile>);
+
+impl Job<'_> {
+    fn resume(
+        &self,
+        staging: &Staging,
+        listings: &[Listing],
+        held_out: Vec<u8>,
+    ) -> Result<State, DatasetError> {
+        let Self { inputs, column, base, replicated_bytes, .. } = self;
+        let files: Vec<_> = listings
+            .iter()
+            .flat_map(|(files, _)| files)
+            .map(|file| (&file.path, file.bytes, file.modified))
+            .collect();
+        let words = format!("{inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
+        let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
+        let noted = staging.note().and_then(|note| FORMAT.decode(&note).ok());
+        if let Some(state) = noted.filter(|state| state.fingerprint == fingerprint) {
+            return Ok(state);
+        }
+        staging.clear()?;
+        let manifest = base.cloned().unwrap_or_else(|| Manifest::new(self.tokenizer.token_bytes()));
+        Ok(State { fingerprint, manifest, held_out, reports: Vec::new(), position: None })
+    }
+
+    fn finish(
+        &self,
+        mut state: State,
+        staging: &Staging,
+        listings: &[Listing],
+        progress: &(dyn Fn(Progress) + Sync),
+    ) -> Result<Built, DatasetError> {
+        let old_sources = self.base.map_or(0, |base| base.sources.len());
+        let resumed_tokens = state.manifest.sources[old_sources..].iter().map(Source::tokens).sum();
+        let size = |listings: &[Listing]| {
+            listings.iter().flat_map(|(files, _)| files).map(|file| file.bytes).sum::<u64>()
+        };
+        let finished = state.reports.len() - usize::from(state.position.is_some());
+        for (index, (input, (files, left_out))) in self.inputs.iter().zip(listings).enumerate().skip(finished)
+        {
+            if state.position.is_none() {
+                let name =
+                    input.path.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
+                state.manifest.sources.push(Source::new(name, 0.0));
+                let left_out = left_out.iter().map(|file| file.path.display().to_string()).collect();
+                state.reports.push(SourceReport { files: files.len(), left_out, ..SourceReport::default() });
+            }
+            let (before, total) = (size(&listings[..index]), size(listings));
+            pipeline::run(self, files, staging, &mut state, &|done| {
+                progress(Progress { done: before + done, total })
+            })?;
+            let source = &mut state.manifest.sources[old_sources + index];
+            if state.reports[index].text_bytes < TEXT_BYTES_MIN || source.tokens() <= self.context as u64 {
+                return Err(DatasetError::TooShort(input.path.clone(), TEXT_BYTES_MIN));
+            }
+            source.weight = self.weight(input, source.tokens());
+            staging.replace_note(&FORMAT.encode(&state))?;
+        }
+
+        let State { mut manifest, held_out, reports, .. } = state;
+        if self.base.is_none() {
+            let tokens = Token::FORMAT.encode(&self.tokenizer.measure(&held_out)?);
+            staging.store(&manifest.attach(Attachment::Tokenizer, self.tokenizer.json()))?;
+            staging.store(&manifest.attach(Attachment::HeldOutText, &held_out))?;
+            staging.store(&manifest.attach(Attachment::HeldOutTokens, &tokens))?;
+        }
+        let piece = manifest.encode()?;
+        let digest = piece.digest;
+        staging.store(&[piece])?;
+        Ok(Built { manifest, digest, reports, held_out_bytes: held_out.len(), resumed_tokens })
+    }
+
+    fn weight(&self, input: &Input, tokens: u64) -> f64 {
+        let Some(base) = self.base else { return input.weight.unwrap_or(tokens as f64) };
+        let old_weight: f64 = base.sources.iter().map(|source| source.weight).sum();
+        let old_tokens: u64 = base.sources.iter().map(Source::tokens).sum();
+        old_weight * input.weight.unwrap_or(tokens as f64 / old_tokens as f64)
+    }
+
+    /// From the end of each source.
+    fn held_out_bytes(&self) -> usize {
+        if self.held_out.is_some() || self.base.is_some() { 0 } else { HELD_OUT_BYTES / self.inputs.len() }
+    }
+
+    /// The first so many of each source.
+    fn replicated_volumes(&self) -> usize {
+        let volumes = |bytes: u64| bytes.div_ceil((VOLUME_BYTES * self.inputs.len()) as u64) as usize;
+        self.replicated_bytes.map_or(usize::MAX, volumes)
+    }
+}
+
+fn read_whole(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
+    let mut text = Vec::new();
+    for file in files::list(path)?.0 {
+        read(&file, column, &mut |batch| {
+            text.extend(batch.text);
+            text.len() <= HELD_OUT_BYTES_MAX
+        })?;
+        if text.len() > HELD_OUT_BYTES_MAX {
+            return Err(DatasetError::HeldOutTooLong(path.into(), HELD_OUT_BYTES_MAX >> 20));
+        }
+    }
+    Ok(text)
+}

@@ -1,0 +1,100 @@
+//! JSONL and plain text, either of which may be compressed with gzip or zstd.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read, Seek};
+
+use flate2::read::MultiGzDecoder;
+use hivemesh_corpus::looks_like_text;
+use serde_json::{Map, Value};
+
+use super::{BATCH_BYTES, Batcher};
+use crate::encoder::cut_before;
+use crate::error::Problem;
+
+/// Far longer than any book. It keeps a file without line breaks from filling the memory.
+const LINE_BYTES_MAX: u64 = 32 << 20;
+
+pub(super) fn read(
+    file: &File,
+    head: &[u8],
+    is_jsonl: bool,
+    column: &str,
+    batcher: &mut Batcher,
+) -> Result<(), Problem> {
+    let unpacked: Box<dyn Read> = match head {
+        [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file)),
+        // A frame of data, or the skippable one with which `pzstd` begins.
+        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
+            Box::new(zstd::Decoder::new(file).map_err(Problem::damaged)?)
+        }
+        _ => Box::new(file),
+    };
+    let mut reader = BufReader::with_capacity(BATCH_BYTES, unpacked);
+    if is_jsonl || reader.fill_buf().map_err(Problem::damaged)?.starts_with(b"{\"") {
+        jsonl(file, reader, column, batcher)
+    } else {
+        text(file, reader, batcher)
+    }
+}
+
+fn jsonl(
+    mut file: &File,
+    mut reader: impl BufRead,
+    column: &str,
+    batcher: &mut Batcher,
+) -> Result<(), Problem> {
+    let mut line = Vec::new();
+    loop {
+        line.clear();
+        if reader.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).map_err(Problem::damaged)? == 0 {
+            return Ok(());
+        }
+        if batcher.batch.text.is_empty() {
+            batcher.position = file.stream_position().map_err(Problem::damaged)?;
+        }
+        if line.trim_ascii().is_empty() {
+            batcher.row(None)?;
+            continue;
+        }
+        let row: Map<_, _> = serde_json::from_slice(&line).map_err(|error| {
+            // Its own count of lines is always 1, and would mislead.
+            Problem::NotJson(error.to_string().replace("line 1 column", "byte"))
+        })?;
+        match row.get(column) {
+            Some(Value::String(text)) => batcher.row(Some(text))?,
+            Some(Value::Null) => batcher.row(None)?,
+            Some(_) => return Err(Problem::ColumnNotText(column.into())),
+            None => {
+                return Err(Problem::NoColumn { wanted: column.into(), found: row.keys().cloned().collect() });
+            }
+        }
+    }
+}
+
+/// The whole file is one document.
+fn text(mut file: &File, mut reader: impl Read, batcher: &mut Batcher) -> Result<(), Problem> {
+    let (mut text, mut is_empty) = (Vec::new(), true);
+    let count_lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count() as u64;
+    loop {
+        let outcome = reader.by_ref().take(BATCH_BYTES as u64).read_to_end(&mut text);
+        let is_last =
+            outcome.inspect_err(|_| batcher.rows += count_lines(&text)).map_err(Problem::damaged)?
+                < BATCH_BYTES;
+        if !looks_like_text(&text) {
+            return Err(Problem::NotText);
+        }
+        let rest = text.split_off(if is_last { text.len() } else { cut_before(&text, text.len() - 1) });
+        batcher.append(&text);
+        batcher.rows += count_lines(&text);
+        is_empty &= text.is_empty();
+        if is_last {
+            if !is_empty {
+                batcher.end_document();
+            }
+            return Ok(());
+        }
+        batcher.position = file.stream_position().map_err(Problem::damaged)?;
+        batcher.send()?;
+        text = rest;
+    }
+}

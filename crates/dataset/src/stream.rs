@@ -1,0 +1,125 @@
+//! A source's files as one stream of batches, which is the same on any machine and can be taken up again.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{Receiver, sync_channel};
+use std::thread::Scope;
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::DataFile;
+use crate::read::{Batch, read};
+use crate::{DatasetError, END_OF_TEXT};
+
+/// Tables are read this many at once, a batch from each in turn, since one thread can't unpack them as fast
+/// as many can encode. It doesn't depend on the machine, so neither does the corpus.
+const LANES: usize = 8;
+const HELD_OUT_PERCENT: u64 = 2;
+
+/// A place in the stream, between two batches.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    /// For each lane, which of its files it is in and how many batches of that have gone by.
+    lanes: [(usize, usize); LANES],
+    next_lane: usize,
+    pub text_bytes: u64,
+    pub documents: u64,
+    pub file_bytes: u64,
+}
+
+/// A batch, with which of its lane's files it is from and which of that file's batches it is.
+type Delivery = Result<((usize, usize), Batch), DatasetError>;
+
+pub(crate) struct Stream {
+    lanes: Vec<Receiver<Delivery>>,
+    pub cursor: Cursor,
+    /// The last batches, each with the cursor before it. They wait until it is known whether they are the end.
+    delayed: VecDeque<(Cursor, Vec<u8>)>,
+    delayed_bytes: usize,
+    held_out_bytes_max: usize,
+    /// The end of the stream, once the rest has been taken.
+    pub held_out: Vec<u8>,
+}
+
+impl Stream {
+    pub fn start<'scope>(
+        scope: &'scope Scope<'scope, '_>,
+        files: &'scope [DataFile],
+        column: &'scope str,
+        cursor: Cursor,
+        held_out_bytes_max: usize,
+    ) -> Self {
+        // Text files keep their order, so that the end of a folder is its end to the lab and to `eval` too.
+        let count = if files.iter().all(|file| file.table().is_some()) { LANES } else { 1 };
+        let start_lane = |lane: usize| {
+            let ((sender, receiver), start) = (sync_channel(2), cursor.lanes[lane]);
+            scope.spawn(move || {
+                for (index, file) in files.iter().skip(lane).step_by(count).enumerate().skip(start.0) {
+                    let (mut batches, mut is_wanted) = (0, true);
+                    let outcome = read(file, column, &mut |batch| {
+                        batches += 1;
+                        is_wanted =
+                            (index, batches) <= start || sender.send(Ok(((index, batches), batch))).is_ok();
+                        is_wanted
+                    });
+                    if outcome.map_err(|error| sender.send(Err(error))).is_err() || !is_wanted {
+                        return;
+                    }
+                }
+            });
+            receiver
+        };
+        let lanes = (0..count).map(start_lane).collect();
+        Self {
+            lanes,
+            cursor,
+            delayed: VecDeque::new(),
+            delayed_bytes: 0,
+            held_out_bytes_max,
+            held_out: Vec::new(),
+        }
+    }
+
+    /// The next text to train on, and the cursor before it.
+    pub fn next(&mut self) -> Result<Option<(Cursor, Vec<u8>)>, DatasetError> {
+        while self
+            .delayed
+            .front()
+            .is_none_or(|(_, first)| self.delayed_bytes - first.len() < self.held_out_bytes_max)
+        {
+            let before = self.cursor.clone();
+            let Some(text) = self.receive()? else { return Ok(self.split_end()) };
+            self.delayed_bytes += text.len();
+            self.delayed.push_back((before, text));
+        }
+        Ok(self.delayed.pop_front().inspect(|(_, text)| self.delayed_bytes -= text.len()))
+    }
+
+    fn receive(&mut self) -> Result<Option<Vec<u8>>, DatasetError> {
+        let cursor = &mut self.cursor;
+        for _ in 0..self.lanes.len() {
+            let lane = cursor.next_lane;
+            cursor.next_lane = (lane + 1) % self.lanes.len();
+            let Ok(delivery) = self.lanes[lane].recv() else { continue };
+            let (place, batch) = delivery?;
+            cursor.lanes[lane] = place;
+            cursor.text_bytes += batch.text.len() as u64 - batch.documents;
+            cursor.documents += batch.documents;
+            cursor.file_bytes += batch.file_bytes;
+            return Ok(Some(batch.text));
+        }
+        Ok(None)
+    }
+
+    /// Holds out the last 2%, or the most allowed. It begins with a whole document if that costs under half.
+    fn split_end(&mut self) -> Option<(Cursor, Vec<u8>)> {
+        let before = self.delayed.front()?.0.clone();
+        let mut text: Vec<u8> = self.delayed.drain(..).flat_map(|(_, text)| text).collect();
+        let wanted = self.held_out_bytes_max.min((self.cursor.text_bytes * HELD_OUT_PERCENT / 100) as usize);
+        let start = text.len().saturating_sub(wanted);
+        let leeway = &text[start..start + wanted / 2];
+        let document = leeway.iter().position(|&byte| byte == END_OF_TEXT).map(|end| end + 1);
+        let letter = leeway.iter().position(|&byte| byte & 0xc0 != 0x80);
+        self.held_out = text.split_off(start + document.or(letter).unwrap_or(0));
+        Some((before, text))
+    }
+}

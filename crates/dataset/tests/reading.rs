@@ -1,0 +1,175 @@
+//! Each kind of file gives the same corpus, and each kind of damage an error that says where it is.
+#![allow(clippy::unwrap_used)]
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use arrow_array::{ArrayRef, Int32Array, RecordBatch, StringArray};
+use hivemesh_dataset::{Built, DatasetError, END_OF_TEXT, Input, Job, Tokenizer, build};
+use parquet::basic::Compression;
+use parquet::data_type::ByteArrayType;
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use serde_json::json;
+
+const ROWS: usize = 20_000;
+
+/// Every hundredth is null.
+fn rows() -> Vec<Option<String>> {
+    (0..ROWS)
+        .map(|row| (row % 100 != 7).then(|| format!("Row {row} says \"héllo\".\nAnd goodbye.")))
+        .collect()
+}
+
+fn jsonl() -> Vec<u8> {
+    rows()
+        .into_iter()
+        .flat_map(|text| format!("{}\n", json!({ "id": 1, "text": text })).into_bytes())
+        .collect()
+}
+
+fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes).and_then(|()| encoder.finish()).unwrap()
+}
+
+fn parquet(compression: Compression) -> Vec<u8> {
+    let schema = parquet::schema::parser::parse_message_type("message m { optional binary text (UTF8); }");
+    let properties =
+        WriterProperties::builder().set_compression(compression).set_dictionary_enabled(false).build();
+    let mut file = SerializedFileWriter::new(Vec::new(), schema.unwrap().into(), properties.into()).unwrap();
+    for rows in rows().chunks(ROWS / 4) {
+        let values: Vec<_> = rows.iter().flatten().map(|text| text.as_str().into()).collect();
+        let levels: Vec<_> = rows.iter().map(|row| i16::from(row.is_some())).collect();
+        let mut group = file.next_row_group().unwrap();
+        let mut column = group.next_column().unwrap().unwrap();
+        column.typed::<ByteArrayType>().write_batch(&values, Some(&levels), None).unwrap();
+        column.close().and_then(|()| group.close()).unwrap();
+    }
+    file.into_inner().unwrap()
+}
+
+fn arrow() -> Vec<u8> {
+    let (id, text) = (Int32Array::from(vec![1; ROWS]), StringArray::from(rows()));
+    let batch =
+        RecordBatch::try_from_iter([("id", Arc::new(id) as ArrayRef), ("text", Arc::new(text))]).unwrap();
+    let mut stream = arrow_ipc::writer::StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    stream.write(&batch).and_then(|()| stream.into_inner()).unwrap()
+}
+
+struct Desk(tempfile::TempDir);
+
+impl Desk {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn staging(&self) -> PathBuf {
+        self.0.path().join("staging")
+    }
+
+    fn put(&self, name: &str, bytes: &[u8]) -> PathBuf {
+        let path = self.0.path().join(name);
+        fs::create_dir_all(path.parent().unwrap())
+            .and_then(|()| File::create(&path)?.write_all(bytes))
+            .unwrap();
+        path
+    }
+
+    fn build(&self, path: &Path, column: &str) -> Result<Built, DatasetError> {
+        let job = Job {
+            inputs: &[Input { path: path.into(), weight: None }],
+            column,
+            tokenizer: &Tokenizer::Bytes,
+            context: 64,
+            held_out: None,
+            base: None,
+            replicated_bytes: None,
+            staging: &self.staging(),
+        };
+        build(&job, &|_| {})
+    }
+
+    /// All that was stored, in no order. For bytes, shards and held-out text are both plain text.
+    fn stored(&self) -> Vec<Vec<u8>> {
+        let files = fs::read_dir(self.staging()).unwrap().map(|file| fs::read(file.unwrap().path()).unwrap());
+        let mut texts: Vec<_> = files.filter(|file| !file.starts_with(b"hivemesh ")).collect();
+        texts.sort();
+        texts
+    }
+}
+
+#[test]
+fn every_kind_of_table_gives_the_same_documents_each_ended_and_none_lost() {
+    let files = [
+        ("a.jsonl", jsonl()),
+        ("a.json.gz", gzip(&jsonl())),
+        ("unnamed", zstd::encode_all(&jsonl()[..], 1).unwrap()),
+        ("a.parquet", parquet(Compression::SNAPPY)),
+        ("b.parquet", parquet(Compression::ZSTD(Default::default()))),
+        ("a.arrow", arrow()),
+    ];
+    let stored = files.map(|(name, bytes)| {
+        let desk = Desk::new();
+        let built = desk.build(&desk.put(name, &bytes), "text").unwrap();
+        assert_eq!(built.reports[0].documents as usize, ROWS * 99 / 100, "{name}");
+        assert!(built.reports[0].preview.starts_with("Row 0 says \"héllo\".\nAnd goodbye.\x03Row 1 "));
+        desk.stored()
+    });
+    assert!(stored.iter().all(|other| *other == stored[0]));
+
+    let mut expected: Vec<u8> =
+        rows().into_iter().flatten().flat_map(|text| [text.as_bytes(), &[END_OF_TEXT]].concat()).collect();
+    let held_out = stored[0].iter().find(|file| !file.is_empty() && expected.ends_with(file)).unwrap();
+    assert!(held_out.starts_with(b"Row ") && held_out.len() > expected.len() / 60);
+    let mut all = stored[0].concat();
+    all.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!(all, expected);
+}
+
+#[test]
+fn a_hugging_face_folder_gives_its_training_split_alone() {
+    let desk = Desk::new();
+    for name in
+        ["data/train-00000-of-00002.parquet", "data/train-00001-of-00002.parquet", "data/test-0.parquet"]
+    {
+        desk.put(&format!("set/{name}"), &parquet(Compression::SNAPPY));
+    }
+    for name in ["README.md", "dataset_info.json", "loader.py", ".gitattributes"] {
+        desk.put(&format!("set/{name}"), b"{}");
+    }
+    let report = desk.build(&desk.0.path().join("set"), "text").unwrap().reports.remove(0);
+    assert_eq!((report.files, report.left_out.len(), report.documents as usize), (2, 4, 2 * ROWS * 99 / 100));
+}
+
+#[test]
+fn a_bad_file_is_named_with_its_row_and_nothing_is_left() {
+    let mut torn_line = jsonl();
+    torn_line.truncate(torn_line.len() - 9);
+    let mut bad_page = parquet(Compression::UNCOMPRESSED);
+    let row = bad_page.windows(10).position(|text| text == b"Row 17000 ").unwrap();
+    bad_page[row] = 0xff;
+    let noise: Vec<u8> = (0..=255).cycle().take(50_000).collect();
+    let cases = [
+        ("a.jsonl", torn_line, "text", "row 20000: this is not a JSON object"),
+        ("a.jsonl", jsonl(), "body", r#"row 1: there is no column "body"; name one of ["id", "text"]"#),
+        ("a.jsonl", jsonl(), "id", "row 1: the column \"id\" doesn't hold text"),
+        ("a.jsonl.gz", gzip(&jsonl())[..30_000].into(), "text", "the file is damaged"),
+        ("a.txt.zst", zstd::encode_all(&noise[..], 1).unwrap(), "text", "row 1: this is not text"),
+        ("a.parquet", bad_page, "text", "row 17001: this is not text"),
+        ("a.parquet", parquet(Compression::SNAPPY)[..9_000].into(), "text", "row 1: the file is damaged"),
+        ("a.parquet", parquet(Compression::SNAPPY), "body", "there is no column"),
+        ("a.parquet", b"version https://git-lfs.example/spec/v1".into(), "text", "git lfs pull"),
+        ("a.arrow", arrow(), "id", "doesn't hold text"),
+        ("a.txt", b"short".into(), "text", "too little text"),
+    ];
+    for (name, bytes, column, words) in cases {
+        let desk = Desk::new();
+        let error = desk.build(&desk.put(name, &bytes), column).err().unwrap().to_string();
+        assert!(error.contains(name) && error.contains(words), "{error}");
+        assert!(!desk.staging().exists());
+    }
+}
