@@ -4,7 +4,7 @@
 //! core encodes them, and one more thread stores each volume and notes how far it has come.
 
 mod build;
-mod encoder;
+mod cut;
 mod error;
 mod files;
 mod read;

@@ -2,13 +2,12 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::thread;
 
 use hivemesh_corpus::{Text, Token, Tokens};
 use serde_json::{Value, json};
+use tokenizers::{DecodeOptions, EncodeOptions};
 
-use crate::encoder::{Encoder, cut_before, runs, word_starts};
-use crate::read::BATCH_BYTES;
+use crate::cut::runs;
 
 pub const TOKENIZER_FILE: &str = "tokenizer.json";
 
@@ -24,9 +23,8 @@ pub enum Tokenizer {
 }
 
 pub struct Learned {
-    pub(crate) inner: tokenizers::Tokenizer,
-    pub(crate) end_of_text: Option<u32>,
-    pub(crate) word_starts: Vec<u8>,
+    inner: tokenizers::Tokenizer,
+    end_of_text: Option<u32>,
     vocab: usize,
     json: Vec<u8>,
 }
@@ -56,12 +54,10 @@ impl Tokenizer {
     }
 
     pub fn from_json(json: Vec<u8>) -> tokenizers::Result<Self> {
-        let mut inner = tokenizers::Tokenizer::from_bytes(&json)?;
-        inner.with_padding(None).with_truncation(None)?;
+        let inner = tokenizers::from_bytes(&json)?;
         Ok(Self::Learned(Box::new(Learned {
             end_of_text: END_OF_TEXT_NAMES.iter().find_map(|name| inner.token_to_id(name)),
-            word_starts: word_starts(&inner),
-            vocab: inner.get_vocab(true).into_values().max().unwrap_or(0) as usize + 1,
+            vocab: inner.get_vocab(true).map(|(_, id)| id).max().unwrap_or(0) as usize + 1,
             inner,
             json,
         })))
@@ -73,7 +69,7 @@ impl Tokenizer {
         if learned.end_of_text.is_some() {
             return Ok(self);
         }
-        // The library's own writer prints complaints, so the file is edited here.
+        // The file is edited here, so that it stays in the format that the organiser's other tools read.
         let mut file: Value = serde_json::from_slice(&learned.json).map_err(tokenizers::Error::from)?;
         let mut added = file["added_tokens"].as_array().cloned().unwrap_or_default();
         added.push(json!({
@@ -117,33 +113,32 @@ impl Tokenizer {
         Ok(Tokenized { train, held_out: self.measure(&text.held_out)? })
     }
 
-    /// On all cores, if the text is long. The tokens don't depend on how many there are.
-    pub fn encode(&self, mut text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
-        let next_batch = || text.split_off(..cut_before(text, BATCH_BYTES)).filter(|batch| !batch.is_empty());
-        let batches: Vec<_> = std::iter::from_fn(next_batch).collect();
-        let threads = thread::available_parallelism().map_or(1, usize::from);
-        let encode = |share: &[&[u8]]| -> Vec<_> {
-            let mut encoder = Encoder::new(self, threads);
-            share.iter().map(|batch| encoder.encode(batch)).collect()
-        };
-        let encoded: Result<Vec<_>, _> = thread::scope(|scope| {
-            let shares = batches.chunks(batches.len().div_ceil(threads).max(1));
-            let workers: Vec<_> = shares.map(|share| scope.spawn(|| encode(share))).collect();
-            workers.into_iter().flat_map(|worker| worker.join().expect("encoding doesn't panic")).collect()
-        });
-        Ok(encoded?.concat())
+    pub fn encode(&self, text: &[u8]) -> Result<Vec<u32>, TokenizerError> {
+        let Self::Learned(learned) = self else { return Ok(text.iter().map(|&byte| byte.into()).collect()) };
+        let options = EncodeOptions::no_specials().without_padding().without_truncation();
+        let mut tokens = Vec::with_capacity(text.len() / 3);
+        for (run, ends_document) in runs(text) {
+            let encoded = learned.inner.encode(&*String::from_utf8_lossy(run), &options).wait()?;
+            tokens.extend(encoded.iter().flat_map(|encoding| encoding.ids()));
+            tokens.extend(learned.end_of_text.filter(|_| ends_document));
+        }
+        Ok(tokens)
     }
 
-    /// The tokens, each with the bytes of text since the end of the one before.
+    /// The tokens, among which the text's bytes are shared by how long each reads alone. That is exact for
+    /// ASCII in a byte-level tokenizer, and the sum always is.
     pub fn measure(&self, text: &[u8]) -> Result<Vec<Token>, TokenizerError> {
         let Self::Learned(learned) = self else { return Ok(Token::of_bytes(text)) };
         let mut tokens = Vec::new();
         for (run, ends_document) in runs(text) {
-            let (encoded, mut counted) = (learned.inner.encode(String::from_utf8_lossy(run), false)?, 0);
-            for (index, (&id, &(_, end))) in encoded.get_ids().iter().zip(encoded.get_offsets()).enumerate() {
-                let end = if index + 1 == encoded.len() { run.len() } else { end.clamp(counted, run.len()) };
-                tokens.push(Token { id, bytes: (end - counted) as u32 });
-                counted = end;
+            let ids = self.encode(run)?;
+            let lengths = ids.iter().map(|&id| Ok(self.decode(&[id])?.len().max(1)));
+            let lengths = lengths.collect::<Result<Vec<_>, TokenizerError>>()?;
+            let (total, mut before) = (lengths.iter().sum::<usize>(), 0);
+            for (id, length) in ids.into_iter().zip(lengths) {
+                let bytes = (before + length) * run.len() / total - before * run.len() / total;
+                tokens.push(Token { id, bytes: bytes as u32 });
+                before += length;
             }
             tokens.extend(learned.end_of_text.filter(|_| ends_document).map(|id| Token { id, bytes: 1 }));
         }
@@ -156,7 +151,7 @@ impl Tokenizer {
                 let bytes: Vec<u8> = tokens.iter().filter_map(|&token| u8::try_from(token).ok()).collect();
                 Ok(String::from_utf8_lossy(&bytes).into())
             }
-            Self::Learned(learned) => Ok(learned.inner.decode(tokens, false)?),
+            Self::Learned(learned) => Ok(learned.inner.decode(tokens, &DecodeOptions::keep_specials())?),
         }
     }
 }
@@ -166,14 +161,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn every_byte_of_the_text_is_counted_toward_one_token() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        let model =
-            serde_json::json!({ "type": "WordLevel", "unk_token": "?", "vocab": { "?": 0, "owl": 300 } });
-        let json = serde_json::json!({ "pre_tokenizer": { "type": "Whitespace" }, "model": model });
-        std::fs::write(&file, json.to_string()).unwrap();
-        let measured =
-            Tokenizer::read(Some(file.path())).unwrap().measure("owl  é owl\n".as_bytes()).unwrap();
-        assert_eq!(measured, [(300, 3), (0, 4), (300, 5)].map(|(id, bytes)| Token { id, bytes }));
+    fn a_token_is_added_to_end_documents_and_every_byte_is_counted_once() {
+        let model = json!({ "type": "WordLevel", "unk_token": "?", "vocab": { "?": 0, "owl": 1 } });
+        let json = json!({ "pre_tokenizer": { "type": "Whitespace" }, "model": model });
+        let tokenizer = Tokenizer::from_json(json.to_string().into()).unwrap().with_end_of_text().unwrap();
+        let text = "owl  é owl\n\x03owl\x03".as_bytes();
+        assert_eq!((tokenizer.vocab(), tokenizer.encode(text).unwrap()), (3, vec![1, 0, 1, 2, 1, 2]));
+        let measured = tokenizer.measure(text).unwrap();
+        assert!(measured.iter().map(|token| token.id).eq([1, 0, 1, 2, 1, 2]));
+        assert_eq!(measured.iter().map(|token| token.bytes as usize).sum::<usize>(), text.len());
     }
 }

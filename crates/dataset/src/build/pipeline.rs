@@ -9,7 +9,6 @@ use hivemesh_corpus::Tokens;
 use hivemesh_corpus::limits::{PASSAGE_TOKENS, VOLUME_BYTES};
 
 use super::{FORMAT, Job, State};
-use crate::encoder::Encoder;
 use crate::files::DataFile;
 use crate::staging::Staging;
 use crate::stream::{Cursor, Stream};
@@ -42,7 +41,7 @@ pub(super) fn run(
     let (end, held_out) = thread::scope(|scope| {
         let mut stream = Stream::start(scope, files, job.column, cursor, job.held_out_bytes());
         for _ in 0..threads {
-            scope.spawn(|| encode(job.tokenizer, threads, &texts));
+            scope.spawn(|| encode(job.tokenizer, &texts));
         }
         // If a later stage fails, its queue closes and these end early. Its error is the one returned.
         let reader = scope.spawn(move || {
@@ -68,12 +67,12 @@ pub(super) fn run(
     Ok(())
 }
 
-fn encode(tokenizer: &Tokenizer, threads: usize, texts: &Mutex<Receiver<(Vec<u8>, SyncSender<Encoded>)>>) {
-    let (mut encoder, width) = (Encoder::new(tokenizer, threads), tokenizer.token_bytes());
+fn encode(tokenizer: &Tokenizer, texts: &Mutex<Receiver<(Vec<u8>, SyncSender<Encoded>)>>) {
+    let width = tokenizer.token_bytes();
     let next = || texts.lock().ok()?.recv().ok();
     while let Some((text, result)) = next() {
         let _unless_the_work_has_failed =
-            result.send(encoder.encode(&text).map(|ids| Tokens::pack(&ids, width)));
+            result.send(tokenizer.encode(&text).map(|ids| Tokens::pack(&ids, width)));
     }
 }
 

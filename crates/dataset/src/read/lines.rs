@@ -8,7 +8,7 @@ use hivemesh_corpus::looks_like_text;
 use serde_json::{Map, Value};
 
 use super::{BATCH_BYTES, Batcher};
-use crate::encoder::cut_before;
+use crate::cut::cut_before;
 use crate::error::Problem;
 
 /// Far longer than any book. It keeps a file without line breaks from filling the memory.
@@ -65,7 +65,10 @@ fn jsonl(
             Some(Value::Null) => batcher.row(None)?,
             Some(_) => return Err(Problem::ColumnNotText(column.into())),
             None => {
-                return Err(Problem::NoColumn { wanted: column.into(), found: row.keys().cloned().collect() });
+                return Err(Problem::NoColumn {
+                    wanted: column.into(),
+                    found: row.keys().cloned().collect(),
+                });
             }
         }
     }
