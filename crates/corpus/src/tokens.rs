@@ -68,3 +68,8 @@ impl Token {
         tokens.iter().map(|token| f64::from(token.bytes)).sum::<f64>() / tokens.len() as f64
     }
 }
+
+#[test]
+fn golden() {
+    hivemesh_golden::file(&Token::FORMAT);
+}

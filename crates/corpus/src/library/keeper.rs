@@ -83,20 +83,26 @@ impl Shelves {
         let (members, pieces) = (self.dht.members(), &corpus.manifest.pieces);
         let (census, coming) = (corpus.census.lock(), corpus.coming.lock());
         let distance = |piece: usize, peer| pieces[piece].distance_to(peer);
-        let is_ours = |piece| {
+        let is_among_nearest = |piece, count: usize| {
             let own = distance(piece, self.net.id());
-            members.iter().filter(|&&member| distance(piece, member) < own).nth(NEAREST_KEEPERS - 1).is_none()
+            members.iter().filter(|&&member| distance(piece, member) < own).nth(count - 1).is_none()
         };
         // Everybody sees the same rare pieces, and taking the nearest first shares them out. A last copy goes
         // ahead of that, then whatever has too few, or the very rarest if another must be given up for it.
-        let urgency = |copies: usize, piece| match has_room {
-            true => usize::from(census.holders(piece).count() > 1) + usize::from(copies >= COPIES_WANTED),
-            false => copies,
+        // The organiser's uplink is the bottleneck, so what it alone has is left to the nearest member at first.
+        let urgency = |copies: usize, piece| match copies {
+            _ if !has_room => copies,
+            0 if !is_among_nearest(piece, 1) => 2,
+            _ if census.holders(piece).count() == 1 => 0,
+            ..COPIES_WANTED => 1,
+            _ => 3,
         };
         (0..pieces.len())
             .filter(|&piece| !self.holds(pieces[piece]) && !coming.contains(&piece) && census.is_seen(piece))
             .map(|piece| (census.replicas(piece).count(), piece))
-            .filter(|&(copies, piece)| copies < COPIES_WANTED || has_room && is_ours(piece))
+            .filter(|&(copies, piece)| {
+                copies < COPIES_WANTED || has_room && is_among_nearest(piece, NEAREST_KEEPERS)
+            })
             .min_by_key(|&(copies, piece)| (urgency(copies, piece), distance(piece, self.net.id())))
             .map(|(_, piece)| piece)
     }
