@@ -58,6 +58,9 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Invites and founding](invites-and-founding.md): what an invite names, and founding a run only once.
 - [Two foundings](two-foundings.md): a restored backup that founded the run again, and how twins are kept apart.
 - [Corpus sharing](corpus-sharing.md): text for volunteers who bring none, and how it outlives the founders.
+- [When the organiser may leave](safe-to-leave.md): four confirmed copies of each piece of text, and getting them soon.
+- [Reading datasets](reading-datasets.md): 20 GB of parquet in 236 s and 626 MB, and a cache of words that lost to a newer library.
+- [Corpora of terabytes](large-corpora.md): a manifest of two levels, mirrors, and a week's text read ahead.
 - [Pausing and limits](pausing-and-limits.md): why pausing is leaving, and how limits act.
 - [Python](python.md): a thin layer over the Rust client, and its speed on home links.
 

@@ -1,5 +1,7 @@
 # Sharing the corpus
 
+[When the organiser may leave](safe-to-leave.md) and [corpora of terabytes](large-corpora.md) have what was changed since.
+
 ## The problem
 
 Volunteers bring no data, the founder may die at any time, and nobody need have room for the whole corpus.
