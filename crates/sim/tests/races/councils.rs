@@ -184,3 +184,20 @@ fn a_recovery_waits_for_a_save_whose_commit_only_the_dead_knew_of() {
     });
     assert_eq!(outcome.report.verdict.losses, []);
 }
+
+#[test]
+fn a_leader_that_can_never_commit_steps_down_so_that_members_say_who_is_awaited() {
+    race_in(&[NINE_NODES], async |swarm| {
+        // Five of nine still answer the leader, but one of them can't be trusted without the word of five others.
+        let voters = swarm.voters();
+        swarm.kill(&voters[4..], DiskLeft::Own);
+        swarm.restart(&voters[4..5]);
+        swarm.wait(20).await;
+        assert_eq!(swarm.leader(0).unwrap().0, voters[0]);
+
+        let outages = || swarm.node(voters[1]).unwrap().custody().status().outages;
+        swarm.until("a member says so", 60, || outages().iter().any(|outage| outage.needed == Some(2))).await;
+        swarm.restart(&voters[5..7]);
+        swarm.until("there is a leader", 30, || swarm.leader(0).is_some()).await;
+    });
+}

@@ -17,6 +17,9 @@ use super::{Envelope, Image, Machine, Reseat, Roster, SeatId, Write};
 use crate::codec::encode;
 use crate::limits::*;
 
+/// A leader that commits nothing for this long steps down: 30 s, several times what the worst disks and links take.
+const COMMIT_TICKS_MAX: usize = 120;
+
 pub struct Replica<M: Machine> {
     node: RawNode<Log<M>>,
     life: u64,
@@ -27,6 +30,8 @@ pub struct Replica<M: Machine> {
     /// The term that this seat leads, if it does.
     led: Option<u64>,
     probation: Probation,
+    /// On the leader: its commit index, and for how many ticks entries beyond that have waited.
+    stalled: (u64, usize),
     /// For each write that is under way: Raft's number for it, and what must wait for it.
     unsynced: VecDeque<(u64, Vec<Envelope>)>,
     output: Output<M::Effect>,
@@ -74,6 +79,7 @@ impl<M: Machine> Replica<M> {
             turnout: Turnout::default(),
             led: None,
             probation: Probation::default(),
+            stalled: (0, 0),
             unsynced: [(0, Vec::new())].into(),
             output: Output { writes: vec![rewrite], ..Output::default() },
         };
@@ -154,7 +160,22 @@ impl<M: Machine> Replica<M> {
         }
     }
 
+    /// Raft lets a leader stay while a majority answers, though some of them may be on probation for good.
+    /// Its polls would then hide from the members that nothing is being saved.
+    fn watch_commits(&mut self) {
+        let raft = &mut self.node.raft;
+        let committed = raft.raft_log.committed;
+        let is_stalled =
+            self.led.is_some() && self.stalled.0 == committed && committed < raft.raft_log.last_index();
+        self.stalled = (committed, if is_stalled { self.stalled.1 + 1 } else { 0 });
+        if self.stalled.1 >= COMMIT_TICKS_MAX {
+            raft.become_follower(raft.term, raft::INVALID_ID);
+            self.settle();
+        }
+    }
+
     pub fn tick(&mut self) {
+        self.watch_commits();
         if self.node.raft.state == StateRole::Follower {
             self.watch_leader();
         } else {
