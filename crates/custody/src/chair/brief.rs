@@ -88,6 +88,7 @@ pub struct Report {
     pub site: u16,
     /// Over all councils.
     pub councils_served: u16,
+    /// This council's leader counts only those up to it, and so keeps its first. Else two leads could move together for ever.
     pub councils_led: u16,
     pub load: f32,
     /// For this council.

@@ -69,6 +69,7 @@ impl Member {
 
     fn report(&self, post: &Post, rank: (u32, u64)) -> Report {
         let net = &self.directory.net;
+        let leads = |post: &Post| post.seat().is_some_and(|seat| seat.leads());
         let count = |test: &dyn Fn(&Post) -> bool| self.posts.iter().filter(|post| test(post)).count() as u16;
         let others = self.posts.iter().filter(|other| other.council != post.council);
         let parts_elsewhere: usize = others.map(|other| other.state.lock().parts.len()).sum();
@@ -96,7 +97,7 @@ impl Member {
             open: net.reachability() == Reachability::Open,
             site: u16::from_le_bytes([site.as_bytes()[0], site.as_bytes()[1]]),
             councils_served: councils.unwrap_or(1),
-            councils_led: count(&|post| post.seat().is_some_and(|seat| seat.leads())),
+            councils_led: count(&|other| leads(other) && !(leads(post) && other.council > post.council)),
             load: self.load(),
             parts_max: parts_max.map(|most| most.saturating_sub(parts_elsewhere as u32)),
             uplink_bytes_per_s: net.uplink_bytes_per_s(),

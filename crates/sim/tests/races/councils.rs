@@ -201,3 +201,24 @@ fn a_leader_that_can_never_commit_steps_down_so_that_members_say_who_is_awaited(
         swarm.until("there is a leader", 30, || swarm.leader(0).is_some()).await;
     });
 }
+
+#[test]
+fn two_councils_do_not_pass_their_leads_to_and_fro_together() {
+    // Leaders must be reachable, and only two nodes are.
+    let sets = ["swarm.nodes=6", "swarm.councils=2", "links.nat={ open = 0.34, port_restricted = 0.66 }"];
+    race_in(&sets, async |swarm| {
+        let leaders = || [0, 1].map(|council| swarm.leader(council).map(|(host, _)| host));
+        let [Some(first), Some(second)] = leaders() else { panic!("a council has no leader") };
+        assert_ne!(first, second);
+
+        swarm.kill(&[second], DiskLeft::Own);
+        swarm.until("one node leads both", 60, || leaders() == [Some(first); 2]).await;
+        swarm.restart(&[second]);
+        swarm.recovers().await;
+        swarm.wait(20).await;
+        for _ in 0..30 {
+            swarm.wait(1).await;
+            assert_eq!(leaders(), [Some(first), Some(second)]);
+        }
+    });
+}
