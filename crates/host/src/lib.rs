@@ -137,8 +137,9 @@ impl Host {
         HostStatus { parts, pressure: self.pressure() }
     }
 
+    /// A part that has come back answers as it was handed over, until its council has confirmed the new epoch.
     fn part(&self, id: PartId) -> Option<Arc<Part>> {
-        self.held(id).or_else(|| self.parting.lock().get(&id).cloned())
+        self.parting.lock().get(&id).cloned().or_else(|| self.held(id))
     }
 
     fn queue(&self, part: PartId) -> Queue {
@@ -182,10 +183,6 @@ impl Host {
             self.shard_tickets.lock().expire(self.world.now());
             self.admission.lock().age(UPKEEP_INTERVAL);
             self.processor.age();
-            let now = self.world.now();
-            if self.parting.lock().extract_if(.., |_, part| !part.is_leased(now)).count() > 0 {
-                self.changed.notify_one();
-            }
             for held in self.parts.lock().values() {
                 held.part.summary.lock().recent_bytes *= kept;
             }

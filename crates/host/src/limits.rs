@@ -65,5 +65,3 @@ pub const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
 pub const PARTING: Duration = Duration::from_secs(6);
 /// It goes on for as long as no heir is listed, and looks for one this often.
 pub const HEIR_SOUGHT_EVERY: Duration = Duration::from_millis(2800);
-const _: () =
-    assert!(2 * HEIR_SOUGHT_EVERY.as_millis() < PARTING.as_millis(), "a search must end before the lease");

@@ -34,6 +34,8 @@ pub struct Summary {
     pub bias: f32,
     pub deed: Option<Deed>,
     pub lease: Option<Instant>,
+    /// It has been handed over, and needs no lease to answer forward calls until its heir does.
+    pub parting: bool,
     /// Frozen or evicted, so it learns no more. Nothing reopens a part: a new epoch is a new `Part`.
     pub closed: bool,
     pub answered: bool,
@@ -79,6 +81,7 @@ impl Part {
             bias: learner.bias(),
             deed: None,
             lease: None,
+            parting: false,
             closed: false,
             answered: false,
             rows: 0.0,
@@ -113,7 +116,8 @@ impl Part {
 
     /// Enough for a forward call: a frozen part's weights are the very ones that its heir starts from.
     pub fn is_leased(&self, now: Instant) -> bool {
-        self.summary.lock().lease.is_some_and(|until| now < until)
+        let summary = self.summary.lock();
+        summary.lease.is_some_and(|until| summary.parting || now < until)
     }
 
     /// Of its answers, lately.

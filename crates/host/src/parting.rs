@@ -10,17 +10,20 @@ use crate::part::Part;
 
 impl Host {
     pub(crate) async fn await_heir(self: Arc<Self>, part: Arc<Part>) {
-        let is_parting = || self.parting.lock().get(&part.id).is_some_and(|other| Arc::ptr_eq(other, &part));
-        let mut due = self.world.now() + HEIR_SOUGHT_EVERY;
+        let is_this = |other: &Arc<Part>| Arc::ptr_eq(other, &part);
+        // Untrained parts move by the thousand while a swarm forms, and nobody is calling them.
+        let is_trained = part.summary.lock().version.step > 0;
+        let mut pause = self.world.sleep(PARTING);
         loop {
-            self.world.sleep_until(due).await;
-            if !is_parting() || self.heir_is_listed(&part).await {
-                return;
+            pause.await;
+            pause = self.world.sleep(HEIR_SOUGHT_EVERY);
+            let is_parting = self.parting.lock().get(&part.id).is_some_and(is_this);
+            if !(is_parting && is_trained) || self.heir_is_listed(&part).await {
+                break;
             }
-            if let Some(until) = &mut part.summary.lock().lease {
-                *until = due + PARTING;
-            }
-            due += HEIR_SOUGHT_EVERY;
+        }
+        if self.parting.lock().extract_if(part.id..=part.id, |_, other| is_this(other)).count() > 0 {
+            self.changed.notify_one();
         }
     }
 

@@ -12,7 +12,6 @@ use hivemesh_world::history::Event;
 use tokio::sync::OwnedMutexGuard;
 
 use crate::delta_log::DeltaLog;
-use crate::limits::PARTING;
 use crate::part::{Part, State};
 use crate::{Host, Tenancy};
 
@@ -55,7 +54,6 @@ impl Tenant for Host {
 
         let part = Arc::new(Part::new(id, learner, log, version, weights, self.world.now()));
         self.evict(id);
-        self.parting.lock().remove(&id);
         let unconfirmed = Some(Event::Own { part: id, parent, version, weights });
         let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
         self.parts.lock().insert(id, Tenancy { part, unconfirmed, _stepping });
@@ -63,6 +61,7 @@ impl Tenant for Host {
     }
 
     fn entitle(&self, id: PartId, deed: Deed) {
+        self.parting.lock().remove(&id);
         if let Some(Tenancy { part, unconfirmed, .. }) = self.parts.lock().get_mut(&id) {
             unconfirmed.take().into_iter().for_each(|own| self.world.record(own));
             part.summary.lock().deed = Some(deed);
@@ -104,16 +103,16 @@ impl Tenant for Host {
         if let Some(Tenancy { part, unconfirmed: None, .. }) = evicted {
             let mut summary = part.summary.lock();
             let was_frozen = std::mem::replace(&mut summary.closed, true);
-            summary.lease = summary.lease.min(was_frozen.then(|| self.world.now() + PARTING));
-            if !was_frozen {
-                self.world.record(Event::Deposed { part: id, version: summary.version });
-            }
-            // Untrained parts move by the thousand while a swarm forms, and nobody is calling them.
-            if let Some(host) = self.this.upgrade().filter(|_| was_frozen && summary.version.step > 0) {
-                self.world.spawn(host.await_heir(part.clone()));
-            }
+            summary.parting = was_frozen;
+            summary.lease.take_if(|_| !was_frozen);
+            let version = summary.version;
             drop(summary);
-            self.parting.lock().insert(id, part);
+            if !was_frozen {
+                self.world.record(Event::Deposed { part: id, version });
+            } else if let Some(host) = self.this.upgrade() {
+                self.parting.lock().insert(id, part.clone());
+                self.world.spawn(host.await_heir(part));
+            }
             self.changed.notify_one();
         }
     }

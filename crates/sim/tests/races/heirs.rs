@@ -123,20 +123,48 @@ fn an_owner_that_sleeps_just_after_its_start_serves_on_as_a_caretaker() {
     });
 }
 
+/// Returns the part and its owner at the moment of the commit that gives the part away.
+async fn an_heir_dies_as_it_inherits(swarm: &Stage) -> (PartId, Host) {
+    let (part, heir) = choose_an_heir(swarm).await;
+    let owner = swarm.owner(part).unwrap();
+    swarm.node(owner).unwrap().custody().set_parts_max(Some(0));
+    // One commit saves the part with its heir among the holders, and gives it to that heir.
+    swarm.until("the part is handed over", 60, || swarm.keepers(part).contains(&heir)).await;
+    swarm.kill(&[heir], DiskLeft::Own);
+    (part, owner)
+}
+
 #[test]
 fn a_part_whose_heir_dies_with_the_council_is_still_answered_for() {
+    for sleep_s in [0, 40] {
+        race(async |swarm| {
+            let (part, owner) = an_heir_dies_as_it_inherits(swarm).await;
+            swarm.until("its owner lets go", 5, || !swarm.parts_on(owner).contains(&part)).await;
+            swarm.kill_a_majority(&[owner]);
+            swarm.obey(Order::Pause { host: owner, freeze_clock: false });
+            swarm.wait(sleep_s).await;
+            swarm.obey(Order::Resume(owner));
+
+            swarm.stays_leaderless(10).await;
+            assert_eq!(swarm.owner(part), Some(owner), "the heir must not have begun");
+            swarm.a_newcomer_reaches(&[part], swarm.bystander(&[owner])).await;
+        });
+    }
+}
+
+#[test]
+fn a_part_that_comes_back_to_its_old_owner_is_answered_for_while_the_council_is_gone() {
     race(async |swarm| {
-        let (part, heir) = choose_an_heir(swarm).await;
-        let owner = swarm.owner(part).unwrap();
-        swarm.node(owner).unwrap().custody().set_parts_max(Some(0));
-        // One commit saves the part with its heir among the holders, and gives it to that heir.
-        swarm.until("the part is handed over", 60, || swarm.keepers(part).contains(&heir)).await;
-        swarm.kill(&[heir], DiskLeft::Own);
-        swarm.until("its owner lets go", 5, || !swarm.parts_on(owner).contains(&part)).await;
+        let (part, owner) = an_heir_dies_as_it_inherits(swarm).await;
+        let node = swarm.node(owner).unwrap();
+        let has_loaded = || node.host().status().parts.iter().any(|held| held.part == part);
+        swarm.until("its owner lets go", 5, || !has_loaded()).await;
+        node.custody().set_parts_max(None);
+        swarm.until("it is given the part again", 30, has_loaded).await;
         swarm.kill_a_majority(&[owner]);
 
         swarm.stays_leaderless(10).await;
-        assert_eq!(swarm.owner(part), Some(owner), "the heir must not have begun");
+        assert!(!swarm.parts_on(owner).contains(&part), "the council must not have confirmed it");
         swarm.a_newcomer_reaches(&[part], swarm.bystander(&[owner])).await;
     });
 }
