@@ -117,17 +117,17 @@ fn a_member_can_neither_displace_a_holders_copies_nor_fill_its_disk() {
                 (100..120).map(|epoch| crate::read_checkpoint(disk, part, Version { epoch, ..saved }));
             join_all(reads).await.iter().flatten().count()
         };
-        // Only an audit, which clears away the forgeries that came before it began, makes room for more.
-        let (mut accepted, mut held, mut cleared) = (0, 0, Vec::new());
+        // Only an audit, which clears the forgeries away, makes room for more. It may come at any call.
+        let (mut held, mut clearings) = (0, 0);
         for epoch in (100..120).rev() {
-            let taken = usize::from(call(&swarm, villain, holder, &store(in_epoch(epoch))).await);
-            let expected = held + taken;
-            (accepted, held) = (accepted + taken, forgeries_held().await);
-            cleared.extend((held < expected).then(|| expected - held));
+            let accepted = call(&swarm, villain, holder, &store(in_epoch(epoch))).await;
+            let before = std::mem::replace(&mut held, forgeries_held().await);
+            let was_cleared = held < before + usize::from(accepted);
+            clearings += usize::from(was_cleared);
             assert!(held <= COPIES_PER_SENDER_AND_PART_MAX);
+            assert!(was_cleared || accepted == (before < COPIES_PER_SENDER_AND_PART_MAX));
         }
-        assert!(cleared.len() <= 1);
-        assert_eq!(accepted, COPIES_PER_SENDER_AND_PART_MAX + cleared.iter().sum::<usize>());
+        assert!(clearings <= 1);
         let other = PartId(part.0 + 1);
         let misfits = [
             Checkpoint { part: other, ..in_epoch(5) },
