@@ -166,7 +166,10 @@ impl Directory {
     ) -> Result<R::Reply, CallError> {
         let reply = self.net.call_expecting(peer, request, reply_bytes, self.world().now() + limit).await;
         match reply {
-            Ok(_) if peer != self.net.id() => self.known.lock().answered = Some(self.world().now()),
+            // A pure client serves nothing, but its refusal shows as well that this node is heard.
+            Ok(_) | Err(CallError::Unserved) if peer != self.net.id() => {
+                self.known.lock().answered = Some(self.world().now())
+            }
             Err(CallError::Unreachable | CallError::Timeout) => self.find(peer),
             _ => {}
         }

@@ -39,6 +39,17 @@ fn running_owners_answer_while_their_council_has_no_leader() {
 }
 
 #[test]
+fn the_last_node_that_runs_still_answers_for_its_parts() {
+    race(async |swarm| {
+        let (owner, mut others) = (swarm.owner(PART).unwrap(), swarm.nodes());
+        others.retain(|&host| host != owner);
+        swarm.kill(&others, DiskLeft::Own);
+        swarm.stays_leaderless(60).await;
+        swarm.a_newcomer_reaches(&[PART], owner).await;
+    });
+}
+
+#[test]
 fn newcomers_reach_a_part_that_is_being_handed_over() {
     race(async |swarm| {
         for delay_ms in [0, 1500, 3000] {
