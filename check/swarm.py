@@ -149,6 +149,9 @@ class Node:
         """A copy of the folder as it was at one instant, to come back with later."""
         copy = self.folder.with_name(f"{self.host}.{time.time():.0f}")
         process = self.process
+        if not self.folder.exists():
+            # It has only just been started.
+            return
         process.send_signal(signal.SIGSTOP)
         # A file may still be renamed under the copy by a call that was under way; a crash could leave the same.
         subprocess.run(["cp", "-a", self.folder, copy], check=False)
