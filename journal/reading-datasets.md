@@ -26,7 +26,7 @@ A twentieth of that input peaked at 502 MB on 12 cores and 672 MB on 32. Memory 
 On 16 cores, 2 TB of text would take two days, twelve hours and one hour.
 
 **A wrong guess.** We expected a few thousand words to cover nearly all text, and so cut it before white space wherever no token of the vocabulary spans the cut, and remembered each word's
-tokens (CACHEHASH). But with its indentation and punctuation a fifth of the words were new, and a profile was nearly all misses. Counting showed that finer cuts would only halve them.
+tokens (`53bd799`). But with its indentation and punctuation a fifth of the words were new, and a profile was nearly all misses. Counting showed that finer cuts would only halve them.
 Then we found that the library had been rewritten, with a cache and a vectorised splitter of its own. It gave the same count of tokens, 501.8 million, and the cache was deleted.
 It reports no offsets, so a held-out token's length in bytes now comes from decoding it.
 

@@ -48,6 +48,9 @@ its uplink is the bottleneck. We tried leaving such a piece to the members neare
 
 Each was one line of `keeper.rs`, so the losers were not committed.
 
+On real processes with the final rule (the benchmark's corpus, nine volunteers on loopback, uploads held to 20 Mbps), `status` said so after 33 s. We killed all ten at once: of 162 files,
+one had four whole copies among the volunteers and the rest five to nine.
+
 ## Leaving
 
 `leave` takes a fresh census, and waits while copies are being made; it gives up after a minute without one, says so, and reports `handed_over: false`.
