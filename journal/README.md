@@ -34,6 +34,8 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Waiting for holders](waiting-for-holders.md): why no timer gives up a save, and what a holder may drop.
 - [Saves](saves.md): how often parts are saved, and where.
 - [Snapshots](snapshots.md): older states that cost one more copy, and a rollback that happens exactly once.
+- [Starting from an export](starting-from-an-export.md): weights that only the founder has, and the last saves of a swarm that has died.
+- [Large exports](large-exports.md): writing, scoring and sampling a model that is larger than memory.
 - [Fetching checkpoints](fetching-checkpoints.md): an export that starved itself on a slow link.
 - [Checkpoint format](checkpoint-format.md): why a version names 8-bit weights.
 - [Formats and upgrades](formats-and-upgrades.md): files that say what they are, a wire that two releases share, and a rolling upgrade.

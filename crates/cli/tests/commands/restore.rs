@@ -98,3 +98,17 @@ fn a_run_is_founded_on_the_weights_that_init_imported_or_not_at_all() {
     desk.join("second", "--key again --found")
         .until("it holds them", |status| status["node"]["custody"]["imports_held"].as_u64() > Some(9));
 }
+
+#[test]
+fn a_run_can_start_from_the_first_release_of_exports() {
+    let (desk, old) = (Desk::new(), concat!(env!("CARGO_MANIFEST_DIR"), "/../../golden/first-export"));
+    fs::create_dir(desk.path("old")).unwrap();
+    for (path, bytes) in files_under(Path::new(old)) {
+        fs::write(desk.path("old").join(path.file_name().unwrap()), bytes).unwrap();
+    }
+    desk.run(&format!("init run --from old --address 127.0.0.1:{}", free_port()));
+    drop(desk.join("founder", "--key run --found"));
+    desk.run("export new --from-folders founder");
+    assert!(versions(&desk, "new").values().all(|version| *version == [0, 0, 1]));
+    assert!((bits_per_byte(&desk, "new") - bits_per_byte(&desk, "old")).abs() < 0.01);
+}

@@ -88,7 +88,7 @@ fn after_a_rollback_the_snapshots_weights_are_taken_though_higher_versions_are_o
 #[test]
 fn a_rollback_that_has_reached_only_one_council_is_noticed() {
     run(76, async |bed| {
-        let mut swarm = Swarm::new(bed, 12);
+        let mut swarm = Swarm::new(bed, 24);
         swarm.config.councils = 2;
         let mut swarm = swarm.trained_by(10).await;
         let snapshot = swarm.take_snapshot().await;
@@ -98,6 +98,6 @@ fn a_rollback_that_has_reached_only_one_council_is_noticed() {
         swarm.life(leaders[0].0).custody.set_orders(swarm.orders);
         swarm.wait(20).await;
         swarm.kill(&swarm.up());
-        assert_eq!(open(&swarm, 0..10).await.awaiting_rollback().len(), 6);
+        assert_eq!(open(&swarm, 0..10).await.awaiting_rollback().len(), 12);
     });
 }
