@@ -36,6 +36,7 @@ mod precision;
 mod processor;
 mod push;
 mod recipe;
+mod resolution;
 mod rotated;
 mod routes;
 mod simd;
