@@ -18,11 +18,10 @@ use crate::{Packed, UnpackError};
 /// A group's step, and then its counts.
 const GROUP_BYTES: usize = 2 + GROUP;
 
-/// A group's largest weight is given this many counts, or fewer if the weights move fast. That leaves room for growth.
-pub(crate) const COUNTS_FINE: f32 = 110.0;
 /// A new step rounds its whole group again, so a group keeps its step while its largest weight is within
-/// these shares of the counts that it would be given.
-const COUNTS_KEPT: Range<f32> = 64.0 / COUNTS_FINE..127.49 / COUNTS_FINE;
+/// this many counts. A new one is chosen to leave room for growth.
+const COUNTS_KEPT: Range<f32> = 64.0..127.49;
+const COUNTS_CHOSEN: f32 = 110.0;
 
 /// What turns one version of a part's weights into another.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,13 +117,13 @@ impl Delta {
 }
 
 /// Moves about `moves` of the 8-bit `weights` to `target`: those furthest from it, counted in their own steps.
-/// `values` are the weights unpacked. A group that needs a new step gives its largest weight `counts` of them.
-pub(crate) fn follow(weights: &mut Packed, values: &[f32], target: &[f32], moves: usize, counts: f32) {
+/// `values` are the weights unpacked.
+pub(crate) fn follow(weights: &mut Packed, values: &[f32], target: &[f32], moves: usize) {
     let steps: Vec<f32> = weights.bytes().chunks(GROUP_BYTES).map(|group| step(group).to_f32()).collect();
     let counts_behind =
         |at: usize| (target[at] - values[at]).abs() / steps[at / GROUP].max(f32::MIN_POSITIVE);
     // A weight that is under half a count behind is as near as it can be.
-    let lag_max = threshold(target.len(), moves, counts_behind).clamp(0.5, counts * COUNTS_KEPT.end);
+    let lag_max = threshold(target.len(), moves, counts_behind).clamp(0.5, COUNTS_KEPT.end);
 
     let groups =
         weights.bytes_mut().chunks_mut(GROUP_BYTES).zip(values.chunks(GROUP).zip(target.chunks(GROUP)));
@@ -136,8 +135,8 @@ pub(crate) fn follow(weights: &mut Packed, values: &[f32], target: &[f32], moves
         if wanted[..values.len()] == *values {
             continue;
         }
-        if !COUNTS_KEPT.contains(&(largest(&wanted) / old_step / counts)) {
-            group[..2].copy_from_slice(&bf16::from_f32(largest(&wanted) / counts).to_le_bytes());
+        if !COUNTS_KEPT.contains(&(largest(&wanted) / old_step)) {
+            group[..2].copy_from_slice(&bf16::from_f32(largest(&wanted) / COUNTS_CHOSEN).to_le_bytes());
         }
         round_to_step(group, &wanted);
     }

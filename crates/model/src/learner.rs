@@ -7,12 +7,11 @@ use hivemesh_ids::{Fingerprint, PartId};
 
 use crate::checkpoint::{Checkpoint, CheckpointError};
 use crate::expert::Expert;
-use crate::limits::{SHARD_PARAMS_MAX, STEP_INTERVAL_PER_WEIGHT};
+use crate::limits::STEP_INTERVAL_PER_WEIGHT;
 use crate::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::{Optimizer, Pace};
 use crate::outliers::Outliers;
 use crate::recipe::Recipe;
-use crate::resolution::Resolution;
 use crate::{ModelSpec, Packed, balance, delta};
 
 /// A part's weights and its optimizer.
@@ -32,8 +31,6 @@ pub struct Learner {
     gradient_rows: f32,
     outliers: Outliers,
     moves_per_s: f64,
-    /// Only for an expert whose saves are large.
-    resolution: Option<Resolution>,
 }
 
 impl Learner {
@@ -57,8 +54,6 @@ impl Learner {
             gradient_rows: 0.0,
             outliers: Outliers::default(),
             moves_per_s: f64::INFINITY,
-            resolution: (spec.is_expert(named.part) && weights.len() > SHARD_PARAMS_MAX)
-                .then(|| Resolution::new(&weights)),
             weights,
             named,
         }
@@ -130,10 +125,7 @@ impl Learner {
         self.gradient.fill(0.0);
         let moves = (self.moves_per_s * pace.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
         let mut stepped = self.named.weights.clone();
-        let master = self.optimizer.master();
-        let counts =
-            self.resolution.as_mut().map_or(delta::COUNTS_FINE, |one| one.counts(master, pace.elapsed));
-        delta::follow(&mut stepped, &self.weights, master, moves, counts);
+        delta::follow(&mut stepped, &self.weights, self.optimizer.master(), moves);
         match stepped.unpack_row(self.weights.len()) {
             Ok(weights) => {
                 (self.fingerprint, self.weights) = (stepped.fingerprint(), weights);

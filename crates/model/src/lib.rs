@@ -36,7 +36,6 @@ mod precision;
 mod processor;
 mod push;
 mod recipe;
-mod resolution;
 mod rotated;
 mod routes;
 mod simd;
