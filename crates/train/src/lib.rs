@@ -188,7 +188,9 @@ impl Shared {
         loop {
             self.client.world().sleep(LINK_READ_EVERY).await;
             let used = self.client.net().link_used();
-            self.pace.lock().link.note_others(used);
+            let (lag, mut pace) = (self.client.world().lag(), self.pace.lock());
+            pace.link.note_others(used);
+            pace.note_lag(lag);
         }
     }
 

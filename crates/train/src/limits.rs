@@ -29,6 +29,10 @@ pub const MESSAGES_PER_S: f64 = 200.0;
 /// Fuller messages are worth more of the processor, up to this rate. At 1,000 nodes, 190 a second took
 /// 0.12 of a core with everything else included.
 pub const FULL_MESSAGES_PER_S: f64 = 400.0;
+/// A node with processor to spare sends up to this many times as many, which takes most of a core.
+pub const HEADROOM_MAX: f64 = 8.0;
+/// Any lag above this says that it has none to spare.
+pub const LAG_SLIGHT: Duration = Duration::from_millis(30);
 
 /// Steps in flight, since one alone would leave the link idle while it waits or computes.
 pub const LANES_MAX: usize = 8;

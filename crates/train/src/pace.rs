@@ -45,6 +45,8 @@ pub struct Pace {
     tokens_max: usize,
     token_computing: Duration,
     pub link: LinkBudget,
+    /// A factor on the rate of messages, which rises while the node's thread keeps up.
+    headroom: f64,
     round: Option<Duration>,
 }
 
@@ -60,6 +62,7 @@ impl Pace {
             tokens_max: tokens_max.unwrap_or(STEP_TOKENS_MAX),
             token_computing: Duration::ZERO,
             link: LinkBudget::default(),
+            headroom: 1.0,
             round: None,
         }
     }
@@ -79,7 +82,9 @@ impl Pace {
         let computing = self.token_computing * tokens as u32;
         let fullness = tokens as f64 / for_messages.max(1) as f64;
         let messages_per_s = (MESSAGES_PER_S * fullness).clamp(MESSAGES_PER_S, FULL_MESSAGES_PER_S);
-        let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / messages_per_s);
+        // Under a cap the budget counts what messages really cost.
+        let headroom = if cores < 1.0 { HEADROOM_MAX } else { self.headroom };
+        let messaging = Duration::from_secs_f64(2.0 * forward_messages as f64 / (messages_per_s * headroom));
         // Where a step could be larger, that is cheaper than many small ones in flight.
         let waits = self.round.unwrap_or(STAGGER_MIN / 2) * 2 * self.rounds as u32;
         let overlapping = if tokens > wanted { Duration::ZERO } else { waits / SMALL_STEPS_IN_FLIGHT };
@@ -97,6 +102,12 @@ impl Pace {
             false => blend(self.token_computing, each),
         };
         self.link.note_step(lesson.failed_share);
+    }
+
+    /// Call it once a second. Additive increase and multiplicative decrease, with lag as the sign of congestion.
+    pub fn note_lag(&mut self, lag: Duration) {
+        let headroom = if lag > LAG_SLIGHT { self.headroom * 0.8 } else { self.headroom + 0.03 };
+        self.headroom = headroom.clamp(1.0, HEADROOM_MAX);
     }
 
     /// How long a round usually takes, once there has been one.
@@ -130,6 +141,18 @@ mod tests {
         let (few, many) = (pace.plan(means(10.0, 1.0)), pace.plan(Means { hosts: 1000, ..means(10.0, 1.0) }));
         assert!(many.sequences >= 2 * few.sequences);
         assert!(2000.0 / many.spacing.as_secs_f64() <= MESSAGES_PER_S);
+    }
+
+    #[test]
+    fn a_trainer_sends_more_messages_for_as_long_as_its_thread_keeps_up() {
+        let mut pace = Pace::new(&ModelSpec { grid: vec![16; 3], ..ModelSpec::tiny() }, None);
+        let mut spacing_after = |seconds, lag| {
+            (0..seconds).for_each(|_| pace.note_lag(lag));
+            pace.plan(Means { hosts: 1000, ..means(50.0, 2.0) }).spacing
+        };
+        let at_first = spacing_after(0, Duration::ZERO);
+        assert!(spacing_after(120, Duration::ZERO) < at_first / 3);
+        assert_eq!(spacing_after(10, 4 * LAG_SLIGHT), at_first);
     }
 
     #[test]
