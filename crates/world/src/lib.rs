@@ -5,8 +5,10 @@
 
 mod deadlines;
 mod disk;
+mod gate;
 pub mod history;
 mod meter;
+mod quota;
 pub mod real;
 mod runtime;
 mod socket;
@@ -15,7 +17,7 @@ mod task;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, ready};
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::channel::oneshot;
@@ -29,7 +31,9 @@ pub use socket::{PACKET_BYTES_MAX, Socket};
 pub use task::Task;
 
 use deadlines::{Deadlines, Entry};
+use gate::Gate;
 use history::{Event, Recorder};
+use quota::Quota;
 
 /// A generator whose stream is the same on every platform.
 pub type Rng = rand_chacha::ChaCha12Rng;
@@ -45,7 +49,7 @@ struct Handles {
     rng: Mutex<Rng>,
     meter: Meter,
     deadlines: Mutex<Deadlines>,
-    cpu_share: Mutex<f32>,
+    quota: Mutex<Quota>,
 }
 
 impl World {
@@ -56,15 +60,8 @@ impl World {
         rng: Rng,
     ) -> Self {
         let (meter, deadlines) = Default::default();
-        Self(Arc::new(Handles {
-            runtime,
-            disk,
-            recorder,
-            rng: Mutex::new(rng),
-            meter,
-            deadlines,
-            cpu_share: Mutex::new(1.0),
-        }))
+        let quota = Mutex::new(Quota::new(runtime.now()));
+        Self(Arc::new(Handles { runtime, disk, recorder, rng: Mutex::new(rng), meter, deadlines, quota }))
     }
 
     /// This node's monotonic clock. It may drift, and may stand still while the machine sleeps.
@@ -166,18 +163,9 @@ impl World {
     }
 
     fn spawn_task(&self, work: impl Future<Output = ()> + Send + 'static, is_urgent: bool) {
-        let (world, mut spawned, mut stepped_back) = (self.clone(), Some(self.now()), false);
-        let mut work = Box::pin(work);
+        let (mut gate, mut work) = (Gate::new(self.clone(), is_urgent), Box::pin(work));
         self.0.runtime.spawn(Box::pin(poll_fn(move |context| {
-            let (now, mut deadlines) = (world.now(), world.0.deadlines.lock());
-            spawned.take().into_iter().for_each(|spawned| deadlines.note_lag(spawned, now));
-            // Going to the back of the queue once puts this task behind those that are overdue.
-            stepped_back = deadlines.wake_overdue(now) && !is_urgent && !stepped_back;
-            drop(deadlines);
-            if stepped_back {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
-            }
+            ready!(gate.poll(context));
             work.as_mut().poll(context)
         })));
     }
@@ -219,13 +207,14 @@ impl World {
         self.0.runtime.count_flops(flops);
     }
 
-    /// How much of a core the node may use, up to a whole one. Upkeep that can wait is spaced by it.
+    /// How much of a core the node may use, up to a whole one. Tasks are held to it, and upkeep that can
+    /// wait is spaced by it.
     pub fn cpu_share(&self) -> f32 {
-        *self.0.cpu_share.lock()
+        self.0.quota.lock().cores
     }
 
     pub fn set_cpu_share(&self, cores: f32) {
-        *self.0.cpu_share.lock() = cores.clamp(0.001, 1.0);
+        self.0.quota.lock().cores = cores.clamp(0.001, 1.0);
     }
 
     pub fn disk(&self) -> &dyn Disk {
