@@ -10,6 +10,8 @@ use crate::limits::INLINE_JOB_MAX;
 
 /// A slow core's pace, believed only until this machine's own has been measured.
 const SECONDS_PER_FLOP_GUESS: f64 = 1e-10;
+/// A smaller job isn't worth the two system calls that read the thread's clock.
+const TIMED_FLOPS_MIN: f64 = 3e5;
 
 /// A shard's jobs take a millisecond and every trainer's step waits for them, so they don't queue behind experts'.
 #[derive(Clone, Copy)]
@@ -101,19 +103,35 @@ impl Processor {
         flops: f64,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> T {
+        self.run_timed(queue, flops, job).await.0
+    }
+
+    /// Also says how much processor time the job took.
+    pub async fn run_timed<T: Send + 'static>(
+        &self,
+        queue: Queue,
+        flops: f64,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> (T, Duration) {
         // How long a job took says when the next will be done. Only its processor time counts against the share.
-        let (result, spent, took) = if self.time_for(flops) <= INLINE_JOB_MAX {
+        let is_short = self.time_for(flops) <= INLINE_JOB_MAX;
+        let world = self.world.clone();
+        let (result, spent, took) = if is_short && flops < TIMED_FLOPS_MIN {
             let (began, result) = (self.world.now(), job());
             self.world.count_flops(flops);
             let took = self.world.since(began);
             (result, took.min(INLINE_JOB_MAX), took)
         } else {
-            let (_turn, world) = (self.turns[queue as usize].acquire().await, self.world.clone());
             let timed = move || {
                 let (began, (result, spent)) = (world.now(), world.timed(flops, job));
                 (result, spent, world.since(began))
             };
-            self.world.compute(timed).await
+            if is_short {
+                timed()
+            } else {
+                let _turn = self.turns[queue as usize].acquire().await;
+                self.world.compute(timed).await
+            }
         };
 
         // Anything longer was the machine sleeping, not the job.
@@ -122,6 +140,6 @@ impl Processor {
         books.recent_seconds += took.as_secs_f64();
         books.recent_flops += flops;
         books.paid_at = books.paid_at.max(self.world.now()) + spent.mul_f64(1.0 / books.share - 1.0);
-        result
+        (result, spent)
     }
 }

@@ -1,7 +1,7 @@
 //! Taking parts from custody, stepping them, and giving them back.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use hivemesh_custody::{Deed, InstallError, PartState, Tenant};
@@ -17,6 +17,10 @@ use crate::{Host, Tenancy};
 
 /// Steps, hashes and checkpoints are bound by memory, and take about as long as this much arithmetic.
 const FLOPS_PER_WEIGHT: f64 = 200.0;
+/// The share of a capped node's processor that its experts' steps may take.
+const STEPS_SHARE: f32 = 0.2;
+/// A founder that still has every part must step them often enough to have something to save.
+const REST_MAX: Duration = Duration::from_secs(20);
 
 #[async_trait]
 impl Tenant for Host {
@@ -94,7 +98,7 @@ impl Tenant for Host {
         let part = self.held(id)?;
         part.summary.lock().closed = true;
         let state = part.lock().await;
-        let state = if state.has_pending() { self.step(&part, state).await } else { state };
+        let state = if state.has_pending() { self.step(&part, state).await.0 } else { state };
         Some(self.processor.run(self.queue(id), flops(&part), move || state.export()).await)
     }
 
@@ -148,7 +152,8 @@ impl Host {
                 }
                 let (due, idle) = (state.step_due(), !state.has_pending());
                 if self.world.now() >= due {
-                    self.step(&part, state).await;
+                    let spent = self.step(&part, state).await.1;
+                    self.world.sleep(self.rest_after_step(part.id, spent)).await;
                     break;
                 }
                 drop(state);
@@ -162,7 +167,23 @@ impl Host {
         }
     }
 
-    async fn step(&self, part: &Arc<Part>, mut state: OwnedMutexGuard<State>) -> OwnedMutexGuard<State> {
+    /// A step costs as much however few gradients it applies, so under a cap the experts take fewer and larger
+    /// ones. A shard doesn't share its allowance with them, since every trainer depends on it.
+    fn rest_after_step(&self, id: PartId, spent: Duration) -> Duration {
+        let cores = self.world.cpu_share();
+        if cores >= 1.0 {
+            return Duration::ZERO;
+        }
+        let sharing = if self.spec.is_expert(id) { self.parts.lock().len() } else { 1 };
+        spent.mul_f32(sharing as f32 / (STEPS_SHARE * cores)).min(REST_MAX)
+    }
+
+    /// Also returns the processor time that the step took.
+    async fn step(
+        &self,
+        part: &Arc<Part>,
+        mut state: OwnedMutexGuard<State>,
+    ) -> (OwnedMutexGuard<State>, Duration) {
         let (part, world, schedule) = (part.clone(), self.world.clone(), *self.schedule.lock());
         let (queue, flops) = (self.queue(part.id), flops(&part));
         let _booking = self.processor.book(queue, flops);
@@ -170,7 +191,7 @@ impl Host {
             part.step(&mut state, &world, schedule);
             state
         };
-        self.processor.run(queue, flops, job).await
+        self.processor.run_timed(queue, flops, job).await
     }
 }
 

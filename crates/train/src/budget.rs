@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 const CAP_SHARE_USED: f64 = 0.9;
 /// A step's work comes in bursts, so the bucket holds what a step's wait for the network leaves unused.
 const SAVED_MAX: Duration = Duration::from_secs(2);
+/// A node that was long over its cap for others' sake trains again soon after that has ended.
+const DEBT_MAX: Duration = Duration::from_secs(10);
 /// Training's arithmetic always gets this much of the cap, or a swarm whose upkeep filled its caps would never learn.
 const TRAINING_SHARE_MIN: f64 = 0.04;
 
@@ -36,10 +38,13 @@ impl Budget {
         overlaps: bool,
     ) -> Duration {
         let owed = spent.saturating_sub(std::mem::replace(&mut self.spent, spent));
-        let latest = self.last_step + step_cost.div_f64(cores * TRAINING_SHARE_MIN);
         let full = now.checked_sub(SAVED_MAX).unwrap_or(now);
-        self.paid_at = (self.paid_at + owed.div_f64(cores * CAP_SHARE_USED)).min(latest).max(full);
-        let wait = self.paid_at.saturating_duration_since(if overlaps { full + SAVED_MAX / 2 } else { now });
+        self.paid_at = (self.paid_at + owed.div_f64(cores * CAP_SHARE_USED)).clamp(full, now + DEBT_MAX);
+        let latest = self.last_step + step_cost.div_f64(cores * TRAINING_SHARE_MIN);
+        let wait = match overlaps {
+            true => self.paid_at.saturating_duration_since(full + SAVED_MAX / 2),
+            false => self.paid_at.min(latest).saturating_duration_since(now),
+        };
         if wait.is_zero() {
             self.last_step = now;
         }

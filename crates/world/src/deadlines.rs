@@ -12,6 +12,9 @@ use std::time::{Duration, Instant};
 const LAG_HALF_LIFE: Duration = Duration::from_secs(2);
 /// A longer one was a sleep, or is no worse: no call would be made in either case.
 const LAG_MAX: Duration = Duration::from_secs(2);
+/// No deadline comes sooner by more than this. Calls that failed at once would be repeated at once, and that
+/// alone can keep a thread starved.
+pub const MARGIN_MAX: Duration = Duration::from_secs(2);
 /// Any busy machine shows this much, and whoever sets a deadline allows for it.
 const LAG_USUAL: Duration = Duration::from_millis(50);
 
@@ -47,8 +50,17 @@ impl Deadlines {
     }
 
     /// When to give up what must be over by `deadline`.
-    pub fn give_up_at(&self, deadline: Instant, now: Instant) -> Instant {
-        (deadline + GRACE).checked_sub(2 * self.lag(now).saturating_sub(LAG_USUAL)).unwrap_or(now)
+    fn give_up_at(&self, deadline: Instant, now: Instant) -> Instant {
+        (deadline + GRACE).checked_sub(self.margin(now)).unwrap_or(now)
+    }
+
+    /// Whether new work would have so little time that it is not worth beginning.
+    pub fn is_hopeless(&self, now: Instant) -> bool {
+        self.margin(now) == MARGIN_MAX
+    }
+
+    fn margin(&self, now: Instant) -> Duration {
+        (2 * self.lag(now).saturating_sub(LAG_USUAL)).min(MARGIN_MAX)
     }
 
     pub fn add(&mut self, deadline: Instant, waker: Waker) -> Entry {

@@ -30,7 +30,7 @@ pub use runtime::{Runtime, Timer};
 pub use socket::{PACKET_BYTES_MAX, Socket};
 pub use task::Task;
 
-use deadlines::{Deadlines, Entry};
+use deadlines::{Deadlines, Entry, MARGIN_MAX};
 use gate::Gate;
 use history::{Event, Recorder};
 use quota::Quota;
@@ -109,8 +109,8 @@ impl World {
     }
 
     /// The result of `work`, or `None` if the node is so short of processor that it must give up now to be
-    /// sure of returning soon after `deadline`. `work` must end by that time itself, and is not begun if it is
-    /// already too late. Call it from a task of [`Self::spawn_urgent`].
+    /// sure of returning soon after `deadline`. `work` must end by that time itself, and is not begun if it
+    /// has no chance. Call it from a task of [`Self::spawn_urgent`].
     pub async fn unless_starved<T>(&self, deadline: Instant, work: impl Future<Output = T>) -> Option<T> {
         struct Waiting<'a>(&'a World, Entry);
         impl Drop for Waiting<'_> {
@@ -119,13 +119,18 @@ impl World {
             }
         }
         let now = self.now();
-        if self.0.deadlines.lock().give_up_at(deadline, now) <= now {
-            return None;
-        }
+        let is_hopeless = self.0.deadlines.lock().is_hopeless(now);
+        let work = async {
+            if is_hopeless {
+                self.sleep_until(deadline.checked_sub(MARGIN_MAX).unwrap_or(now)).await;
+                return None;
+            }
+            Some(work.await)
+        };
         let (mut work, mut waiting) = (pin!(work), None);
         poll_fn(|context| {
             if let Poll::Ready(result) = work.as_mut().poll(context) {
-                return Poll::Ready(Some(result));
+                return Poll::Ready(result);
             }
             let mut deadlines = self.0.deadlines.lock();
             let Waiting(_, entry) = waiting

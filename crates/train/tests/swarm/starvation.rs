@@ -118,6 +118,28 @@ fn a_node_keeps_to_its_own_cap_however_much_is_asked_of_it() {
 }
 
 #[test]
+fn a_capped_host_steps_its_experts_less_often_and_applies_every_gradient() {
+    let steps_with = |cores| {
+        hivemesh_testbed::run(1, |bed| async move {
+            let swarm = Swarm::start(&bed, ModelSpec { expert_hidden: 256, ..small_spec() }, 1, 1).await;
+            let (host, caller, input) = (&swarm.members[0], &swarm.members[1], rows(1));
+            host.client.world().set_cpu_share(cores);
+            let mut ids = Vec::new();
+            for _ in 0..12 {
+                let answer = caller.run(caller.client.forward(EXPERT, &input)).await.unwrap();
+                caller.run(caller.client.backward(&answer.ticket, &input)).await.unwrap();
+                ids.push(answer.ticket.id);
+            }
+            bed.sleep(seconds(10)).await;
+            assert!(ids.into_iter().all(|id| swarm.times_applied(id) == 1));
+            host.host.status().parts[0].version.step
+        })
+    };
+    let (free, capped) = (steps_with(1.0), steps_with(0.01));
+    assert!(free == 12 && (2..=6).contains(&capped), "{free} steps, and {capped} under a cap");
+}
+
+#[test]
 fn a_capped_swarm_uses_its_cap_and_has_its_pace_back_within_a_minute_of_any_disturbance() {
     const CORES: f32 = 0.01;
     hivemesh_testbed::run(1, |bed| async move {
