@@ -100,10 +100,9 @@ impl Runtime for Life {
         self.process.processor.lock().spent
     }
 
-    /// Only one thing runs at a time, so one clock serves both the tasks' thread and the job that is running.
+    /// Only one thing runs at a time, so a thread's clock moves with the process's.
     fn thread_time(&self) -> Duration {
-        let processor = self.process.processor.lock();
-        processor.spent - processor.spent_on_jobs
+        self.process_time()
     }
 
     fn count_flops(&self, flops: f64) {

@@ -1,9 +1,9 @@
 //! What every task passes before each of its turns.
 
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll};
 use std::time::Instant;
 
-use crate::{Timer, World};
+use crate::World;
 
 pub struct Gate {
     world: World,
@@ -11,18 +11,16 @@ pub struct Gate {
     /// When the task was spawned, until its first turn.
     spawned: Option<Instant>,
     stepped_back: bool,
-    throttled: Option<Box<dyn Timer>>,
 }
 
 impl Gate {
     pub fn new(world: World, is_urgent: bool) -> Self {
-        Self { spawned: Some(world.now()), world, is_urgent, stepped_back: false, throttled: None }
+        Self { spawned: Some(world.now()), world, is_urgent, stepped_back: false }
     }
 
     /// Ready when the task may take its turn.
     pub fn poll(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let (handles, now) = (&*self.world.0, self.world.now());
-        let mut deadlines = handles.deadlines.lock();
+        let (now, mut deadlines) = (self.world.now(), self.world.0.deadlines.lock());
         self.spawned.take().into_iter().for_each(|spawned| deadlines.note_lag(spawned, now));
         // Going to the back of the queue once puts this task behind those that are overdue.
         self.stepped_back = deadlines.wake_overdue(now) && !self.is_urgent && !self.stepped_back;
@@ -31,16 +29,6 @@ impl Gate {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-
-        // A task is throttled once for each turn, so that a busy one can't keep the others out for ever.
-        let until = handles.quota.lock().exhausted_until(now, || handles.runtime.thread_time());
-        if self.throttled.is_none() && !self.is_urgent {
-            self.throttled = until.map(|until| self.world.timer(until));
-        }
-        if let Some(timer) = &mut self.throttled {
-            ready!(timer.poll(context));
-        }
-        self.throttled = None;
         Poll::Ready(())
     }
 }

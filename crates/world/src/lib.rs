@@ -8,7 +8,6 @@ mod disk;
 mod gate;
 pub mod history;
 mod meter;
-mod quota;
 pub mod real;
 mod runtime;
 mod socket;
@@ -33,7 +32,6 @@ pub use task::Task;
 use deadlines::{Deadlines, Entry, MARGIN_MAX};
 use gate::Gate;
 use history::{Event, Recorder};
-use quota::Quota;
 
 /// A generator whose stream is the same on every platform.
 pub type Rng = rand_chacha::ChaCha12Rng;
@@ -49,7 +47,7 @@ struct Handles {
     rng: Mutex<Rng>,
     meter: Meter,
     deadlines: Mutex<Deadlines>,
-    quota: Mutex<Quota>,
+    cpu_share: Mutex<f32>,
 }
 
 impl World {
@@ -60,8 +58,8 @@ impl World {
         rng: Rng,
     ) -> Self {
         let (meter, deadlines) = Default::default();
-        let quota = Mutex::new(Quota::new(runtime.now()));
-        Self(Arc::new(Handles { runtime, disk, recorder, rng: Mutex::new(rng), meter, deadlines, quota }))
+        let cpu_share = Mutex::new(1.0);
+        Self(Arc::new(Handles { runtime, disk, recorder, rng: Mutex::new(rng), meter, deadlines, cpu_share }))
     }
 
     /// This node's monotonic clock. It may drift, and may stand still while the machine sleeps.
@@ -212,14 +210,13 @@ impl World {
         self.0.runtime.count_flops(flops);
     }
 
-    /// How much of a core the node may use, up to a whole one. Tasks are held to it, and upkeep that can
-    /// wait is spaced by it.
+    /// How much of a core the node may use, up to a whole one. Upkeep that can wait is spaced by it.
     pub fn cpu_share(&self) -> f32 {
-        self.0.quota.lock().cores
+        *self.0.cpu_share.lock()
     }
 
     pub fn set_cpu_share(&self, cores: f32) {
-        self.0.quota.lock().cores = cores.clamp(0.001, 1.0);
+        *self.0.cpu_share.lock() = cores.clamp(0.001, 1.0);
     }
 
     pub fn disk(&self) -> &dyn Disk {

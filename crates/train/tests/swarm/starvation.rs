@@ -96,27 +96,6 @@ fn a_starved_node_that_falls_behind_its_socket_begins_early_to_give_up_its_many_
     });
 }
 
-/// The node's network thread would spend more than its cap on refusals alone, with no training to cut back.
-#[test]
-fn a_node_keeps_to_its_own_cap_however_much_is_asked_of_it() {
-    const CORES: f32 = 0.01;
-    hivemesh_testbed::run(1, |bed| async move {
-        let swarm = Swarm::start(&bed, small_spec(), 3, 8).await;
-        let host = &swarm.members[0];
-        host.client.world().set_cpu_share(CORES);
-        let before = host.machine.cpu_time();
-        let input = Packed::pack(&rows(1), small_spec().expert_width, Bits::Eight);
-        for _ in 0..400 {
-            for caller in &swarm.members[3..] {
-                drop(caller.client.forward_packed(vec![(EXPERT, input.clone())]));
-            }
-            bed.sleep(seconds(1) / 40).await;
-        }
-        let cores = (host.machine.cpu_time() - before).as_secs_f32() / 10.0;
-        assert!((0.7 * CORES..=CORES).contains(&cores), "it used {cores} cores");
-    });
-}
-
 #[test]
 fn a_capped_host_steps_its_experts_less_often_and_applies_every_gradient() {
     let steps_with = |cores| {
