@@ -7,7 +7,7 @@ use hivemesh_ids::Fingerprint;
 use hivemesh_model::Delta;
 use hivemesh_protocol::calls::DELTAS_MAX;
 
-/// Trainers whose copy is not in the log, as all are after a failover, get the whole shard only this often,
+/// Trainers whose copy this owner never made, as after a failover, get the whole shard only this often,
 /// after a first few. The rest borrow it from those, so a failover costs the same in any size of swarm.
 const WHOLE_EVERY: Duration = Duration::from_secs(2);
 const WHOLE_BURST: u32 = 4;
@@ -15,6 +15,8 @@ const WHOLE_BURST: u32 = 4;
 pub struct DeltaLog {
     /// Oldest first, each with the hash of the weights that it applies to.
     deltas: VecDeque<(Fingerprint, Delta)>,
+    /// The hashes before those, whose deltas have been dropped.
+    outrun: VecDeque<Fingerprint>,
     newest: Fingerprint,
     bytes: usize,
     /// The size of the whole shard. Older deltas would be no cheaper than that.
@@ -25,17 +27,26 @@ pub struct DeltaLog {
 
 impl DeltaLog {
     pub fn new(weights: Fingerprint, whole_bytes: usize, now: Instant) -> Self {
-        Self { deltas: VecDeque::new(), newest: weights, bytes: 0, bytes_max: whole_bytes, ration_full: now }
+        Self {
+            deltas: VecDeque::new(),
+            outrun: VecDeque::new(),
+            newest: weights,
+            bytes: 0,
+            bytes_max: whole_bytes,
+            ration_full: now,
+        }
     }
 
     pub fn push(&mut self, delta: Delta, result: Fingerprint) {
         self.bytes += delta.wire_bytes();
         self.deltas.push_back((std::mem::replace(&mut self.newest, result), delta));
         while (self.bytes > self.bytes_max || self.deltas.len() > DELTAS_MAX)
-            && let Some((_, oldest)) = self.deltas.pop_front()
+            && let Some((base, oldest)) = self.deltas.pop_front()
         {
             self.bytes -= oldest.wire_bytes();
+            self.outrun.push_back(base);
         }
+        self.outrun.drain(..self.outrun.len().saturating_sub(DELTAS_MAX));
     }
 
     /// What leads from `held` to the newest weights, if the log goes back that far.
@@ -47,13 +58,52 @@ impl DeltaLog {
         Some(self.deltas.range(first..).map(|(_, delta)| delta))
     }
 
-    /// Whether the ration has room for the whole shard, which this then takes.
-    pub fn take_whole(&mut self, now: Instant) -> bool {
+    /// Whether a caller that has `held` may be sent the whole shard. One that has merely fallen behind
+    /// always may, since its deltas would have been larger. Any other takes from the ration.
+    pub fn take_whole(&mut self, held: Fingerprint, now: Instant) -> bool {
+        if self.outrun.contains(&held) {
+            return true;
+        }
         let full = self.ration_full.max(now) + WHOLE_EVERY;
         let has_room = full <= now + WHOLE_EVERY * WHOLE_BURST;
         if has_room {
             self.ration_full = full;
         }
         has_room
+    }
+}
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+mod tests {
+    use super::*;
+
+    fn hash(step: u8) -> Fingerprint {
+        Fingerprint([step; 8])
+    }
+
+    /// Ten steps, of which the last three fit the log.
+    fn log(now: Instant) -> DeltaLog {
+        let mut log = DeltaLog::new(hash(0), 3 * Delta::default().wire_bytes(), now);
+        (1..=10).for_each(|step| log.push(Delta::default(), hash(step)));
+        log
+    }
+
+    #[test]
+    fn a_caller_gets_the_deltas_since_its_weights_unless_they_would_outweigh_the_whole() {
+        let log = log(Instant::now());
+        let deltas = [10, 9, 7, 6, 99].map(|step| log.since(hash(step)).map(Iterator::count));
+        assert_eq!(deltas, [Some(0), Some(1), Some(3), None, None]);
+    }
+
+    #[test]
+    fn only_callers_with_weights_that_this_owner_never_made_are_rationed() {
+        let now = Instant::now();
+        let mut log = log(now);
+        let mut served = |held, at| (0..100).filter(|_| log.take_whole(hash(held), at)).count();
+        assert_eq!(
+            [served(99, now), served(99, now + WHOLE_EVERY), served(2, now + WHOLE_EVERY)],
+            [4, 1, 100]
+        );
     }
 }

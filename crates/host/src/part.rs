@@ -188,7 +188,7 @@ impl State {
                 if let Some(deltas) = log.since(held) {
                     return Ok(Body::Deltas(deltas.cloned().collect()));
                 }
-                log.take_whole(now)
+                log.take_whole(held, now)
                     .then(|| Body::Whole(self.learner.packed().clone()))
                     .ok_or(Refusal::Rationed)
             }

@@ -83,3 +83,56 @@ impl ShardCopy {
         (self.held.weights.clone(), self.spare_ticket.take())
     }
 }
+
+#[cfg(test)]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+mod tests {
+    use hivemesh_ids::{CallId, ClientId, PartId, PeerId};
+    use hivemesh_model::Bits;
+
+    use super::*;
+
+    fn weights(step: u64) -> Packed {
+        Packed::pack(&[step as f32], 1, Bits::Eight)
+    }
+
+    fn answer(step: u64) -> Answer<Packed> {
+        let (id, version) =
+            (CallId { client: ClientId(1), number: step }, Version { generation: 0, epoch: 1, step });
+        let ticket = Ticket { part: PartId(0), id, version, host: PeerId([0; 32]), number: step, len: 1 };
+        Answer { weights: weights(step).fingerprint(), output: weights(step), version, ticket }
+    }
+
+    #[test]
+    fn a_ticket_goes_with_the_weights_that_it_was_issued_for_and_to_one_step_only() {
+        let now = Instant::now();
+        let mut copy = ShardCopy::initial(weights(0).into(), now);
+        let used = |(weights, ticket): (Arc<Packed>, Option<Ticket>)| {
+            ((*weights).clone(), ticket.map(|it| it.number))
+        };
+        copy.take_late_answer(answer(5), now);
+        copy.take_late_answer(answer(4), now);
+        let (overtaken, ticket) = copy.take_answer(answer(3), now);
+        assert_eq!(used((overtaken, Some(ticket))), (weights(3), Some(3)));
+        assert_eq!(
+            [copy.fall_back(), copy.fall_back()].map(used),
+            [(weights(5), Some(5)), (weights(5), None)]
+        );
+
+        copy.take_late_answer(answer(6), now);
+        copy.take_answer(answer(7), now);
+        assert_eq!(used(copy.fall_back()), (weights(7), None));
+    }
+
+    #[test]
+    fn a_lenders_word_counts_only_until_the_owners() {
+        let (now, boast) = (Instant::now(), Version { generation: 9, epoch: 9, step: 9 });
+        let (mut copy, lent) = (ShardCopy::initial(weights(0).into(), now), Held::new(weights(9).into()));
+        assert!(copy.is_behind(None));
+        copy.take_lent(boast, &lent, now);
+        assert_eq!((copy.version(), copy.fall_back().1), (Some(boast), None));
+        copy.take_answer(answer(1), now);
+        copy.take_lent(boast, &lent, now);
+        assert_eq!(*copy.held.weights, weights(1));
+    }
+}

@@ -3,6 +3,7 @@
 use hivemesh_custody::Tenant;
 use hivemesh_ids::PartId;
 use hivemesh_model::ModelSpec;
+use hivemesh_protocol::trunk::Borrow;
 use hivemesh_testbed::Testbed;
 use hivemesh_train::{Activity, Trainer};
 
@@ -90,18 +91,21 @@ fn a_failover_costs_the_heir_about_the_same_with_ten_times_the_trainers() {
             let followers: Vec<_> = swarm.members[HOSTS + 2..].iter().map(start_trainer).collect();
             followers.iter().for_each(|trainer| trainer.set_running(false));
             bed.sleep(seconds(40)).await;
-            let answered = |member: &Member| member.client.world().meter().readings().counter("calls", "ok");
-            let before: Vec<u64> = swarm.members[HOSTS + 2..].iter().map(answered).collect();
 
             owner.host.evict(part);
             heir[0].own(part, epoch(2, saved.version.step), Some(saved)).await;
             bed.sleep(seconds(45)).await;
-            let after = swarm.members[HOSTS + 2..].iter().map(answered);
-            assert!(
-                after.zip(before).all(|(after, before)| after > before),
-                "a trainer lacks the heir's weights"
-            );
-            trunk_bytes_sent(heir) as f64 / spec.shard_len(part) as f64
+            let sent = trunk_bytes_sent(heir) as f64 / spec.shard_len(part) as f64;
+
+            let (asker, named) = (&swarm.members[0], heir[0].state(part).await);
+            for follower in &swarm.members[HOSTS + 2..] {
+                let (net, borrow) = (asker.client.net(), Borrow { part, at_least: named.version });
+                let lent = asker
+                    .run(net.call(follower.client.net().id(), &borrow, net.world().now() + seconds(10)))
+                    .await;
+                assert_eq!(lent.unwrap().map(|(_, weights)| weights.fingerprint()), Some(named.weights));
+            }
+            sent
         })
     };
     let (few, many) = (whole_shards_sent(6), whole_shards_sent(60));
