@@ -227,8 +227,12 @@ impl ModelSpec {
         let (usual, vocabulary) = self.shard_sizes();
         self.trunk_weights().into_iter().map(move |weight| {
             let [_, columns] = weight.shape(self);
-            let params_each =
-                if matches!(weight, Weight::Embedding | Weight::Head) { vocabulary } else { usual };
+            let params_each = match weight {
+                Weight::Embedding | Weight::Head => vocabulary,
+                // A vector has no low rank, so it is pushed whole, and one owner couldn't take in all of a large one.
+                Weight::HeadBias => usual.min(2 * SHARD_PARAMS_MIN),
+                _ => usual,
+            };
             let rows_that_fit = (params_each / columns).max(1);
             (weight, 1 << rows_that_fit.ilog2())
         })
