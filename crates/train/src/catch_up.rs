@@ -11,10 +11,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use hivemesh_client::{CallError, Held, ShardPull, Turnstile};
-use hivemesh_ids::{PartId, Version};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::Class;
 use hivemesh_protocol::trunk::Borrow;
 use hivemesh_world::Task;
+use parking_lot::Mutex;
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
@@ -22,8 +24,9 @@ use crate::exchange::{Exchange, Shard};
 
 /// Between looks at the copies, and between attempts to mend one.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// Lenders are asked only this often for a shard that has no owner: while a swarm forms, none has anything.
-const OWNERLESS_PAUSE: Duration = Duration::from_secs(5);
+/// Until some shard has been seen trained, lenders are asked only this often for one that has no owner:
+/// while a swarm forms, none has anything.
+const UNTRAINED_PAUSE: Duration = Duration::from_secs(5);
 /// An owner that would not send a shard is asked again after this many lenders have been.
 const LENDERS_PER_OWNER: u32 = 12;
 /// Enough shards of the largest size to fill 50 Mbps at a round trip of a second.
@@ -38,13 +41,23 @@ struct CatchUp {
     turnstile: Turnstile,
     /// Whether the last shard that was asked for needed no bytes, as at a run's start. The next then books none.
     was_free: AtomicBool,
+    is_trained: AtomicBool,
+    /// The last peer that lent a shard. It is asked every other time, since few peers may be trainers.
+    lender: Mutex<Option<PeerId>>,
 }
 
 /// Lends our copies to others, and mends those that fall behind, for as long as it is polled.
 pub async fn run(exchange: Arc<Exchange>) {
     lend(&exchange);
     let (turnstile, transfers) = (Turnstile::new(exchange.client.clone()), Semaphore::new(TRANSFERS_MAX));
-    let catch_up = Arc::new(CatchUp { exchange, transfers, turnstile, was_free: AtomicBool::new(false) });
+    let catch_up = Arc::new(CatchUp {
+        exchange,
+        transfers,
+        turnstile,
+        was_free: false.into(),
+        is_trained: false.into(),
+        lender: Mutex::default(),
+    });
     let (client, mut mending) = (&catch_up.exchange.client, BTreeMap::<PartId, Task>::new());
     loop {
         for (&part, shard) in &catch_up.exchange.shards {
@@ -86,12 +99,14 @@ impl CatchUp {
                 (copy.is_behind(client.epoch(part)), copy.held.clone())
             };
             let has_owner = client.round_trip(part).is_some();
+            let may_be_lent = self.is_trained.load(Ordering::Relaxed)
+                || client.world().since(borrowed_at) >= UNTRAINED_PAUSE;
             if is_behind && has_owner && lenders_left == 0 {
                 lenders_left = LENDERS_PER_OWNER;
                 if self.pull(part, shard, held, false).await.is_err() {
                     continue;
                 }
-            } else if is_behind && (has_owner || client.world().since(borrowed_at) >= OWNERLESS_PAUSE) {
+            } else if is_behind && (has_owner || may_be_lent) {
                 (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
                 if let Some(borrowed) = self.borrow(part, shard).await.filter(|_| has_owner) {
                     let _tried_again_if_need_be = self.pull(part, shard, borrowed, true).await;
@@ -118,6 +133,7 @@ impl CatchUp {
         };
         let answer =
             client.pull_through(None, vec![pull]).all().await.pop().unwrap_or(Err(CallError::Timeout))?;
+        self.is_trained.fetch_or(answer.version.step > 0, Ordering::Relaxed);
         if !is_borrowed {
             self.was_free.store(answer.weights == base, Ordering::Relaxed);
         }
@@ -132,7 +148,9 @@ impl CatchUp {
         let ours = shard.copy.lock().version();
         let at_least =
             ours.map_or(Version::default(), |ours| ours.next().max(client.epoch(part).unwrap_or(ours)));
-        let lender = *client.net().peers().choose(&mut client.world().rng())?;
+        let mut rng = client.world().rng();
+        let last = self.lender.lock().filter(|_| rng.random());
+        let lender = last.or_else(|| client.net().peers().choose(&mut rng).copied())?;
         let deadline = client.world().now() + BORROW_PATIENCE;
         // Before any owner is known, most likely nobody has anything to lend.
         let expected_bytes = client.epoch(part).map_or(0, |_| shard.whole_bytes());
@@ -140,6 +158,7 @@ impl CatchUp {
             client.net().call_expecting(lender, &Borrow { part, at_least }, expected_bytes, deadline).await;
         let (version, weights) =
             lent.ok()?.filter(|(_, weights)| weights.check_weights(shard.len).is_ok())?;
+        *self.lender.lock() = Some(lender);
         let held = Held::new(weights);
         shard.copy.lock().take_lent(version, &held, client.world().now());
         Some(held)

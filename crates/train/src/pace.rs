@@ -175,7 +175,7 @@ mod tests {
 
         pace.learn(&Lesson { tokens: 512, computing: Duration::from_secs(1), failed_share: 0.0 });
         let plan = pace.plan(means(50.0, 0.5));
-        assert_eq!(plan.sequences, slow.sequences);
+        assert_eq!(plan.sequences * ModelSpec::tiny().context, STEP_TOKENS_MIN);
         assert!(plan.spacing >= Duration::from_millis(1990));
     }
 

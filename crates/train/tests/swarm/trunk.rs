@@ -128,6 +128,19 @@ fn a_newcomer_trains_on_borrowed_shards_while_their_owner_is_away() {
 }
 
 #[test]
+fn a_newcomer_soon_finds_the_few_peers_that_have_an_absent_owners_shards() {
+    hivemesh_testbed::run(10, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 18, 3).await;
+        let _teachers = (teach(&bed, &swarm.members[18]).await, teach(&bed, &swarm.members[19]).await);
+        swarm.members[1..5].iter().for_each(|member| member.machine.kill());
+        bed.sleep(seconds(40)).await;
+
+        let took_s = until_training(&bed, &start_trainer(&swarm.members[20])).await;
+        assert!(took_s < 30.0, "{took_s} s");
+    });
+}
+
+#[test]
 fn a_slow_owner_does_not_hold_a_newcomer_up() {
     hivemesh_testbed::run(9, |bed| async move {
         let spec = ModelSpec { width: 1024, heads: 12, head_width: 64, ..small_spec() };
