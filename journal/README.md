@@ -33,6 +33,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Waking](waking.md): how soon an owner that has slept may serve, and how an heir begins without a clock.
 - [Waiting for holders](waiting-for-holders.md): why no timer gives up a save, and what a holder may drop.
 - [Saves](saves.md): how often parts are saved, and where.
+- [Saves as deltas](saves-as-deltas.md): sending only what changed, one rule for when, and shards that leave slow links.
 - [Snapshots](snapshots.md): older states that cost one more copy, and a rollback that happens exactly once.
 - [Starting from an export](starting-from-an-export.md): weights that only the founder has, and the last saves of a swarm that has died.
 - [Large exports](large-exports.md): writing, scoring and sampling a model that is larger than memory.

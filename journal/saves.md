@@ -5,6 +5,8 @@ share one disk in the lab, and a full-size node's checkpoints share a 10 Mbps up
 
 ## How often
 
+[A square-root rule](saves-as-deltas.md) has since replaced these limits.
+
 We began with 10 s for everything, expecting runs of minutes. A study of the model then showed `tiny` passing its target after about 30 s, with
 saves every 12 s instead of 6 costing 3 s of that. A part learns fastest when it is young, so the interval now follows its age: back to back at
 first (a save takes 2 to 3 s), a tenth of its age after that, and 10 s at most. Two limits sit on top: 3% of the uplink (8% while young), and 85 s of unsaved work.
