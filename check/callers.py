@@ -6,6 +6,9 @@ import sys
 import time
 from pathlib import Path
 
+from folders import digests
+from record import OFFLINE_EXPORT
+
 HERE = Path(__file__).parent
 #: Links are drawn by lot, so this many idle ones are added, and the slowest is used.
 SPARE_LINKS = 100
@@ -62,3 +65,20 @@ class Callers:
 
         run([(slowest, "--experts", 4)])
         run([(slowest, "--folder", "slow-model"), (self.joiner, "--folder", "model")])
+
+    def take(self, invite, *arguments):
+        """Runs `taker.py` to its end, on the joiner's link."""
+        self.start(self.joiner, "taker.py", invite, "--hivemesh", self.options.hivemesh, *arguments)
+        return self.processes[-1].wait()
+
+    def take_from_folders(self, nodes, log):
+        """The run is over, so these deaths are not written down as faults."""
+        processes = [node.process for node in nodes]
+        for node, process in zip(nodes, processes, strict=True):
+            node.process = None
+            process.kill()
+        for process in processes:
+            process.wait()
+        before = [digests(node.folder) for node in nodes]
+        log.write("taker", code=self.take("", "--folder", OFFLINE_EXPORT, "--from-folders", *(n.folder for n in nodes)))
+        log.write("folders_read", changed=[n.host for n, old in zip(nodes, before, strict=True) if digests(n.folder) != old])

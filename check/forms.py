@@ -1,23 +1,13 @@
 """Other runs than a fixed swarm under passing faults. Each ends with the blackout, which shows what the disks hold."""
 
-import hashlib
 import itertools
 import subprocess
 import time
-from contextlib import suppress
 
 import record
+from folders import copies_of_text
+from keeping_forms import Absence, Rollback
 from plan import REST_S, Plan, claimed, together
-
-
-def digests(folder):
-    """Of the contents of all its files, some of which a running node may be deleting."""
-    found = {}
-    for path in folder.rglob("*"):
-        with suppress(FileNotFoundError):
-            if path.is_file():
-                found[hashlib.sha256(path.read_bytes()).digest()] = path.name
-    return found
 
 
 class Founders(Plan):
@@ -46,9 +36,7 @@ class Founders(Plan):
 
     def look_at_disks(self):
         """So that lost text is seen even if no node owns up to it."""
-        held = [digests(node.folder) for node in self.nodes if node.exists]
-        pieces = digests(self.options.out / "run" / "corpus")
-        self.log.write("text", copies={name: sum(piece in disk for disk in held) for piece, name in pieces.items()})
+        self.log.write("text", copies=copies_of_text(self.options, [node for node in self.nodes if node.exists]))
 
     def run(self):
         time.sleep(self.ALONE_S)
@@ -201,4 +189,6 @@ class Waking(Plan):
         self.act(self.blackout)
 
 
-FORMS = {"faults": Plan, "founders": Founders, "recovery": Recovery, "strain": Strain, "waking": Waking}
+FORMS = {"faults": Plan} | {
+    form.__name__.lower(): form for form in (Founders, Recovery, Strain, Waking, Rollback, Absence)
+}

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import guides
+import keeping
 import promises
 import record
 from timeline import Timeline, grouped
@@ -51,6 +52,7 @@ def judge(events, slack_s=0.05):
     rules = [getattr(promises, name) for name in MUST_BE_SEEN]
     rules += [guides.recovery, guides.farewells, guides.overload, guides.orders, guides.waking, guides.unsaved]
     rules += [guides.taking, guides.text]
+    rules += [keeping.snapshots, keeping.rollbacks, keeping.absences, keeping.twins, keeping.offline, keeping.safe_text]
     return {rule.__name__: rule(events, timeline) for rule in rules}
 
 
@@ -65,6 +67,12 @@ def doubts(events, verdicts):
         yield f"never happened: {guides.JOINS_AT_WAKING}"
     if any(e["trains"] for e in events["status"]) and not verdicts["versions"].seen[promises.SHARDS_COMPARED]:
         yield f"never happened: {promises.SHARDS_COMPARED}"
+    if any(e["trains"] for e in events["status"]) and not events["safe_to_leave"] and events["folders_read"]:
+        yield "never happened: the organiser was told that it was safe to leave"
+    for act in events["act"]:
+        for name, what in keeping.MUST_BE_SEEN_IN.get(act["name"], ()):
+            if not verdicts[name].seen[what]:
+                yield f"never happened: {what}"
     saves = verdicts["saved"].seen
     if saves[promises.FIRST_SEEN_SHORT] > SHORT_SHARE_MAX * saves[promises.SAVES_SEEN]:
         yield f"too many {promises.FIRST_SEEN_SHORT}"

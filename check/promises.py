@@ -88,7 +88,9 @@ def saved(events, timeline):
         outputs = {tuple(e["version"]): e for e in shown[part]}
         # Step numbers go on from the version that was restored, so a lower one shows a loss.
         for save in {tuple(epoch(e)): e for e in sorted(reads, key=lambda e: e["version"]) if e["version"]}.values():
-            later = [e for e in reads + shown[part] + timeline.claims[part] if epoch(e) > epoch(save)]
+            # From an epoch that the organiser had begin at something older, the count starts again.
+            until = min((loss.epoch for loss in timeline.ordered_losses[part] if loss.epoch > epoch(save)), default=[inf])
+            later = [e for e in reads + shown[part] + timeline.claims[part] if epoch(save) < epoch(e) < until]
             if not later:
                 continue
             first, step = min(later, key=lambda e: e["version"][-1]), save["version"][-1]
@@ -97,6 +99,7 @@ def saved(events, timeline):
             restored = next((e for e in later if e["version"][-1] == step and "output" in e), None)
             if restored and (original := outputs.get(tuple(save["version"]))):
                 verdict.seen["restored weights compared with the saved ones"] += 1
+                verdict.seen["of those, shards"] += part.startswith("trunk.")
                 verdict.require(same(original, restored), "restored weights aren't the saved ones", original, restored)
     wipes = [f for f in timeline.faults if f.get("disk") in ("empty", "stale", "corrupt")]
     for wipe in wipes:

@@ -10,6 +10,8 @@ from pathlib import Path
 
 #: A sleep that overruns by this much means that the machine, not the swarm, kept us waiting.
 STALL_S = 0.05
+#: The folder of the export that is made from the disks, after every node has been killed.
+OFFLINE_EXPORT = "offline-model"
 
 
 class Record:
@@ -51,6 +53,7 @@ def read_export(folder, events):
     config = json.loads((folder / "config.json").read_text())
     timed = next((e for e in events["exported"] if e["folder"] == folder.name), {})
     return {key: timed[key] for key in ("t0", "t") if key in timed} | {
+        "folder": folder.name,
         "versions": json.loads((folder / "versions.json").read_text()),
         "expert_bytes": 2 * config["expert_width"] * config["expert_hidden"],
     }

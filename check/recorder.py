@@ -130,11 +130,18 @@ class Recorder:
 
         self.ask("download", part, lambda: self.swarm.expert_weights(part), describe)
 
+    def pull_whole(self, part):
+        """A pull is a shard's forward call."""
+        return self.ask("forward", part, lambda: self.swarm.pull(part), describe_shard)[0]
+
+    def download_shard(self, part):
+        self.ask("download", part, lambda: self.swarm.shard_weights(part), describe_shard)
+
     def pull(self, part):
-        """A pull is a shard's forward call. Now and then the saved shard is fetched too, to be compared with pulls."""
-        self.ask("forward", part, lambda: self.swarm.pull(part), describe_shard)
+        """Now and then the saved shard is fetched too, to be compared with pulls."""
+        self.pull_whole(part)
         if random.random() < SHARD_DOWNLOAD_SHARE * self.options.download_weight:
-            self.ask("download", part, lambda: self.swarm.shard_weights(part), describe_shard)
+            self.download_shard(part)
 
     def answers_at_last(self, part):
         end = time.time() + ROLL_CALL_S

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import shutil
 import signal
 import subprocess
 import sys
@@ -9,6 +10,7 @@ import threading
 import time
 from pathlib import Path
 
+import folders
 import judge
 import plan
 from callers import SPARE_LINKS, Callers
@@ -29,6 +31,8 @@ def parse():
     parser.add_argument("--form", choices=FORMS, default="faults")
     parser.add_argument("--gap-s", type=float, default=5, help="between the deaths of two founders")
     parser.add_argument("--settle-s", type=float, default=0, help="more calm: before the founders die, or at the end")
+    parser.add_argument("--absence-s", type=float, default=0, help="how much longer a shard's holders stay away")
+    parser.add_argument("--saving-s", type=float, default=35, help="how long a paused run is given to save")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=20)
     parser.add_argument("--trainers", type=int, default=10)
@@ -50,7 +54,7 @@ def parse():
     options = parser.parse_args()
     options.hosts = options.nodes + options.clients + 1 + FORMS[options.form].STORMERS
     options.trainers *= bool(options.data)
-    options.length_s = FORMS[options.form].LENGTH_S + options.settle_s
+    options.length_s = FORMS[options.form].LENGTH_S + options.settle_s + options.absence_s
     if options.relay_rounds:
         options.length_s += options.relay_rounds * plan.RELAY_ROUND_S + plan.REST_S
     return options
@@ -75,6 +79,7 @@ def found(nodes, options):
     options.invite = json.loads(subprocess.check_output(command + ["--data", options.data] * bool(options.data)))[
         "invite"
     ]
+    shutil.copytree(run, options.out / "run-before-founding")
     # The founder keeps its command line whatever becomes of its disk, and must never found the run again.
     nodes[0].flags += ["--key", run, "--found"]
     nodes[0].start()
@@ -88,6 +93,8 @@ def check(options, links, nodes, callers, log):
     ending, form = threading.Event(), FORMS[options.form]
     for node in nodes:
         threading.Thread(target=node.watch, args=(ending,), daemon=True).start()
+    if options.data:
+        threading.Thread(target=folders.count_when_safe, args=(nodes, log, options), daemon=True).start()
     found(form.present_at_first(nodes), options)
     callers.start_recorders()
     callers.start_joiner(form.present_at_first(nodes))
@@ -100,6 +107,7 @@ def check(options, links, nodes, callers, log):
     callers.take_the_model(faults.fresh_invite(), log)
     log.write("lag", **links.control("lag"))
     ending.set()
+    callers.take_from_folders([node for node in nodes if node.exists], log)
 
 
 def main():

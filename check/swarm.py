@@ -112,6 +112,17 @@ class Node:
         self.process.send_signal(signal.SIGCONT)
         self.fault("resumed")
 
+    def starve(self, seconds):
+        """It runs for 5 ms in every 100, as beside a game. The judge reads that as a pause."""
+        self.fault("paused")
+        end = time.time() + seconds
+        while time.time() < end:
+            self.process.send_signal(signal.SIGSTOP)
+            time.sleep(0.095)
+            self.process.send_signal(signal.SIGCONT)
+            time.sleep(0.005)
+        self.fault("resumed")
+
     def tell(self, command):
         return subprocess.run([*self.hivemesh, command, "--dir", self.folder], capture_output=True).returncode
 

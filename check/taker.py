@@ -1,11 +1,14 @@
 """Takes the model out of a swarm, by `export` or by `expert_weights`, and writes down how that went."""
 
+import hashlib
 import json
 import os
 import random
 import subprocess
+import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import hivemesh
@@ -16,34 +19,80 @@ from recorder import Recorder, describe_weights
 
 #: Over ten times what the 55 MB of the large form need at 10 Mbps. After that it counts as hung.
 PATIENCE_S = 600
+#: A first call to a large shard may spend its 3 s on the lookup and the handshake.
+PULL_TRIES = 3
+NOT_THE_TRUNK = ("experts.", "routing.")
 
 
-def exported_experts(folder):
-    """The name, version and matrices of each expert that has been saved, read as `docs/model.md` says."""
+def matrices(folder):
+    """An export's tensors by name, read as `docs/model.md` says."""
     data = (folder / "model.safetensors").read_bytes()
     start = 8 + int.from_bytes(data[:8], "little")
     header = json.loads(data[8:start])
+    header.pop("__metadata__", None)
+    return {
+        name: np.frombuffer(memoryview(data)[start:][slice(*tensor["data_offsets"])], "<f4").reshape(tensor["shape"])
+        for name, tensor in header.items()
+    }
 
-    def matrix(name):
-        begin, end = header[name]["data_offsets"]
-        return np.frombuffer(data[start + begin : start + end], "<f4").reshape(header[name]["shape"])
 
-    for part, version in json.loads((folder / "versions.json").read_text()).items():
-        if not part.startswith("trunk."):
-            yield part, version, matrix(f"experts.{part}.input"), matrix(f"experts.{part}.output")
+def exported_experts(folder):
+    """What an owner would answer with each expert that has been saved."""
+    tensors = matrices(folder)
+    return {
+        part: describe_weights(version, tensors[f"experts.{part}.input"], tensors[f"experts.{part}.output"])
+        for part, version in json.loads((folder / "versions.json").read_text()).items()
+        if not part.startswith("trunk.")
+    }
+
+
+def run_export(folder, options):
+    source = ["--from-folders", *options.from_folders] if options.from_folders else ["--invite", options.invite]
+    source += ["--snapshot", options.snapshot] * bool(options.snapshot)
+    try:
+        command = [options.hivemesh, "export", folder, "--dtype", "f32", *source]
+        return subprocess.run(command, timeout=PATIENCE_S).returncode
+    except subprocess.TimeoutExpired:
+        return "hung"
 
 
 def export(record, options):
     folder, t0 = Path(options.out, options.folder), time.time()
-    try:
-        command = [options.hivemesh, "export", folder, "--invite", options.invite, "--dtype", "f32"]
-        code = subprocess.run(command, timeout=PATIENCE_S).returncode
-    except subprocess.TimeoutExpired:
-        code = "hung"
+    code = run_export(folder, options)
     record.write("exported", t0=t0, folder=folder.name, code=code)
     if code == 0:
-        for part, *weights in exported_experts(folder):
-            record.write("exported_expert", part=part, **describe_weights(*weights))
+        for part, weights in exported_experts(folder).items():
+            record.write("exported_expert", part=part, **weights)
+
+
+def export_midway(record, options):
+    """Only a description is kept, since the judge takes every export that it finds for the final model."""
+    with tempfile.TemporaryDirectory() as scratch:
+        folder, t0 = Path(scratch, "model"), time.time()
+        fields = {"t0": t0, "snapshot": options.snapshot, "code": run_export(folder, options)}
+        if fields["code"] == 0:
+            trunk = (m for name, m in sorted(matrices(folder).items()) if not name.startswith(NOT_THE_TRUNK))
+            fields |= {
+                "versions": json.loads((folder / "versions.json").read_text()),
+                "files": {path.name: hashlib.sha256(path.read_bytes()).hexdigest() for path in folder.iterdir()},
+                "trunk": hashlib.sha256(b"".join(matrix.tobytes() for matrix in trunk)).hexdigest(),
+                "experts": exported_experts(folder),
+            }
+    record.write("midway_export", **fields)
+
+
+def pull_shards(record, options):
+    """Pulls and downloads every shard. In a paused run, the two have the same version."""
+    recorder = Recorder(hivemesh.connect(options.invite, bits=32), record, options)
+
+    def both(part):
+        for _ in range(PULL_TRIES):
+            if recorder.pull_whole(part) is not None:
+                break
+        recorder.download_shard(part)
+
+    with ThreadPoolExecutor(3) as pool:
+        list(pool.map(both, (f"trunk.{index}" for index in range(options.shards))))
 
 
 def download(record, options):
@@ -61,6 +110,11 @@ if __name__ == "__main__":
     parser.add_argument("--hivemesh", default="hivemesh", help="the program")
     parser.add_argument("--folder", default="model", help="the export's, inside the record's")
     parser.add_argument("--experts", type=int, help="downloads this many in turn, and makes no export")
+    parser.add_argument("--shards", type=int, help="pulls and downloads this many, and makes no export")
+    parser.add_argument("--midway", action="store_true", help="the export is not the run's last")
+    parser.add_argument("--snapshot", help="passed to `export`")
+    parser.add_argument("--from-folders", nargs="+", help="passed to `export`")
     options = parser.parse_args()
-    (download if options.experts else export)(Record(options.out, "taker", options.host), options)
+    take = download if options.experts else pull_shards if options.shards else export_midway if options.midway else export
+    take(Record(options.out, "taker", options.host), options)
     os._exit(0)

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from math import inf
+from typing import NamedTuple
 
 SPELLS = {
     "down": ("up",),
@@ -28,6 +29,29 @@ def with_version(events):
     return [event for event in answered(events) if event.get("version")]
 
 
+class OrderedLoss(NamedTuple):
+    order: dict
+    epoch: list
+    #: What was seen at the lowest step of that epoch.
+    start: list
+
+
+def ordered_losses(orders, saves, sightings):
+    """For each order, the first epoch to appear after it that begins below a save of the part. So each excuses one."""
+    epochs = grouped([e | {"epoch": tuple(e["version"][:-1])} for e in sightings], "epoch")
+    losses, since = [], []
+    for order, following in zip(orders, [*orders[1:], {"t0": inf}], strict=False):
+        for epoch in sorted(map(list, epochs)):
+            seen = epochs[tuple(epoch)]
+            step = min(e["version"][-1] for e in seen)
+            is_lower = any(since <= e["version"][:-1] < epoch and step < e["version"][-1] for e in saves)
+            if is_lower and order["t0"] <= min(e["t"] for e in seen) < following["t0"]:
+                losses.append(OrderedLoss(order, epoch, [e for e in seen if e["version"][-1] == step]))
+                since = epoch
+                break
+    return losses
+
+
 class Timeline:
     """`slack_s` is how far apart two machines' clocks may be, plus how late a fault may have been written down."""
 
@@ -52,6 +76,13 @@ class Timeline:
             for index, version, _ in status["parts"]:
                 part = self.part_name(index)
                 self.claims[part].append({"part": part, "host": status["host"], "t": status["t"], "version": version})
+        self.ordered_losses = defaultdict(list)
+        saves = grouped(with_version(events["saved"] + events["download"]), "part")
+        shown = grouped(with_version(events["forward"]), "part")
+        for part in saves:
+            orders = [e for e in events["way_back"] if e.get("part", part) == part]
+            if orders:
+                self.ordered_losses[part] = ordered_losses(orders, saves[part], saves[part] + shown[part] + self.claims[part])
 
     def part_name(self, index):
         """`status` numbers the experts in grid order, and the shards after them."""

@@ -34,6 +34,12 @@ def status(hivemesh, folder):
         "trains": node["train"] is not None,
         "tokens": node["train"] and node["train"]["tokens"],
         "reachability": node.get("reachability"),
+        "founding": node.get("founding"),
+        "peers": node.get("peers"),
+        "rate": node.get("rate_scale"),
+        "waiting": [waiting["part"] for waiting in told["waiting"]],
+        "abandoned": [copy["part"] for copy in told["abandoned"]],
+        "safe_to_leave": ((node.get("corpus") or {}).get("replication") or {}).get("safe_to_leave"),
         "load": os.getloadavg()[0],
     }
 
