@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
 import record
+from promises import UNSAVED_S_MAX
 
 REST_S = 12
 #: Long enough for a node behind a router to give up on its relays and find others.
@@ -54,9 +55,14 @@ class Plan:
         return self.those(lambda status: any(part == 0 and serving for part, _, serving in status["parts"]))[0]
 
     def holders(self):
-        events = record.read([self.options.out / "record"])
-        part = events["experts"][0]["names"][0]
-        ids = [e["holders"] for e in events["saved"] if e["part"] == part and "holders" in e][-1]
+        """Of the first expert, as a client last saw them. A large one's first save may still be on its way."""
+        end, lists = time.time() + UNSAVED_S_MAX, []
+        while not lists and time.time() < end:
+            events = record.read([self.options.out / "record"])
+            part = events["experts"][0]["names"][0]
+            lists = [e["holders"] for e in events["saved"] if e["part"] == part and "holders" in e]
+            time.sleep(0 if lists else 2)
+        ids = lists[-1]
         return self.those(lambda status: status["id"] in ids)[: len(ids)]
 
     def voters(self):

@@ -8,7 +8,7 @@ import judge
 PART, OUTPUT, OTHER = "0.0", [1.0, 2.0], [1.0, 2.1]
 
 
-class Planted(unittest.TestCase):
+class Story(unittest.TestCase):
     def add(self, ev, t, host="client", **fields):
         event = {"ev": ev, "t": t, "host": host, "by": host, **fields}
         self.events[ev].append(event)
@@ -59,6 +59,8 @@ class Planted(unittest.TestCase):
     def doubts(self):
         return "\n".join(judge.doubts(self.events, self.verdicts))
 
+
+class Planted(Story):
     def test_a_clean_but_thin_record_is_no_pass(self):
         self.finds()
         self.assertIn("never happened: gradients first sent over 32 versions stale", self.doubts())
