@@ -29,7 +29,7 @@ class Organised(Plan):
 class Rollback(Organised):
     """The model is ruined twice. One rollback meets a sleeping owner and a dying leader, and the other a blackout."""
 
-    LENGTH_S = 500
+    LENGTH_S = 560
     TRAINING_S = 25
     #: An order spreads in seconds.
     SPREADING_S = 15
