@@ -73,6 +73,13 @@ def three_holders(events, timeline, verdict):
             verdict.require(len(hosts | gone) >= COPIES, "a save has fewer than 3 holders", e)
 
 
+def is_ordered_download(e, before, timeline):
+    """Until the old weights have been saved under their new version, a download gives them under their old one."""
+    return e["op"] == "download" and any(
+        loss.order["t0"] <= e["t"] and epoch(before) < loss.epoch for loss in timeline.ordered_losses[e["part"]]
+    )
+
+
 def saved(events, timeline):
     verdict = Verdict()
     saves = grouped(with_version(events["saved"] + events["download"]), "part")
@@ -83,7 +90,10 @@ def saved(events, timeline):
     for part, reads in saves.items():
         known = highest_before(reads)
         for e in reads:
-            if before := known(e["t0"] - timeline.slack_s):
+            before = known(e["t0"] - timeline.slack_s)
+            if before and e["version"] < before["version"] and is_ordered_download(e, before, timeline):
+                verdict.seen["downloads of what an order went back to, before it was saved anew"] += 1
+            elif before:
                 verdict.require(e["version"] >= before["version"], "the saved version fell", before, e)
         outputs = {tuple(e["version"]): e for e in shown[part]}
         # Step numbers go on from the version that was restored, so a lower one shows a loss.

@@ -43,6 +43,15 @@ class Planted(Story):
         self.own([0, 4, 2], 90)
         self.finds("saved: an owner started below a saved version")
 
+    def test_a_download_has_the_old_version_only_until_the_new_one_is_saved(self):
+        self.roll_back()
+        old = {"version": [0, 1, 2], "output": SNAPSHOT, "hash": "two"}
+        self.call("download", 71, **old)
+        self.call("saved", 76, version=[0, 3, 2], holders=list("BCD"))
+        self.finds()
+        self.call("download", 78, **old)
+        self.finds("saved: the saved version fell")
+
     def test_a_rollback_gives_other_weights(self):
         self.roll_back()
         self.back["output"] = OTHER
