@@ -114,7 +114,7 @@ def taking(events, timeline):
     for e in events["taker"]:
         verdict.require(e["code"] == 0, "taking the model hung or crashed", e)
     for e in events["exported"]:
-        verdict.seen[f"seconds that the export to {e.get('folder')} took"] = round(e["t"] - e["t0"])
+        verdict.seen[f"seconds that the export to {e['folder']} took"] = round(e["t"] - e["t0"])
         verdict.require(e["code"] == 0, "an export failed", e)
     for e in events["download"]:
         if e["t0"] > calm_t + DOWNLOADS_WORK_AFTER_S:

@@ -23,6 +23,7 @@ LARGE_EXPERT_BYTES = 2_000_000
 TRAINS_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
+UNREADABLE = "can't be read"
 SHARDS_COMPARED = "saved shards compared with a pull"
 SAVES_SEEN = "saved versions seen"
 FIRST_SEEN_SHORT = "saved versions first seen with under 3 holders"
@@ -274,13 +275,14 @@ def export_is_due(export, events):
 def nodes_are_well(until_end, calm_t, timeline, verdict):
     """By the last of these statuses, every living node speaks, has no trouble, and trains if it should."""
     last_seen = {host: statuses[-1] for host, statuses in grouped(until_end, "host").items()}
-    for status in last_seen.values():
-        verdict.require(
-            status["t"] < calm_t or not status["troubles"],
-            "a node is in trouble at the end",
-            status["host"],
-            status["troubles"],
-        )
+    corrupted = {fault["host"] for fault in timeline.faults if fault.get("disk") == "corrupt"}
+    wiped = {fault["host"] for fault in timeline.faults if fault.get("disk") in ("empty", "stale")}
+    for host, status in last_seen.items():
+        # A node never deletes what it can't read, so one whose files were damaged says so for good.
+        troubles = [trouble for trouble in status["troubles"] if not (host in corrupted and UNREADABLE in trouble)]
+        verdict.require(status["t"] < calm_t or not troubles, "a node is in trouble at the end", host, troubles)
+        if host in corrupted - wiped:
+            verdict.require(troubles != status["troubles"], "damaged files are no longer reported", host)
     for host, status in last_seen.items():
         gone = timeline.struck(host, inf, inf, ("down",))
         verdict.require(gone or status["t"] > calm_t, "a node says nothing after the last fault", host)

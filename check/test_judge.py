@@ -233,9 +233,9 @@ class Planted(Story):
         self.finds()
 
     def test_an_export_fails_or_hangs(self):
-        export, taker = self.add("exported", 190, t0=120, code=0), self.add("taker", 190, code=0)
+        export, taker = self.add("exported", 190, t0=120, folder="model", code=0), self.add("taker", 190, code=0)
         self.finds()
-        self.assertEqual(self.verdicts["taking"].seen["seconds that the export on client took"], 70)
+        self.assertEqual(self.verdicts["taking"].seen["seconds that the export to model took"], 70)
         for export["code"] in (1, "hung"):
             self.finds("taking: an export failed")
         export["code"], taker["code"] = 0, 1
@@ -293,7 +293,7 @@ class Planted(Story):
     def test_training_resumes_only_while_the_model_is_taken(self):
         self.add("status", 121, "c", id="C", parts=[], trains=True, tokens=1, troubles=[])
         before = self.add("status", 200, "c", id="C", parts=[], trains=True, tokens=2, troubles=[])
-        self.add("exported", 280, t0=201, code=0)
+        self.add("exported", 280, t0=201, folder="model", code=0)
         self.add("status", 279, "c", id="C", parts=[], trains=True, tokens=3, troubles=[])
         self.finds()
         before["tokens"] = 1

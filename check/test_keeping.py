@@ -113,6 +113,15 @@ class Planted(Story):
         self.add("folders_read", 121, changed=["b"])
         self.finds("offline: the folders gave an older save", "offline: an export changed the folders that it read")
 
+    def test_only_a_damaged_disk_may_be_unreadable_and_then_it_must_say_so(self):
+        last = self.events["status"][-1]
+        last["troubles"] = ["3 files in this node's store can't be read"]
+        self.finds("progress: a node is in trouble at the end")
+        self.add("fault", 25, last["host"], kind="up", disk="corrupt")
+        self.finds()
+        last["troubles"] = []
+        self.finds("progress: damaged files are no longer reported")
+
     def test_the_text_is_called_safe_too_soon(self):
         self.add("safe_to_leave", 5, copies={"first": 4, "second": 3})
         self.finds("safe_text: called safe to leave too soon")

@@ -1,0 +1,52 @@
+# Checking the keeping
+
+**Decision.** The [outside check](../check/README.md) gets two new forms, `rollback` and `absence`, and every run now counts the text's copies when the organiser
+is told that it may leave, and ends with an export from the dead nodes' folders. Its README lists each promise about keeping the model, with how it is checked or that it isn't.
+Whoever did this wrote none of the node, but unlike [the check's first author](outside-check.md) read parts of it, in order to review its tests.
+
+Each run had a virtual machine of 8 cores to itself, and ran on homelinks. No run that gave a verdict was repeated.
+
+## Would it see a shard that is served and saved differently?
+
+Pulls had been added to the check and never run. We made owners serve small shards 1% larger than they saved them, and took the test of the hash out of the client, which together are the old defect.
+In a run that was cut off after two minutes (seed 1005, 10 nodes), 44 saved shards were compared with a pull of the same version, and the judge objected to all 44. In sound runs it makes 190 to 500 such
+comparisons, but only 10 with full-size parts, whose pulls rarely meet a save. So `rollback` pauses the run and pulls and downloads every shard, and does so again after a rollback and a blackout.
+
+## The first round
+
+At 641ea7d.
+
+| seed | form | verdict |
+| --- | --- | --- |
+| 1004 | faults | held |
+| 1003 | faults, full size | held. A first start crashed in the check itself, which took it that the first expert had been saved 55 s into the run; it now waits. |
+| 1001 | rollback | **91 downloads had a lower version than an earlier save.** All else held. |
+| 1002 | absence | **A newcomer didn't train while a shard waited,** and 2 downloads as above. |
+| 1006 | strain | The five held. The judge objected to two nodes' warnings of unreadable files. |
+
+- **The newcomer** had 28 of 29 shards for the whole minute that two of them waited, while 8 running trainers had copies. It asked one random peer every 5 s, whether or not that peer trained.
+  The test of borrowing had passed, with one lender among seven peers. That was mended.
+- **Downloads after an order.** From a rollback or a give-up until the new owner's first save, `expert_weights` gives the older weights under their own version, and `export` reads the same way. Under faults the last such answer came 42 s after
+  the order. The weights were the right ones for that version, and no call, pull or `saved` ever fell. It is now [a stated exception](../docs/promises.md#2-versions-only-go-forward), and **the judge was loosened** to allow just that.
+- **Unreadable files** are now kept and reported for good, so the judge's rule that no node is in trouble at the end had become wrong. A node whose disk was corrupted now *must* give that warning, and may give no other.
+
+## The fault tests that changed since 5c1df00
+
+Read, not run, unless it says so.
+
+| change | verdict |
+| --- | --- |
+| `own` is written on the council's yes, and dated from the question | **Honest, but it means less.** The council vouches for that moment, and an heir that skipped the question would still be caught. But the line no longer bounds when an heir begins to *serve*: a slow yes lets it answer after its successor has saved, and neither judge can see that. The promises allow as much of any deposed owner. Also, the date is of the *last* try, and an heir that never gets a yes writes no line, so joins to its part are excused; only the tests of progress would notice. |
+| Both judges drop the excuse of 10 minutes, and gain one for orders | Stricter on absence. A rollback excuses one loss of *any* size, at any later time: neither history judge asks whether the part went back to the snapshot. Custody's referee does, and now the black box. |
+| `a_partition_splits_a_council_and_only_the_majority_saves` | Right to differ, since caretakers no longer stop. It now also shows that the minority has saved nothing after 615 s, and that old epochs end within 60 s of healing. |
+| The two tests of 10 minutes | Stricter: one waits 1,500 s and not 560, and the other reads the returning holders' disks. |
+| `an_heir_finds_a_holder_and_no_leader` skips more seeds | Right to differ, and it still fails if all are skipped. |
+| `a_rollback_that_has_reached_only_one_council_is_noticed` has 24 parts and not 12 | As strict. It had failed while forming, where the harness wants a part on each of 10 nodes. We formed the old swarm on 40 seeds: both councils settled in all, and 28 left a node or two without a part. |
+| The lab's `cpu` fault and void runs | The fault is unchanged. The rule only makes runs void less often, so more is charged to the swarm, and the lab's own lateness goes unseen on a node that was slowed. A node that was ever slowed or paused is left out of the count of lost packets for the rest of the run. |
+| `seeds.rs` became stories | Stricter where we read them (`heirs.rs` and part of `councils.rs`): they force their case and assert it. The old seeds' names all have a story or two. |
+| The simulator's new draws | Wider. Nobody trains or calls in the middle of a long absence, so nothing that grows with work is tested there. |
+| The simulator's new excuses | **Looser in two places.** After a long absence or two deaths, the organiser may re-found a council that one voter has left, where it took two. And a part was given up on the *nodes'* word that its holders were gone, even if they named none, where the old code read the disks. |
+| The founders die leader first, and the storm has 64 Mbps | Both are as they were before 8262a3c and 7e62028, but for the runs' lengths, which leave less calm than then. The storm passes because the *callers'* clients refuse, which says nothing of a caller with another client. |
+| Train's tests, for the new exchange | The two that moved are as strict, for a design that pulls at every step. **Eight unit tests went with the old exchange,** and nothing took over those of a forgotten base, or of a ticket's staying with the weights that were used. One assertion about an heir's weights was met by any call that succeeded. Tests of both were added after we said so, and that one was tightened. |
+| Model's tests, for rotated rows | Right to differ: a bound on each number can't hold after a rotation. But accuracy under 8 bits is now tested at widths of 64 and 512 and one scale, where it was at every width to 200 and 25 scales. A width that 8 doesn't divide isn't rotated, and is not tested. |
+| Two foundings: the founder may be a holder in both | Harmless. It has one key in both, and the same test shows that no connection crosses and that the first swarm's weights are unchanged. The first swarm never trains after they meet; in `absence` it does. |
