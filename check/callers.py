@@ -81,4 +81,6 @@ class Callers:
             process.wait()
         before = [digests(node.folder) for node in nodes]
         log.write("taker", code=self.take("", "--folder", OFFLINE_EXPORT, "--from-folders", *(n.folder for n in nodes)))
-        log.write("folders_read", changed=[n.host for n, old in zip(nodes, before, strict=True) if digests(n.folder) != old])
+        log.write(
+            "folders_read", changed=[n.host for n, old in zip(nodes, before, strict=True) if digests(n.folder) != old]
+        )

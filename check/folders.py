@@ -20,7 +20,9 @@ def digests(folder, written_by_t=inf):
 
 def copies_of_text(options, nodes, written_by_t=inf):
     held = [digests(node.folder, written_by_t) for node in nodes]
-    return {name: sum(piece in disk for disk in held) for piece, name in digests(options.out / "run" / "corpus").items()}
+    return {
+        name: sum(piece in disk for disk in held) for piece, name in digests(options.out / "run" / "corpus").items()
+    }
 
 
 def count_when_safe(nodes, log, options):

@@ -84,7 +84,9 @@ def rollbacks(events, timeline):
         after = [e for e in events["midway_export"] if not e["snapshot"] and e["code"] == 0 and e["t0"] >= order["t"]]
         if order.get("at_rest") and after:
             verdict.seen[TRUNK_COMPARED] += 1
-            verdict.require(after[0]["trunk"] == snapshot["trunk"], "the trunk isn't the snapshot's", after[0]["versions"])
+            verdict.require(
+                after[0]["trunk"] == snapshot["trunk"], "the trunk isn't the snapshot's", after[0]["versions"]
+            )
             for part, version in snapshot["versions"].items():
                 new = after[0]["versions"].get(part, [])
                 verdict.require(new[:-1] > version[:-1], "old weights have no new version", part, version, new)
@@ -101,11 +103,15 @@ def absences(events, timeline):
         part = absence["part"]
         during = [e for e in events["status"] if absence["t0"] < e["t0"] and e["t"] < absence["t"]]
         # If a copy was left after all, the part is simply served, and `saved` judges from what.
-        if any(e["part"] == part and absence["t0"] < e["t0"] < e["t"] < absence["t"] for e in answered(events["forward"])):
+        if any(
+            e["part"] == part and absence["t0"] < e["t0"] < e["t"] < absence["t"] for e in answered(events["forward"])
+        ):
             continue
         verdict.seen[WAITED] += 1
         for host, statuses in grouped(during, "host").items():
-            verdict.require(part in statuses[-1]["waiting"], "a member didn't say that a part waits", part, statuses[-1])
+            verdict.require(
+                part in statuses[-1]["waiting"], "a member didn't say that a part waits", part, statuses[-1]
+            )
             if statuses[-1]["trains"] and absence["t"] - absence["t0"] > GOES_ON_WITHIN_S:
                 verdict.seen[NEWCOMER] += not statuses[0]["tokens"]
                 earlier = [e for e in statuses if e["t"] < absence["t"] - GOES_ON_WITHIN_S / 2][-1]
@@ -147,7 +153,9 @@ def offline(events, timeline):
     for last in (export for export in events["export"] if export.get("folder") == OFFLINE_EXPORT):
         for export in events["export"]:
             for part, version in export["versions"].items():
-                verdict.require(last["versions"].get(part, []) >= version, "the folders gave an older save", part, version)
+                verdict.require(
+                    last["versions"].get(part, []) >= version, "the folders gave an older save", part, version
+                )
     return verdict
 
 

@@ -148,7 +148,9 @@ class Absence(Organised):
     def least_voters(self, are_shards):
         """The part whose holders can all go at the least cost to the council, and those holders."""
         saves = record.read([self.options.out / "record"])["saved"]
-        ids = {e["part"]: e["holders"] for e in saves if "holders" in e and e["part"].startswith("trunk.") == are_shards}
+        ids = {
+            e["part"]: e["holders"] for e in saves if "holders" in e and e["part"].startswith("trunk.") == are_shards
+        }
         holders = {part: [n for n in self.nodes if n.status and n.status["id"] in ids[part]] for part in sorted(ids)}
         return min(holders.items(), key=lambda item: sum(bool(node.status["votes"]) for node in item[1]))
 

@@ -100,7 +100,9 @@ def saved(events, timeline):
         # Step numbers go on from the version that was restored, so a lower one shows a loss.
         for save in {tuple(epoch(e)): e for e in sorted(reads, key=lambda e: e["version"]) if e["version"]}.values():
             # From an epoch that the organiser had begin at something older, the count starts again.
-            until = min((loss.epoch for loss in timeline.ordered_losses[part] if loss.epoch > epoch(save)), default=[inf])
+            until = min(
+                (loss.epoch for loss in timeline.ordered_losses[part] if loss.epoch > epoch(save)), default=[inf]
+            )
             later = [e for e in reads + shown[part] + timeline.claims[part] if epoch(save) < epoch(e) < until]
             if not later:
                 continue

@@ -157,7 +157,10 @@ class Recorder:
         actions = (self.visit, self.lookup, self.saved, self.download, self.pull)
         # Pulls come on top of the rate, which is of the other calls.
         others = 18 + self.options.download_weight
-        end, rate = time.time() + self.options.seconds, self.options.calls_per_s * (1 + self.options.pull_weight / others)
+        end, rate = (
+            time.time() + self.options.seconds,
+            self.options.calls_per_s * (1 + self.options.pull_weight / others),
+        )
         if self.options.drive_per_s:
             threading.Thread(target=self.drive, args=(self.experts[-1],), daemon=True).start()
         while time.time() < end:

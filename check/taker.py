@@ -115,6 +115,8 @@ if __name__ == "__main__":
     parser.add_argument("--snapshot", help="passed to `export`")
     parser.add_argument("--from-folders", nargs="+", help="passed to `export`")
     options = parser.parse_args()
-    take = download if options.experts else pull_shards if options.shards else export_midway if options.midway else export
+    take = (
+        download if options.experts else pull_shards if options.shards else export_midway if options.midway else export
+    )
     take(Record(options.out, "taker", options.host), options)
     os._exit(0)

@@ -82,7 +82,9 @@ class Timeline:
         for part in saves:
             orders = [e for e in events["way_back"] if e.get("part", part) == part]
             if orders:
-                self.ordered_losses[part] = ordered_losses(orders, saves[part], saves[part] + shown[part] + self.claims[part])
+                self.ordered_losses[part] = ordered_losses(
+                    orders, saves[part], saves[part] + shown[part] + self.claims[part]
+                )
 
     def part_name(self, index):
         """`status` numbers the experts in grid order, and the shards after them."""

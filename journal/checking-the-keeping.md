@@ -43,6 +43,7 @@ Read, not run, unless it says so.
 | `an_heir_finds_a_holder_and_no_leader` skips more seeds | Right to differ, and it still fails if all are skipped. |
 | `a_rollback_that_has_reached_only_one_council_is_noticed` has 24 parts and not 12 | As strict. It had failed while forming, where the harness wants a part on each of 10 nodes. We formed the old swarm on 40 seeds: both councils settled in all, and 28 left a node or two without a part. |
 | The lab's `cpu` fault and void runs | The fault is unchanged. The rule only makes runs void less often, so more is charged to the swarm, and the lab's own lateness goes unseen on a node that was slowed. A node that was ever slowed or paused is left out of the count of lost packets for the rest of the run. |
+| The lab's cap on cores sleeps after each turn, where it froze a node for up to a second | **Gentler, and changed after `modest` had failed.** The sleep in a period is the same, and the new shape is nearer to Linux's, whose period is 100 ms. So we accept it, but `modest` on this code and on 5c1df00 now differ in the fault as well as in the node, and fewer late calls can't all be put down to the node. Both shapes let the network's thread alone take up to twice the cap. |
 | `seeds.rs` became stories | Stricter where we read them (`heirs.rs` and part of `councils.rs`): they force their case and assert it. The old seeds' names all have a story or two. |
 | The simulator's new draws | Wider. Nobody trains or calls in the middle of a long absence, so nothing that grows with work is tested there. |
 | The simulator's new excuses | **Looser in two places.** After a long absence or two deaths, the organiser may re-found a council that one voter has left, where it took two. And a part was given up on the *nodes'* word that its holders were gone, even if they named none, where the old code read the disks. |
