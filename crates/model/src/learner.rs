@@ -14,10 +14,6 @@ use crate::outliers::Outliers;
 use crate::recipe::Recipe;
 use crate::{ModelSpec, Packed, balance, delta};
 
-/// Steps halve when the weights are this far behind the optimizer's own. Gradients are of the weights, so an
-/// optimizer that ran far ahead of them would be steering by where it no longer is (integrator windup).
-const LAG_TOLERATED: f32 = 0.15;
-
 /// A part's weights and its optimizer.
 ///
 /// The weights that a version names have 8 bits, so a checkpoint is small and yet restores them
@@ -125,9 +121,7 @@ impl Learner {
             return;
         }
         scale(&mut self.gradient, rows.recip());
-        let lag = if self.moves_per_s.is_finite() { self.lag() } else { 0.0 };
-        let rate_scale = pace.rate_scale / (1.0 + (lag / LAG_TOLERATED).powi(2));
-        self.optimizer.step(&self.gradient, rows, Pace { rate_scale, ..pace }, &mut self.named.age);
+        self.optimizer.step(&self.gradient, rows, pace, &mut self.named.age);
         self.gradient.fill(0.0);
         let moves = (self.moves_per_s * pace.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
         let mut stepped = self.named.weights.clone();
