@@ -129,4 +129,4 @@ with a healthy twin; a second reader found it stricter. A plausible poisoned gra
 ## Not known
 
 No run here was longer than about 200 turnarounds. The slow decay for longer runs is a guess, and with no weight decay the gate's scores
-may in time outgrow the biases that balance it. QK-norm was not tried. The rate for a researcher's own dense parameters was not tuned.
+may in time outgrow the biases that balance it. QK-norm was not tried ([it has been since](word-tokens.md), and so has weight decay). The rate for a researcher's own dense parameters was not tuned.

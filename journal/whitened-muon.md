@@ -1,7 +1,8 @@
 # Muon on whitened inputs
 
 **Decision.** Every hidden matrix is stepped by Muon, between two whitenings of its inputs at a rank of up to 160. The embedding and the head get Adam between the same whitenings. The head's bias slows down
-after its first turnarounds. In [the study](optimizer.md), `loom` with 2 layers reached in 40 s a loss (2.78) that had taken about 90 s, and `tiny` in about 65 s one (2.165) that had taken 120 s.
+after its first turnarounds. In [the study](optimizer.md), on a seed that wasn't used for tuning, `loom` with 2 layers reached in 42 s a loss that had taken 80 s. `tiny` reached 1.95 in 212 s and not 346, and ended at 1.828 and not 1.905.
+The gain [holds on words](word-tokens.md).
 
 ## The problem
 
@@ -33,7 +34,7 @@ The twin at width 256, with panels of 16 to keep the proportions (`plans/whitene
 Muon alone, which we had expected to win, was no better than SOAP. The gain is in the whitening, and a low rank gets all of it. The gradient alone shows the directions well enough, so a shard's owner,
 which never sees an input, can use the same rule as an expert's. The last three rows were tried at one rate only, and may have wanted a lower one.
 
-A step of a full-size expert takes about 190 ms where it took 60, measured on a busy machine at rank 64. Newton-Schulz iterates on the 512 × 512 Gram matrix, and so meets the long side only twice. The optimizer keeps one number a weight fewer.
+A step of a full-size expert took 245 ms on a very busy machine, against about 60 for SOAP. Newton-Schulz iterates on the 512 × 512 Gram matrix, and so meets the long side only twice. The optimizer keeps one number a weight fewer.
 
 ## At full size
 
@@ -86,6 +87,25 @@ to learn which bytes are common, and under delay a fast Adam step never settles.
 
 So much of `tiny`'s gain is not Muon's, and SOAP would probably have had it too; we didn't go back to try. With few trainers, where noise is the limit, the new optimizer was at first *worse*: 16 trainers ended 540 s at 2.168 against SOAP's 2.115.
 With the changes above that was 2.131, and the longer momentum made it 2.094.
+
+## The result
+
+The recipe as it was kept, which also has a weight decay and attention's rates a third higher, on a new seed. Nothing was compressed below 4 bits, and the live model was scored. We made no run of `loom` with all 16 layers.
+
+| `loom`, as above | 20 s | 40 s | 60 s | 80 s |
+| --- | --- | --- | --- | --- |
+| SOAP in panels | 3.548 | 3.177 | 2.931 | 2.832 |
+| **kept** | 3.564 | 2.856 | 2.620 | 2.512 |
+| rates that fall after 10 turnarounds, not 200 | 3.576 | 2.818 | 2.596 | 2.470 |
+
+| `tiny`, 30,000 tokens a second | 60 s | 120 s | 240 s | 360 s | 540 s |
+| --- | --- | --- | --- | --- | --- |
+| SOAP | 2.392 | 2.201 | 2.019 | 1.942 | 1.905 |
+| **kept** | 2.226 | 2.053 | 1.925 | 1.865 | 1.828 |
+| with no weight decay | 2.214 | 2.047 | 1.931 | 1.879 | 1.847 |
+| rates that fall after 30 turnarounds | 2.202 | 2.052 | 1.936 | 1.890 | 1.863 |
+
+Rates that fall sooner are again a little better early and worse at the end. With 16 trainers, `tiny` ended at 2.095.
 
 ## A test that failed
 

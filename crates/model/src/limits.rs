@@ -17,7 +17,7 @@ pub const USUAL_GRADIENT_MAX: f32 = 1e6;
 /// The organiser's factor on the learning rates is held under this. Two already hurts.
 pub const RATE_SCALE_MAX: f32 = 100.0;
 
-/// A step takes about 70 ns a weight, and the part answers nothing meanwhile. This keeps that to a tenth of its time.
+/// A step takes about 80 ns a weight, and the part answers nothing meanwhile. This keeps that to an eighth of its time.
 pub const STEP_INTERVAL_PER_WEIGHT: Duration = Duration::from_nanos(700);
 
 /// Sixteen times the largest planned grid.

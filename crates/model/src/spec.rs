@@ -132,7 +132,7 @@ impl ModelSpec {
         self.trunk_params() + self.experts() as usize * self.expert_params()
     }
 
-    /// `lagged_embedding`, or else what suits the vocabulary: it helps bytes, and hurts words (journal/word-tokens.md).
+    /// `lagged_embedding`, or else what suits the vocabulary: it helps bytes, and not words (journal/word-tokens.md).
     pub fn has_lagged_embedding(&self) -> bool {
         self.lagged_embedding.unwrap_or(self.vocab <= 256)
     }
