@@ -8,6 +8,7 @@ mod bound;
 mod command;
 mod draw;
 mod health;
+mod history;
 mod life;
 mod limits;
 mod logging;
@@ -20,6 +21,7 @@ use hivemesh_corpus::Text;
 
 pub use command::{Args, main};
 pub use draw::Extras;
+pub use history::events;
 pub use swarm::Swarm;
 pub use trial::{Outcome, Trial};
 

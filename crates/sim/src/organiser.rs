@@ -54,7 +54,16 @@ impl Swarm {
             self.machine(host).run(archive.waiting()).await.and_then(Result::ok).unwrap_or_default()
         {
             let is_gone = |&holder: &PeerId| !self.machine(self.host(holder)).is_up();
-            hopeless.extend(waiting.holders.iter().all(is_gone).then_some(waiting.part));
+            // The order would excuse a loss, so the council's word is not enough. Only after a rollback
+            // does it rightly wait for something older than the last save.
+            let last = self.view().saved(waiting.part).cloned();
+            let mut is_at_hand = false;
+            for save in last.iter().filter(|save| waiting.saved.is_none_or(|saved| saved >= save.version)) {
+                for &holder in &save.holders {
+                    is_at_hand |= self.read(holder, waiting.part, save.version).await.is_some();
+                }
+            }
+            hopeless.extend((!is_at_hand && waiting.holders.iter().all(is_gone)).then_some(waiting.part));
         }
         let given_up = self.machine(host).run(archive.give_up(self.organiser().identity(), &hopeless)).await;
         given_up.and_then(Result::ok).is_some_and(|parts| !parts.is_empty())

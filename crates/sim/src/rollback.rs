@@ -13,8 +13,10 @@ use hivemesh_node::{Guest, SnapshotError};
 use hivemesh_weather::{DiskLeft, Order, Role};
 use hivemesh_world::Task;
 use parking_lot::Mutex;
+use serde_json::json;
 
 use crate::Swarm;
+use crate::history::{events, time};
 use crate::life::Life;
 use crate::limits::{COPIES_MIN, HEALING_MAX, LOOK_EVERY};
 
@@ -104,11 +106,31 @@ impl Drill {
             .await
             .map_err(|why| format!("snapshot {id}: {why}"))?;
         let now = read(guest, id).await;
+        if guest.last_rollback() != 0 && harmed.len() < COPIES_MIN {
+            began_from(swarm, &now)?;
+        }
         match parts.iter().find(|&(part, first)| now.get(part).is_some_and(|last| last != first)) {
             Some((part, _)) => Err(format!("part {} of snapshot {id} has changed", part.0)),
             None => Ok(()),
         }
     }
+}
+
+/// After the order, each part must have had an owner that began from the very version in the snapshot.
+fn began_from(swarm: &Swarm, snapshot: &BTreeMap<PartId, Option<PartState>>) -> Result<(), String> {
+    let orders = events(swarm.witness(), "order");
+    let ordered = orders.iter().find(|order| order["kind"] == "rollback").map_or(f64::INFINITY, time);
+    let mut owns = events(swarm.witness(), "own");
+    owns.retain(|own| time(own) >= ordered);
+    for (&part, state) in snapshot {
+        let name = swarm.witness().setup().spec.part_name(part);
+        let version = state.as_ref().map(|state| state.version);
+        let parent = json!(version.map(|version| (version.generation, version.epoch, version.step)));
+        if !owns.iter().any(|own| own["part"] == name.as_str() && own["parent"] == parent) {
+            return Err(format!("{name} did not go back to the snapshot's {version:?}"));
+        }
+    }
+    Ok(())
 }
 
 /// The organiser works from a probe's machine, which no fault strikes but a partition may cut off.

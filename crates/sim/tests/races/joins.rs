@@ -5,11 +5,11 @@ use std::time::Duration;
 use hivemesh_ids::PartId;
 use hivemesh_links::{Host, Nat};
 use hivemesh_net::Reachability;
-use hivemesh_sim::{Extras, Trial, small_text};
+use hivemesh_sim::{Extras, Trial, events, small_text};
 use hivemesh_weather::{DiskLeft, Order};
 use hivemesh_world::Disk;
 
-use crate::stage::{PART, Stage, events, race, race_in, scenario};
+use crate::stage::{PART, Stage, race, race_in, scenario};
 
 /// Three nodes that can relay, and three that need them to.
 const HALF_BEHIND_ROUTERS: [&str; 2] = ["swarm.nodes=6", "links.nat={ open = 0.5, symmetric = 0.5 }"];

@@ -8,12 +8,12 @@ use std::time::Duration;
 use hivemesh_client::{Answer, Client};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_links::{Host, Nat};
-use hivemesh_sim::{Outcome, Swarm, small_text};
+use hivemesh_sim::{Outcome, Swarm, events, small_text};
 use hivemesh_testbed::Machine;
 use hivemesh_weather::{
     Condition, Director, DiskLeft, Ending, Order, Overrides, Plan, Role, Roles, Scenario, Start,
 };
-use hivemesh_witness::{Fault, Witness};
+use hivemesh_witness::Fault;
 use hivemesh_world::Disk;
 use serde_json::Value;
 
@@ -57,17 +57,6 @@ pub fn scenario(sets: &[&str]) -> Scenario {
     // A story forces its case, so it should hold on other links and with other luck too.
     let seed = std::env::var("HIVEMESH_STORY_SEED").map_or(1, |seed| seed.parse().unwrap());
     Scenario::parse(SCENARIO, &Overrides { sets, seed: Some(seed), ..Overrides::default() }).unwrap()
-}
-
-/// The history's lines of one kind, in the order of their times.
-pub fn events(witness: &Witness, kind: &str) -> Vec<Value> {
-    let (files, tag) = (witness.files(), format!(r#""ev":"{kind}""#));
-    let history = files.iter().filter(|(name, _)| name.starts_with("history"));
-    let lines = history.flat_map(|(_, bytes)| str::from_utf8(bytes).unwrap().lines());
-    let mut events: Vec<Value> =
-        lines.filter(|line| line.contains(&tag)).map(|line| line.parse().unwrap()).collect();
-    events.sort_by(|a, b| a["t"].as_f64().partial_cmp(&b["t"].as_f64()).unwrap());
-    events
 }
 
 /// As [`race`], in a [`scenario`] with these keys. Its faults aren't played, but a crowd gives [`Stage::spares`].
