@@ -167,11 +167,49 @@ A second reader agreed that the draft was wrong, and noted that neither story ma
 *Seed 121834.* A member may take another's seat only if they began 4 s apart. The leader took each one's age from its last report, and reports differ in age by up to a poll. After a blackout two had begun about that far apart, so one
 seemed worth inviting while it had no seat, and not worth seating once it had caught up: a change of roster every 2 s, for good. Nothing was lost. Ages now come from a life's first report, as placement's already did. We got there by reading, and the seed then passed.
 
+## What long absences and several councils found
+
+Until `45ac53f` no fault outlasted 45 s, and one seed in 50 had two councils. Within 2,000 seeds of [changing that](simulator.md#absences-of-hours), these came up. The stories for all but the first failed with the six fixes taken out together, and pass with them.
+
+**A save was given up after 10 minutes** (seed 96 and two more of the first 240), **and caretakers stopped after 10 minutes** (28, 38, 41). Both were timers that no fault had lasted long enough to reach. `8d15567` removed them.
+
+**A partition of over 15 minutes split the swarm for good.** *Seeds 1280 and 1292.* Each side forgot the other's peers, so afterwards there were two DHTs, although one council still polled them all. Never forgetting would have every trainer dial
+every departed volunteer's address for as long as the run lasts. So a node now keeps only its silent *neighbours*, those with fewer than ten live peers nearer, and about ten nodes dial each such address. If everyone restarts during the partition, only the address books know the
+other side, and each address got eight tries. A node with under ten peers now keeps trying. Two sides of over ten nodes that have *all* restarted would still stay apart until somebody's invite or address book joins them.
+
+**A recovery went on from an older save, and said nothing.** *Seed 2268.* A save was committed 0.2 s before its four holders died for good and took the council's majority with them. The census asks surviving voters what they remember, and they answered from what they had
+applied, which trails the log until the next heartbeat. They now replay their whole log. An entry that never committed does no harm there, since its copies were synced before it was proposed. If no surviving voter has the entry, nobody can know of the save.
+
+**A leader that could never commit hid that saving had stopped.** *Seed 3072.* Four of nine voters died, and a fifth had restarted its seat after a full disk, so it was on probation with nobody to vouch for it. It still answered heartbeats, so Raft kept the leader,
+whose polls kept every member from reporting an outage. A leader now steps down after 30 s without a commit. The council is no less stuck, but it says who is awaited.
+
+**Two councils passed their leads to and fro for ever.** *Seeds 3123 and 3156.* A node that led two councils handed both to the same idle voter, which did the same 6 s later. Each leader saw the count of two, and neither knew that the other was about to lower it.
+Drawing the successor afresh each term wouldn't help where there is only one candidate. A node now keeps the lowest-numbered council that it leads.
+
+**A part that was handed over went unanswered, in two more ways.** In *seed 2340* the heir died and the part came back to its old owner, which dropped the old weights as soon as it had loaded the new, and then found no council to confirm it. In *2164* the owner slept through
+the handover, so its lease had lapsed. A part that was handed over now needs no lease, and answers until its heir is listed or confirmed.
+
+**The last running node refused its callers.** *Seeds 4108, 4167 and 4375.* A caretaker must show that it is heard, and only other members' answers counted. A client's refusal of the same question now does.
+
+**Three were the simulator's own.** Seed 1221 killed all but two nodes for good, which can save nothing; a seed now leaves four. In seed 7 a council rightly shrank to five during a long absence, and then lost one voter for good and restarted two, which
+[needs the organiser](keeping-a-majority.md#when-nobody-can-replace-a-voter). The simulator had played the organiser only after two deaths among the voters. It now also does after one, if the council has had a reason to shrink: a long absence, or other deaths.
+That is looser than it was, and the story of a council that must not shrink early still stands. In seed 500099 the founder died for good while one of two councils had no other voter yet, so time 0 now waits for six voters on each.
+
+## Seeds that stood for bugs
+
+`tests/seeds.rs` had 25 tests that ran the seeds above and asserted only that they passed. After any change to the node a seed takes another course, so nothing showed that a test still met its case. Each is now a story in `tests/races`, which forces the case by hand
+and asserts that it occurred. Where a newcomer must be answered, the story demands the answer itself, so no fault can excuse a miss as it could in a seed. We told them on other links too, which showed one that had leant on luck. The stories for the old bugs weren't run against the old code.
+
+Three other tests changed when quicker elections shifted their timing, each because it assumed something that need not be so:
+
+- The test of forged copies expected an audit to make room for four more, and one came when only three calls were left. Our first replacement misread that, and failed too. It now says of each call that it is accepted exactly if there is room.
+- The heir that finds no leader was assumed still to lack its copy. In one seed it had loaded it just before its leader slept, and began at once; we take it that the council's yes was already on its way. The story now checks that nobody has loaded the part, and still needs a seed in which that holds.
+- The story of a handover shared its client with a probe, whose answers can overtake the story's and outdate them. It now has a client of its own.
+
 ## Still open
 
 No seed that we know of fails. These could make one:
 
-- An heir that is cut off may still begin after its successor has saved, if its timer misleads it ([waking](waking.md#an-heir-that-begins-after-its-successor-has-saved)).
 - An owner that wakes from a long sleep among many dead nodes has taken 8.6 s to be found and to answer ([waking](waking.md#an-owner-that-wakes-to-no-leader)).
 - The simulator plays the organiser when too few voters are left, but counts only the old roster of a council that is changing. Where only the new one is short, it would report a stall that the design allows.
 - A node that has once passed the test of reachability tests again only when its address or its port mapping changes.
@@ -213,9 +251,15 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | e3888de | 110,000 to 112,024, new | 0 |
 | d5b0a46 | 120,000 to 122,024, new | 2: 120464, 121834; both fail on e3888de too |
 | edf861c | 130,000 to 132,024, new | 0 |
+| before 8d15567, with long absences; every draw changes here and in the next two rows | 0 to 239 | 11: three lost a save, and the seven others that we read were late joins |
+| before 4b87818 | 1,000 to 1,299, new | 3: 1221, 1280, 1292; and seed 7, in a test |
+| 4b87818, with several councils | 2,000 to 2,399, new | 3: 2164, 2268, 2340 |
+| b80d757 | 3,000 to 3,399, new | 3: 3072, 3123, 3156 |
+| 64ae823, with rollbacks | 4,000 to 4,599, new | 3: 4108, 4167, 4375 |
+| 4f64467 | 5,000 to 5,599, new | 0 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.
 They pass now and are kept as tests.
 
-The batches of d772998, dbfedce and bd03f75 were built from those changes before a rebase, so not from exactly those commits.
+The batches of d772998, dbfedce and bd03f75, and all from 4b87818 on, were built from those changes before a rebase, so not from exactly those commits.

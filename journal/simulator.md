@@ -35,6 +35,25 @@ the model's arithmetic on top of the profile, because a trainer makes its steps 
 64 seeds took 3.5 s each. The profile is now flat: the C library (allocation and copying) 22%, quinn 10%, our network layer 10%, the testbed 7%. Real handshakes
 and signatures stay in.
 
+## Absences of hours
+
+No fault lasted over 45 s, so 130,000 seeds never reached the 10-minute timer that gave up saves. A seed's three minutes cost 2.7 s of processor, and at that rate an hour would cost a minute.
+
+We looked for a hot spot first, and there is none: apart from allocation (11%) and copying (5%), no function has over 1.5% of a profile, busy or idle. So we made the simulator no faster, and gave it less to do. Jumping every clock forward
+would have been free, but a leader counts ticks, on purpose, and wouldn't have noticed; we didn't build it. Instead nobody trains, calls or joins in the middle of a long absence, while every node's heartbeats, polls and timers run as ever. Seven idle
+nodes cost 2.4 ms a virtual second, where a busy seed cost about 25 ms on the same loaded machine. One seed in five has such a stretch, of 2 minutes to 3 hours on a logarithmic scale.
+
+Several councils used to need a thousand experts. The number is now in the run file, so half of the seeds have two or three over a dozen parts.
+
+| on one machine | seeds | processor time a seed |
+| --- | --- | --- |
+| before | 100 | 2.7 s |
+| with long absences, several councils and rollbacks, and the node's other changes meanwhile | 600 | 5.2 s |
+
+So 2,000 seeds take 22 minutes on 8 cores. On the code that had the timer, 3 of the first 240 seeds lost a save. That was too few, because in a small swarm a part's holders are most of its council, so swarms with a long absence are now mostly of ten or more.
+
+What it can't show is a bug that needs hours of *training*, or a timer of over 3 hours.
+
 ## Does it find bugs?
 
 `scripts/mutate` takes one safeguard out, and runs seeds from 0 until one fails. Those seeds pass with the safeguard in.
