@@ -13,14 +13,14 @@ impl Host {
         let is_this = |other: &Arc<Part>| Arc::ptr_eq(other, &part);
         // Untrained parts move by the thousand while a swarm forms, and nobody is calling them.
         let is_trained = part.summary.lock().version.step > 0;
-        let mut pause = self.world.sleep(PARTING);
-        loop {
-            pause.await;
-            pause = self.world.sleep(HEIR_SOUGHT_EVERY);
+        let mut is_awaited = true;
+        self.world.sleep(PARTING - HEIR_SOUGHT_EVERY).await;
+        while is_awaited {
+            // The pause after the last search lets callers find the heir too.
+            let pause = self.world.sleep(HEIR_SOUGHT_EVERY);
             let is_parting = self.parting.lock().get(&part.id).is_some_and(is_this);
-            if !(is_parting && is_trained) || self.heir_is_listed(&part).await {
-                break;
-            }
+            is_awaited = is_parting && is_trained && !self.heir_is_listed(&part).await;
+            pause.await;
         }
         if self.parting.lock().extract_if(part.id..=part.id, |_, other| is_this(other)).count() > 0 {
             self.changed.notify_one();

@@ -229,6 +229,7 @@ fn a_part_answers_forward_calls_all_through_a_handover() {
         let mut idle = swarm.nodes();
         idle.retain(|&host| !swarm.plan().member(host).trains() && Some(host) != swarm.owner(PART));
         let (client, old) = (swarm.node(idle[0]).unwrap().client().clone(), swarm.answer().await.version);
+        client.watch_all();
         swarm.node(swarm.owner(PART).unwrap()).unwrap().custody().set_parts_max(Some(0));
         for _ in 0..100 {
             match client.forward(PART, &ROW).await {
