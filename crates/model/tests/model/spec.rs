@@ -61,10 +61,11 @@ fn dense_parameters_replace_the_trunk() {
 fn a_small_vocabulary_in_a_wide_model_is_cut_finer_than_the_rest() {
     let ends = |spec: ModelSpec| {
         let lens: Vec<usize> = spec.shard_parts().map(|shard| spec.shard_len(shard)).collect();
-        // The last shard is the head's bias.
-        (lens[0], lens[lens.len() - 2])
+        // The head's bias comes last, and may take several shards.
+        let bias = lens[lens.len() - 1];
+        (lens[0], lens[lens.len() - 1 - spec.vocab / bias], bias)
     };
-    assert_eq!(ends(ModelSpec { vocab: 256, ..ModelSpec::loom() }), (32 * 1024, 32 * 1024));
-    assert_eq!(ends(ModelSpec::loom()), (SHARD_PARAMS_MAX, SHARD_PARAMS_MAX));
-    assert_eq!(ends(ModelSpec::tiny()), (4096, 4096));
+    assert_eq!(ends(ModelSpec { vocab: 256, ..ModelSpec::loom() }), (32 * 1024, 32 * 1024, 256));
+    assert_eq!(ends(ModelSpec::loom()), (SHARD_PARAMS_MAX, SHARD_PARAMS_MAX, 2048));
+    assert_eq!(ends(ModelSpec::tiny()), (4096, 4096, 256));
 }
