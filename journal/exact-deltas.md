@@ -1,7 +1,7 @@
 # Exact deltas
 
 **Decision.** A version of a shard names the very weights that trainers use and that are saved. Those 8-bit weights follow the optimizer's a few at a time, so that
-what changed can be sent exactly in 150 KB/s. Every step pulls and pushes every shard, one stage at a time. A trainer that lacks a base borrows the shard from another trainer.
+what changed can be sent exactly in 200 KB/s. Every step pulls and pushes every shard, one stage at a time. A trainer that lacks a base borrows the shard from another trainer.
 
 ## The problem
 
@@ -22,10 +22,36 @@ integers, coded as run lengths. A trainer names the hash of what it has, and get
 Naming the base by its hash removed three special cases: the run's initial weights, a handover and an imported model are all just "a base that the owner knows, or doesn't".
 
 **One rule for all shards.** There were two kinds, with periods, a queue of bases to sum gradients under, and an outbox. Now a stage of the pass pulls its shards while the round before it waits for experts, and
-pushes the largest entries of their gradients as soon as it has them. So the head's turnaround is one round, however deep the model.
+pushes their gradients as soon as it has them. So the head's turnaround is one round, however deep the model.
 
 **Borrowing.** An owner sends a whole shard to four trainers whose base it doesn't know, and then to one every 2 s. The others ask random trainers until one has the new epoch, and then pull from the owner, whose
 hash vouches for the copy. A newcomer whose owner is slow or away does the same, and trains on the borrowed copy.
+
+**Pushes.** We first sent each gradient's largest entries (`9563545`). The study then showed [a low rank to be much better for the same bytes](what-to-compress.md#pushes), and `8acc570` replaced it. What a push leaves out
+is offered to the next, less 3%, so a gradient's remainder can arrive under a later ticket. Each *call* still counts once and names its version.
+
+## What went wrong
+
+- **A slow trainer's deltas piled up.** One that stepped every two minutes had so much to pull that the pull timed out, which left it more to pull. A shard went 189 s without its gradient in `full-size`, and 345 s in `deep`.
+  A running trainer now refreshes any copy that is 12 s old. The bytes are the same whenever they come.
+- **One pull in twenty was refused** because its owner's *expert* had a queue. Shards now have a queue of their own.
+- **The ration caught ordinary pulls.** A byte model's head moves so fast that its log covers 6 s. Those callers got the whole shard, and so were rationed, and their steps taught the head nothing. Reading the code for the forecast found
+  this. An owner now remembers the hashes that it has made, and rations only the others.
+- **A newcomer asked one random peer every 5 s** for a shard whose holders were away. In the outside check, with a third of the nodes training, it didn't train for the whole 60 s. It now asks twice a second, and goes back to a peer that has lent.
+- **With words as tokens, the head's bias was one shard,** pushed whole by everyone: 33 Mbps into one owner at 4,000 nodes, by the forecast. It is now cut into 16.
+
+## The weights lag more than we meant
+
+With the old optimizer a large shard's weights were 1.5% from its own at the median, and 7% at worst. [Muon](whitened-muon.md) moves attention much faster, and in `deep` the lag became 22%, and 150% at worst. That looked like
+integrator windup, so we tried shrinking a shard's steps as its lag passed 15% (`5cdd696`).
+
+| `deep`, seed 701, planned 300 s, one run each | lag p50, p99 | time to 2.55, s | loss at the end |
+| --- | --- | --- | --- |
+| **as it is** | 22%, 136% | 178 | 2.295 |
+| steps shrink with the lag; training began about 20 s late | 15%, 38% | 185 | 2.435 |
+
+The late start explains perhaps 0.03 of that, so we removed it. **Whether so large a lag does harm over a month is not known.** In `deep` about 2% of a layer's weights can move in a turnaround, which is the lowest figure that the
+study tried, and it tried that for only 80 turnarounds.
 
 ## Not built, and why
 

@@ -1,5 +1,7 @@
 # When a trainer pulls and pushes the trunk
 
+This is the first round's design. [Exact deltas](exact-deltas.md) has what replaced its periods and formats.
+
 What is exchanged, and why trainers don't step the trunk themselves, is in the model's entries. This
 one is about timing.
 

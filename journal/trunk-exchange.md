@@ -1,5 +1,7 @@
 # How trainers share the trunk
 
+This is the first round's design. [Exact deltas](exact-deltas.md) has what replaced its periods and formats.
+
 **The problem.** Every trainer needs the whole trunk, and all must improve the same one. `tiny`'s can be exchanged at every step. `loom`'s
 takes a home link minutes, so whatever we choose must also work when it is rare.
 

@@ -1,5 +1,7 @@
 # How many bits a number
 
+This is the first round's format. [What compression costs](what-to-compress.md) has the rotated rows of 1 to 4 bits that replaced it (`426f789`).
+
 **The problem.** A visit sends four vectors, so bits a number set both how many tokens a link carries and how long a round takes to send.
 
 Each run of 64 numbers in a row has its own bfloat16 step, which makes a row of `tiny` 66 bytes at 8 bits and 34 at 4. A step for each

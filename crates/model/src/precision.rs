@@ -37,7 +37,7 @@ impl Precision {
 impl ModelSpec {
     /// `row_bits`, or else what suits the width. Wide rows fill a link long before a processor, so more
     /// tokens are worth rougher numbers. A narrow row is small beside its share of a message's cost.
-    /// `journal/wire-precision.md` has the runs.
+    /// `journal/what-to-compress.md` has the runs.
     pub fn precision(&self) -> Precision {
         let usual = match self.expert_width {
             ..64 => [8, 8, 8, 8],

@@ -3,7 +3,7 @@
 //! A randomized Hadamard transform spreads each outlier over the whole row, which leaves numbers that are
 //! close to Gaussian whatever the row was. So one fixed set of levels suits every row, and a row needs only
 //! one scale, which keeps its length. Each row has a rotation of its own: under a shared one, similar rows
-//! get the same error, which no sum of them cancels (journal/wire-precision.md).
+//! get the same error, which no sum of them cancels (journal/what-to-compress.md).
 
 use std::array::from_fn;
 
