@@ -127,7 +127,7 @@ fn time_expert(spec: &Arc<ModelSpec>) {
     let mut expert = Learner::initial(spec, PartId(0));
     let rows =
         |count: usize| (0..count * spec.expert_width).map(|at| (at as f32).powi(2).sin()).collect::<Vec<_>>();
-    for count in [1, 16, 256] {
+    for count in [1, 8, 16, 256] {
         let x = rows(count);
         let each = seconds(|| _ = expert.backward(&x, &expert.forward(&x)));
         println!("  expert there and back, {count} rows: {:.3} ms", each * 1e3);

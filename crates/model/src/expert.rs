@@ -13,6 +13,35 @@ pub(crate) struct Expert<'a> {
     output: MatRef<'a, f32>,
 }
 
+/// Adding to the weights' gradient rewrites all of it, however few rows are added. So it waits for this many.
+const ROWS_GATHERED: usize = 64;
+
+/// Rows whose products have yet to be added to the weights' gradient. Among thousands of experts a call has only a few.
+#[derive(Default)]
+pub(crate) struct Factors {
+    x: Vec<f32>,
+    dy: Vec<f32>,
+    active: Vec<f32>,
+    d_hidden: Vec<f32>,
+}
+
+impl Factors {
+    pub fn are_enough(&self, spec: &ModelSpec) -> bool {
+        self.x.len() >= ROWS_GATHERED * spec.expert_width
+    }
+
+    /// Leaves none.
+    pub fn add_to(&mut self, gradient: &mut [f32], spec: &ModelSpec) {
+        let (Self { x, dy, active, d_hidden }, width, hidden) =
+            (std::mem::take(self), spec.expert_width, spec.expert_hidden);
+        if !x.is_empty() {
+            let (d_input, d_output) = gradient.split_at_mut(hidden * width);
+            add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
+            add_product(d_output, 1.0, view(&dy, width).transpose(), view(&active, hidden));
+        }
+    }
+}
+
 impl<'a> Expert<'a> {
     pub fn new(spec: &ModelSpec, weights: &'a [f32]) -> Self {
         let (input, output) = weights.split_at(weights.len() / 2);
@@ -26,9 +55,11 @@ impl<'a> Expert<'a> {
         product(view(&active, hidden), self.output.transpose())
     }
 
-    /// Returns the gradient of `x`, and adds the weights' to `gradient`, each row by its `trust`.
-    pub fn backward(&self, x: &[f32], dy: &[f32], trust: &[f32], gradient: &mut [f32]) -> Vec<f32> {
+    /// Returns the gradient of `x`, and keeps the `factors` of the weights' gradient, each row by its `trust`.
+    pub fn backward(&self, x: &[f32], dy: &[f32], trust: &[f32], factors: &mut Factors) -> Vec<f32> {
         let (hidden, width) = self.input.shape();
+        factors.x.extend_from_slice(x);
+        factors.dy.extend_from_slice(dy);
         let (x, dy) = (view(x, width), view(dy, width));
         let mut active = product(x, self.input.transpose());
         let mut d_hidden = product(dy, self.output);
@@ -42,9 +73,10 @@ impl<'a> Expert<'a> {
             crate::matrix::scale(&mut active[row * hidden..][..hidden], trust);
             crate::matrix::scale(&mut d_hidden[row * hidden..][..hidden], trust);
         }
-        let (d_input, d_output) = gradient.split_at_mut(hidden * width);
-        add_product(d_input, 1.0, view(&d_hidden, hidden).transpose(), x);
-        add_product(d_output, 1.0, dy.transpose(), view(&active, hidden));
+        for (kept, rows) in [(&mut factors.active, active), (&mut factors.d_hidden, d_hidden)] {
+            // A large call's rows are not worth copying.
+            if kept.is_empty() { *kept = rows } else { kept.extend(rows) }
+        }
         dx
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hivemesh_ids::{Fingerprint, PartId};
 
 use crate::checkpoint::{Checkpoint, CheckpointError};
-use crate::expert::Expert;
+use crate::expert::{Expert, Factors};
 use crate::limits::STEP_INTERVAL_PER_WEIGHT;
 use crate::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::{Optimizer, Pace};
@@ -28,6 +28,8 @@ pub struct Learner {
     optimizer: Optimizer,
     /// A sum over the rows or tokens since the last step.
     gradient: Vec<f32>,
+    /// An expert's latest rows, which that sum still lacks.
+    factors: Factors,
     gradient_rows: f32,
     outliers: Outliers,
     moves_per_s: f64,
@@ -51,6 +53,7 @@ impl Learner {
             fingerprint: named.weights.fingerprint(),
             optimizer: Optimizer::new(recipe, spec.blocks(named.part), &weights),
             gradient: vec![0.0; weights.len()],
+            factors: Factors::default(),
             gradient_rows: 0.0,
             outliers: Outliers::default(),
             moves_per_s: f64::INFINITY,
@@ -84,7 +87,11 @@ impl Learner {
         let sizes = rows.map(|(x, dy)| root_mean_square(x).powi(2) * root_mean_square(dy));
         let trust: Vec<f32> = sizes.map(|size| self.outliers.trust(size)).collect();
         self.gradient_rows += trust.iter().sum::<f32>();
-        Expert::new(&self.spec, &self.weights).backward(x, dy, &trust, &mut self.gradient)
+        let dx = Expert::new(&self.spec, &self.weights).backward(x, dy, &trust, &mut self.factors);
+        if self.factors.are_enough(&self.spec) {
+            self.factors.add_to(&mut self.gradient, &self.spec);
+        }
+        dx
     }
 
     /// The same weights as they travel.
@@ -116,6 +123,7 @@ impl Learner {
     /// Applies the gradients kept since the last step. If all were zero, nothing changes. Nor does it if
     /// the result could not be loaded again, as after a fault of memory: the optimizer then starts afresh.
     pub fn step(&mut self, pace: Pace) {
+        self.factors.add_to(&mut self.gradient, &self.spec);
         let rows = std::mem::take(&mut self.gradient_rows);
         if rows == 0.0 {
             return;
@@ -158,6 +166,25 @@ impl Learner {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn many_small_calls_teach_what_one_large_call_does() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let rows: Vec<f32> = (0..100 * spec.expert_width).map(|at| (at as f32).powi(2).sin()).collect();
+        let [small, large] = [7, 100].map(|count| {
+            let mut expert = Learner::initial(&spec, PartId(0));
+            rows.chunks(count * spec.expert_width).for_each(|rows| _ = expert.backward(rows, rows));
+            expert.step(Pace {
+                elapsed: Duration::from_secs(1),
+                planned: None,
+                rate_scale: 1.0,
+                staleness: 0.0,
+            });
+            expert.optimizer.master().to_vec()
+        });
+        let distance = |from: &[f32]| large.iter().zip(from).map(|(a, b)| (a - b).abs()).sum::<f32>();
+        assert!(distance(&small) < 0.01 * distance(Learner::initial(&spec, PartId(0)).weights()));
+    }
 
     #[test]
     fn a_step_that_would_spoil_the_weights_is_not_taken_and_the_next_one_is() {
