@@ -1,6 +1,6 @@
 //! Prints the figures in the journal's entries on the transport. All but `cpu` are on virtual time.
 //!
-//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|bytes|routers|cpu]`
+//! `cargo run --release -p hivemesh-net --example measure -- [tails|bulk|rounds|mixed|bytes|small|routers|cpu]`
 
 mod cpu;
 #[allow(dead_code, reason = "shared with the tests")]
@@ -17,12 +17,13 @@ use support::*;
 
 fn main() {
     let wanted: Vec<_> = std::env::args().skip(1).collect();
-    let measures: [(&str, fn()); 7] = [
+    let measures: [(&str, fn()); 8] = [
         ("tails", tails),
         ("bulk", bulk),
         ("rounds", rounds),
         ("mixed", mixed),
         ("bytes", bytes),
+        ("small", small),
         ("routers", routers),
         ("cpu", cpu::measure),
     ];
@@ -213,6 +214,34 @@ fn bytes() {
         bed.sleep(s(200.0)).await;
         println!("  200 idle seconds: {}", sent() - before);
     });
+}
+
+/// What each end sends for a call, on home links, when a trainer calls each of many hosts once in a while.
+fn small() {
+    const ROUNDS: usize = 10;
+    for bytes in [100, 600, 1200, 1600, 2400, 3200, 4800, 9600, 20_000, 50_000, 200_000] {
+        run(1, |bed| async move {
+            let (trainer, hosts) = (Node::new(&bed), nodes(&bed, 100));
+            trainer.machine.set_mbps(30.0, 30.0);
+            trainer.meet(&hosts).await;
+            bed.sleep(s(10.0)).await;
+            let sent =
+                || [trainer.machine.sent_bytes(), hosts.iter().map(|host| host.machine.sent_bytes()).sum()];
+            let (before, mut calls) = (sent(), Vec::new());
+            for _ in 0..ROUNDS {
+                let round = hosts.iter().zip(0..).map(async |(host, place)| {
+                    bed.sleep(s(0.1) * place).await;
+                    trainer.echo::<CALL>(host, bytes, bytes, s(2.6)).await
+                });
+                calls.extend(join_all(round).await);
+            }
+            let [caller, host] = [0, 1].map(|end| (sent()[end] - before[end]) / calls.len() as u64);
+            println!(
+                "  {bytes:>6} B each way: the caller sends {caller}, the host {host}; {}",
+                summary(&calls)
+            );
+        });
+    }
 }
 
 /// Calls between every two kinds of router, in the mix of `routers.toml`.
