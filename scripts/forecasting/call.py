@@ -3,56 +3,62 @@
 from dataclasses import dataclass
 
 from .figures import *
+from .wire import as_counted, on_wire
 
 
-@dataclass
+@dataclass(slots=True)
 class Call:
     host: object
     op: str
     purpose: str
+    # Of each message, without the transport's share.
     request_bytes: float
     reply_bytes: float
-    rows: float = 0.0
-    work_s: float = 0.0
     # How many real messages it stands for.
-    messages: float = 1.0
-    ticket_ends: float = float("inf")
+    messages: float
+    # What it counts for in its round: rows, or shards.
+    size: float
+    work_s: float = 0.0
     # `None` until the caller knows.
     outcome: str | None = None
 
     def make(self, caller):
-        swarm, clock, host = caller.swarm, caller.clock, self.host
-        give_up, trip_s = clock.now + GIVE_UP_AFTER_S, swarm.trip_s(caller, host)
-        request, reply = (
-            size + MESSAGE_BYTES * self.messages for size in (self.request_bytes, self.reply_bytes)
-        )
+        clock, host, messages = caller.clock, self.host, self.messages
+        give_up, trip_s = clock.now + GIVE_UP_AFTER_S, caller.swarm.trip_s(caller, host)
         if host is caller:
-            return self.end(self.serve(swarm))
-        if (held_s := caller.link.book(request, reply, GIVE_UP_AFTER_S - trip_s)) is None:
+            return self.end(self.serve(caller))
+        request, reply = self.request_bytes, self.reply_bytes
+        held_s = caller.link.book(on_wire(request) * messages, on_wire(reply) * messages, GIVE_UP_AFTER_S - trip_s)
+        if held_s is None:
             return self.end("congested")
-        yield from caller.link.send(host.link, trip_s, request, self.purpose, held_s, give_up)
+        caller.spend(MESSAGE_S * messages)
+        yield from caller.link.send(host.link, trip_s, request, messages, self.purpose, held_s, give_up)
         if clock.now > give_up:
             return self.end("timeout")
-        outcome = self.serve(swarm)
+        host.spend(MESSAGE_S * messages)
+        outcome = self.serve(caller)
         if outcome == "ok":
-            yield host.processor.take(self.work_s)
+            yield host.work(self.work_s)
             if clock.now + host.link.up.wait() + trip_s / 2 > give_up:
                 outcome = "busy"
         if outcome == "ok":
-            yield from host.link.send(caller.link, trip_s, reply, self.purpose, give_up=give_up)
+            yield from host.link.send(caller.link, trip_s, reply, messages, self.purpose, 0.0, give_up)
         else:
             yield trip_s / 2
-        self.end(outcome if clock.now <= give_up else "timeout")
+        if clock.now > give_up:
+            return self.end("timeout")
+        if self.purpose == "calls":
+            caller.link.count_own(as_counted(request) * messages, as_counted(reply) * messages * (outcome == "ok"))
+        self.end(outcome)
 
-    def serve(self, swarm):
-        if not self.host.admit(self.op, self.work_s, self.reply_bytes, self.messages):
+    def serve(self, caller):
+        if not self.host.admit(caller, self):
             return "busy"
-        if swarm.clock.now > self.ticket_ends:
-            return "expired"
-        if self.op == "backward":
-            swarm.tally["visits"] += self.rows
+        if (self.op, self.purpose) == ("backward", "calls"):
+            self.host.swarm.tally["visits"] += self.size
         return "ok"
 
     def end(self, outcome):
         self.outcome = outcome
-        self.host.swarm.outcomes[outcome] += self.messages
+        # The lab counts a call for each part in a message.
+        self.host.swarm.outcomes[outcome] += self.messages if self.purpose == "calls" else self.size

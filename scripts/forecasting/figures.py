@@ -1,86 +1,58 @@
-"""Everything that the forecast is told: the code's limits, measured costs, and the models' sizes."""
+"""Everything that the forecast is told: the code's constants, and measured costs."""
 
-from dataclasses import dataclass
-
-# crates/train/src/limits.rs
-ROUND_QUORUM, ROUND_GRACE, ROUND_OVERRUN, ROUND_SENDING_S = 0.9, 1.15, 1.4, 0.12
-STEP_TOKENS_MIN, STEP_TOKENS_MAX, STEP_COMPUTING_S = 512, 3072, 0.15
-MESSAGE_BYTES_WANTED, MESSAGES_PER_S, FULL_MESSAGES_PER_S, LINK_SHARE, LANES_MAX = 816, 200, 400, 0.4, 3
-BACKLOG_MAX_S, BACKLOG_PATIENCE_S, FAILED_SHARE_MAX = 0.2, 5, 0.2
-LINK_USED_MAX, BACKED_OFF_SPACING_S = 0.8, 8
-TRUNK_BYTES_PER_S, PULL_BYTES_MAX, PUSHES_MAX, PUSH_ATTEMPTS = 208e3, 512 << 10, 14, 4
-CHANGES_IN_A_ROW, EVERY_STEP_PERIOD_S = 7, 2
-PULLED_BYTES_PER_WEIGHT = (0.3125 * CHANGES_IN_A_ROW + 1) / (CHANGES_IN_A_ROW + 1)
-# crates/client/src/limits.rs and crates/net/src/limits.rs
-GIVE_UP_AFTER_S, PRESSURE_PENALTY, USAGE_NEWEST_SHARE = 2.6, 3.0, 0.25
-RATE_USED, DEADLINE_MARGIN_S, BOOKING_SLACK_S, PARITY_GROUP = 0.98, 0.2, 0.1, 16
-VALVE_LINK_SHARE, VALVE_BURST_S, TRANSFER_SHARE, CALLS_HEADROOM = 0.75, 0.3, 0.25, 1.25
+# crates/train/src/limits.rs, pace.rs and budget.rs
+ROUND_QUORUM, ROUND_GRACE, ROUND_OVERRUN = 0.9, 1.15, 1.4
+MESSAGE_BYTES_WANTED, MESSAGES_PER_S, FULL_MESSAGES_PER_S, HEADROOM_MAX = 816, 200, 400, 8
+LANES_MAX, ACTIVATIONS_MAX, BACKLOG_MAX_S, BACKLOG_PATIENCE_S = 8, 64 << 20, 0.2, 5
+WIRE_OVERHEAD, STAGGER_MAX_S = 1.13, 10
+CAP_SHARE_USED, SAVED_MAX_S, DEBT_MAX_S = 0.9, 2, 10
+# crates/train/src/link_budget.rs
+LINK_USED_MAX, SHARE_MIN, SHARE_MAX, NEWEST_READING_SHARE, FAILED_SHARE_MAX = 0.8, 0.08, 0.6, 0.06, 0.15
+# crates/train/src/exchange.rs and catch_up.rs
+NUMBERS_PER_PUSHED_BYTE, PUSH_ATTEMPTS, PUSH_RETRY_PAUSE_S, REFRESH_AFTER_S = 11, 3, 1, 12
+RETRY_PAUSE_S, LENDERS_PER_OWNER = 0.5, 12
+# crates/protocol/src/trunk.rs and crates/host/src/delta_log.rs
+DELTA_BYTES_PER_S, BYTES_PER_MOVE, SENT_WHOLE_PARAMS_MAX = 200e3, 1.5, 8 << 10
+WHOLE_EVERY_S, WHOLE_BURST = 2, 4
+# crates/client/src/limits.rs and message.rs
+GIVE_UP_AFTER_S, PRESSURE_PENALTY, REFRESH_INTERVAL_MAX_S = 2.6, 3.0, 3
+VALVE_LINK_SHARE, VALVE_BURST_S, HELD_SHARE = 0.75, 0.3, 0.75
+# crates/net/src/limits.rs
+RATE_USED, DEADLINE_MARGIN_S, BOOKING_SLACK_S, USAGE_NEWEST_SHARE = 0.98, 0.2, 0.1, 0.25
+TRANSFER_SHARE, CALLS_HEADROOM = 0.25, 1.25
 # crates/host/src/limits.rs
-WAIT_MAX_S, FINISH_MAX_S, EXPERT_TICKET_LIFE_S = {"forward": 0.7, "backward": 1.0}, 1.5, 90
-USAGE_HALF_LIFE_S, PRESSURE_RELIEF, LINK_USED_EASY, LINK_USED_FULL = 4, 0.9, 0.5, 0.8
-# crates/model/src/limits.rs
-SHARD_PARAMS_MAX, VOCABULARY_SHARDS = 1 << 17, 8
+WAIT_MAX_S = {"greedy": 0.2, "forward": 0.7, "modest": 1.0, "backward": 1.0}
+FINISH_MAX_S, GREED_FACTOR = 1.5, 3
+USAGE_HALF_LIFE_S, PRESSURE_RELIEF, LINK_USED_EASY, LINK_USED_FULL = 4, 0.9, 0.55, 0.85
+# crates/model/src/limits.rs, precision.rs, push.rs and recipe.rs
+SHARD_PARAMS_MAX, VOCABULARY_SHARDS, RANK_MAX = 1 << 17, 8, 64
+ROW_BITS = {"forward": (3, 3), "backward": (2, 1)}
+STEPS_PER_TURNAROUND, STEP_INTERVAL_PER_WEIGHT_S = 2, 700e-9
 # crates/model/src/balance.rs, between its first and last gains
 BIAS_GAIN_PER_S = 0.015
-# crates/custody/src/limits.rs
-EXPERT_COPIES, SHARD_COPIES, UNSAVED_AGE_AIM_S, SAVE_EVERY_S = 4, 6, 85, 10
-SAVE_UPLINK_SHARE, SAVE_UPLINK_SHARE_YOUNG, SAVE_UPLINK_SHARE_NEWBORN = 0.03, 0.08, 0.3
-SAVE_AGE_SHARE, SAVE_AGE_SHARE_NEWBORN, SAVE_AGE_SHARE_NEWBORN_SMALL = 0.1, 0.6, 0.3
-FIRST_SAVE_AFTER_MAX_S, SMALL_CHECKPOINT_BYTES_MAX, BUNDLE_BYTES_MAX = 10, 64 << 10, 1 << 20
+# crates/custody/src/limits.rs and member/pace.rs
+EXPERT_COPIES, SHARD_COPIES, UNSAVED_AGE_AIM_S, ROUND_COST_S, NEGLIGIBLE_SHARE = 4, 6, 85, 0.2, 0.03
 LINK_RESERVED_BYTES_PER_S, RATING_MAX, RATED_GAIN_MIN, PARTNERS_SOUGHT_WITHIN = 600e3, 64, 1.5, 14
 
-# The scenarios' links.
-MBPS, ROUND_TRIP_S, ROUTER_QUEUE_S, LOSS, PACKET_BYTES = (10, 50), (0.1, 1.0), 0.2, 0.005, 1320
+# The scenarios' links, and the first user's machines.
+MBPS, ROUND_TRIP_S, ROUTER_QUEUE_S, LOSS = (10, 50), (0.1, 1.0), 0.2, 0.005
+CRASHES_PER_S = 0.1 / 3600
 
-# Measured: what headers, parity and acknowledgements add, and what a message adds to its rows.
-PACKET_OVERHEAD, MESSAGE_BYTES, UPKEEP_BYTES_PER_S = 1.16, 65, 3.8e3
-UNSAVED_MEAN_S = 40
-EIGHT_BITS, FOUR_BITS, TWO_BITS = 66 / 64, 34 / 64, 20 / 64
+# Measured: what a call carries for each part beside its numbers, and the bytes of the DHT and the councils.
+ITEM_BYTES, UPKEEP_BYTES_PER_S = 35, 3.8e3
+# Measured in `deep`: from a crash to the heir's first answer, and the mean age of unsaved work.
+FAILOVER_S, UNSAVED_MEAN_S = 17, 40
+# Measured early in a run: the size of an expert's save as a delta.
+SAVED_BITS_PER_WEIGHT = 6.3
+# Measured on an idle EPYC core by the `speed` example: a step of the trunk for each layer and for each word of the
+# vocabulary, an expert's optimizer, and its calls there and back by their rows.
+LAYER_S, WORD_S, EXPERT_STEP_S = 3.5 / 16, 2.4 / 32_768, 0.135
+EXPERT_CALLS_S = {1: 1.5e-3, 16: 4.8e-3, 256: 34e-3}
+# What the same work took in a swarm, with its packing and the trunk's exchange, on cores that nodes shared.
+SLOWNESS = 1.6
+# At each end. At 1,000 nodes, 190 calls a second each way took 0.12 of a core with everything else included.
+MESSAGE_S = 0.3e-3
 # The spread of the logarithm of experts' loads: the top 5% draw a tenth of the calls, as in `loom-third`.
 GATE_SPREAD = 0.35
-# The one figure that was fitted: the share of its link that a node finds and keeps busy.
-LINK_FOUND = 0.84
-
-
-@dataclass(frozen=True)
-class Model:
-    experts: int
-    layers: int
-    rounds: int
-    context: int
-    row_bytes: int
-    expert_params: int
-    # The number of weights in each shard of the trunk.
-    shards: list[int]
-    # Measured on one core: the trunk's step for each token, and an expert's there and back.
-    token_s: float
-    call_s: float
-    row_s: float
-    top_k: int = 2
-
-    @property
-    def visits(self):
-        return self.layers * self.top_k
-
-
-def tiny(experts):
-    shards = max(29, experts // 40)
-    return Model(experts, 4, 1, 64, 34, 8192, [103_168 // shards] * shards, 0.06 / 784, 4e-6, 1e-6)
-
-
-def loom(experts, layers, vocab):
-    # Queries, keys and values; attention's output; down and up.
-    layer = 3 * cut(768, 1024) + cut(1024, 768) + cut(512, 1024) + cut(1024, 512)
-    embedding = cut(vocab, 1024, min(SHARD_PARAMS_MAX, vocab * 1024 // VOCABULARY_SHARDS))
-    # 5.5 s for 16 layers in the `loom` runs. Of the two vocabulary matrices, only the head is multiplied by.
-    token_s = 5.5 / 1024 * (layers * sum(layer) + sum(embedding)) / (16 * sum(layer))
-    # A gate has a row for each place along the three sides of its layer's grid.
-    gate, head_bias = cut(round(3 * (experts / layers) ** (1 / 3)), 1024), [vocab]
-    rounds, shards = -(-layers // 4), layers * (layer + gate) + 2 * embedding + head_bias
-    return Model(experts, layers, rounds, 1024, 272, 2 * 512 * 2816, shards, token_s, 1.4e-3, 0.13e-3)
-
-
-def cut(rows, columns, params_max=SHARD_PARAMS_MAX):
-    """A matrix's shards, whose rows are a power of two (crates/model/src/layout.rs)."""
-    each = 1 << (params_max // columns).bit_length() - 1
-    return [min(each, rows - start) * columns for start in range(0, rows, each)]
+# Fitted to a run of 24 nodes: a played node is given this share of its link, to stand for all that is left out.
+LINK_FITTED = 0.89

@@ -1,25 +1,58 @@
-"""A node as others meet it: admission and appetite (crates/host), and its place in custody."""
+"""A node: its processor, admission and appetite (crates/host), and its place in custody."""
 
-from collections import Counter, defaultdict
 from math import exp, log
+from statistics import median_high
 
 from .clock import Queue
 from .figures import *
+from .model import EXPERT_PARAMS
 
 
 class Host:
     def __init__(self, swarm, link):
         self.swarm, self.clock, self.link = swarm, swarm.clock, link
         self.processor = Queue(swarm.clock)
-        # For each lane of saves, the bytes that go to its first partner, its second, and so on.
-        self.copies = defaultdict(Counter)
-        self.waiting = self.bias = 0.0
+        self.waiting = self.bias = self.paid_at = self.spent_s = 0.0
+        self.turnaround_s = 1.2
+        # The bytes of replies lately granted to each caller.
+        self.usage, self.median_usage = {}, 0.0
 
-    def admit(self, op, work_s, reply_bytes, messages):
-        wait_s = max(self.processor.wait(), self.link.backlog())
-        self.waiting += (1 - 0.95**messages) * (min(1.0, wait_s / WAIT_MAX_S["forward"]) - self.waiting)
-        whole_s = wait_s + (work_s + reply_bytes / self.link.up_rate) / messages
-        return wait_s <= WAIT_MAX_S[op] and whole_s <= FINISH_MAX_S
+    def spend(self, seconds):
+        """Counts processor time against the node's cap (crates/train/src/budget.rs), and returns it."""
+        now, owed_s = self.clock.now, seconds / (self.swarm.cores * CAP_SHARE_USED)
+        self.paid_at = min(max(self.paid_at, now - SAVED_MAX_S) + owed_s, now + DEBT_MAX_S)
+        self.spent_s += seconds
+        return seconds
+
+    def has_time_in_hand(self):
+        return self.paid_at <= self.clock.now - SAVED_MAX_S / 2
+
+    def work(self, seconds):
+        """How long until a job for an expert is done. Shards' jobs are too short to count."""
+        return seconds and self.processor.take(self.spend(seconds) / min(1.0, self.swarm.cores / 2))
+
+    def admit(self, caller, call):
+        wait_s = max(self.processor.wait() if call.work_s else 0.0, self.link.backlog())
+        self.waiting += (1 - 0.95**call.messages) * (min(1.0, wait_s / WAIT_MAX_S["forward"]) - self.waiting)
+        whole_s = wait_s + call.work_s / call.messages + call.reply_bytes / self.link.up_rate
+        used, kind = self.usage.get(caller, 0.0), call.op
+        if kind == "forward" and self.median_usage:
+            if used > self.median_usage * GREED_FACTOR:
+                kind = "greedy"
+            elif used * GREED_FACTOR < self.median_usage:
+                kind = "modest"
+        is_admitted = wait_s <= WAIT_MAX_S[kind] and whole_s <= FINISH_MAX_S
+        self.usage[caller] = used + call.reply_bytes * is_admitted
+        return is_admitted
+
+    def note_turnaround(self, took_s):
+        self.turnaround_s += 0.05 * (took_s - self.turnaround_s)
+
+    def keep_stepping(self):
+        """One expert's optimizer."""
+        while True:
+            yield max(self.turnaround_s / STEPS_PER_TURNAROUND, EXPERT_PARAMS * STEP_INTERVAL_PER_WEIGHT_S)
+            self.work(EXPERT_STEP_S * self.swarm.slowness)
 
     def pressure(self):
         for_link = (self.link.used() - LINK_USED_EASY) / (LINK_USED_FULL - LINK_USED_EASY)
@@ -32,15 +65,17 @@ class Host:
     def keep_up(self):
         while True:
             yield 1.0
-            self.link.tick()
-            self.waiting *= 0.5 ** (1 / USAGE_HALF_LIFE_S)
+            self.link.tick(self.swarm.steady_bytes_per_s)
+            self.waiting *= (kept := 0.5 ** (1 / USAGE_HALF_LIFE_S))
+            self.usage = {caller: used * kept for caller, used in self.usage.items() if used * kept >= 16}
+            self.median_usage = median_high(self.usage.values() or [0.0])
             # Over a minute or so, the bias makes the load follow the appetite, whatever the penalty is.
             self.bias += BIAS_GAIN_PER_S * log((1 - PRESSURE_RELIEF * self.pressure()) / self.attraction())
 
     def capacity(self):
-        model, rate = self.swarm.model, self.link.rate
+        rate = self.link.rate
         spare = max(rate - LINK_RESERVED_BYTES_PER_S, rate / 3)
-        return min(spare / max(model.shards), RATING_MAX)
+        return min(spare / SHARD_PARAMS_MAX, RATING_MAX)
 
     def partners(self):
         """Those that follow it on the ring, where a link twice as fast counts as half as far."""

@@ -1,43 +1,39 @@
-"""A host's saves, in a lane for each size of checkpoint (crates/custody/src/member/pace.rs and saver.rs)."""
+"""A host's saves, in a lane for experts and one for shards (crates/custody/src/member/pace.rs and saver.rs)."""
+
+from math import sqrt
 
 from .figures import *
+from .model import EXPERT_PARAMS
 
 
-def keep(host, params, copies, share=1.0):
-    """Gives a host a part to save, or a share of one."""
-    size = params * EIGHT_BITS
-    lane = (
-        "small" if size <= SMALL_CHECKPOINT_BYTES_MAX else "medium" if size <= BUNDLE_BYTES_MAX else "large"
+def expert_saves(host, experts):
+    return keep_saving(host, EXPERT_COPIES, lambda _: experts * EXPERT_PARAMS * SAVED_BITS_PER_WEIGHT / 8)
+
+
+def shard_saves(host, shards):
+    """A shard's save is about the deltas that a trainer would have pulled since the last."""
+    return keep_saving(
+        host, SHARD_COPIES, lambda since_s: sum(it.pulled_bytes(since_s) * count for it, count in shards.items())
     )
-    host.copies[lane].update(dict.fromkeys(range(copies - 1), size * share))
 
 
-def keep_saving(host, lane):
-    clock, swarm, partners = host.clock, host.swarm, host.partners()
+def keep_saving(host, copies, delta_bytes):
+    clock, swarm, partners = host.clock, host.swarm, host.partners()[: copies - 1]
     while not swarm.tally["visits"]:
         yield 1.0
-    born = began = clock.now
-    took_s = borrowed_s = 0.0
+    # In an old run, hosts have long been out of step.
+    born, began = clock.now - swarm.age_s, clock.now - swarm.rng.random() * min(swarm.age_s, UNSAVED_AGE_AIM_S)
+    size, took_s = delta_bytes(0), 0.0
     while True:
-        interval = interval_s(host, lane, clock.now - born, took_s)
-        with_debt_s = max(interval, min(interval + borrowed_s, UNSAVED_AGE_AIM_S - took_s))
-        wait_s = min(interval, FIRST_SAVE_AFTER_MAX_S) if began == born else with_debt_s
-        if clock.now < began + wait_s:
+        cost_s = ROUND_COST_S + size * len(partners) / host.link.up_rate
+        while clock.now < began + interval_s(cost_s, clock.now - born, took_s):
             yield 0.5
-            continue
-        began, borrowed_s = clock.now, max(0.0, interval - wait_s)
-        for place, size in host.copies[lane].items():
-            yield from host.link.send_bulk(partners[place].link, swarm.trip_s(host, partners[place]), size)
+        size, began = delta_bytes(clock.now - began), clock.now
+        for partner in partners:
+            yield from host.link.send_bulk(partner.link, swarm.trip_s(host, partner), size)
         took_s = clock.now - began
 
 
-def interval_s(host, lane, age_s, took_s):
-    upload_s = {name: copies.total() / host.link.up_rate for name, copies in host.copies.items()}
-    all_s = sum(upload_s.values())
-    grown_s = max(all_s / SAVE_UPLINK_SHARE, SAVE_EVERY_S)
-    young_s = max(all_s / SAVE_UPLINK_SHARE_YOUNG, age_s * SAVE_AGE_SHARE)
-    newborn_s = max(
-        (all_s if lane == "medium" else upload_s[lane]) / SAVE_UPLINK_SHARE_NEWBORN,
-        age_s * (SAVE_AGE_SHARE_NEWBORN_SMALL if lane == "small" else SAVE_AGE_SHARE_NEWBORN),
-    )
-    return max(2.0, min(grown_s, young_s, newborn_s, UNSAVED_AGE_AIM_S - took_s))
+def interval_s(cost_s, age_s, took_s):
+    """Young's square-root rule, within its bounds."""
+    return max(2.0, min(2 * sqrt(cost_s * age_s), cost_s / NEGLIGIBLE_SHARE, UNSAVED_AGE_AIM_S - took_s))

@@ -2,51 +2,68 @@
 
 import random
 from collections import Counter, defaultdict
-from statistics import median
+from statistics import mean, median
 
 from .clock import Clock
+from .failover import churn_bytes_per_s, share_at_work
 from .figures import *
 from .host import Host
 from .link import Link
-from .saves import keep, keep_saving
+from .model import STEP_TOKENS, TOP_K
+from .saves import expert_saves, shard_saves
 from .trainer import Trainer
+from .trunk import Holding
 
-# A larger swarm is played by this many of its nodes, and a round by this many calls.
-NODES_MAX, CALLS_MAX = 128, 32
+# A larger swarm is played by this many of its nodes.
+NODES_MAX = 128
 
 
 class Swarm:
     def __init__(self, model, options, seed):
-        nodes, cores = options.nodes, options.cores
-        self.model, self.clock, self.rng, self.nodes = model, Clock(), random.Random(seed), nodes
-        self.token_s, self.training_cores = model.token_s * options.slowness, cores - min(cores / 2, 1.0)
-        self.forward_messages = min(model.experts, nodes * model.rounds)
+        self.model, self.clock, self.rng, self.nodes = model, Clock(), random.Random(seed), options.nodes
+        self.cores, self.headroom, self.age_s = options.cores, options.headroom, options.age_s
+        self.slowness, self.step_s, self.is_calm = options.slowness, model.step_s * options.slowness, options.calm
+        self.steady_bytes_per_s = UPKEEP_BYTES_PER_S + (0 if self.is_calm else churn_bytes_per_s(model, self.nodes))
+        self.forward_messages = min(model.experts, self.nodes * model.rounds)
         self.tally, self.outcomes, self.samples = Counter(), Counter(), defaultdict(list)
+        # For each trainer, the times between its pushes to a shard.
+        self.gaps_s = defaultdict(list)
         self._trips_s = defaultdict(lambda: self.rng.uniform(*ROUND_TRIP_S))
 
-        played = min(nodes, NODES_MAX)
-        mbps = options.links or [(self.rng.uniform(*MBPS), self.rng.uniform(*MBPS)) for _ in range(played)]
+        played = min(self.nodes, NODES_MAX)
+        mbps = options.links or drawn_links(self.rng, played)
         self.hosts = [Host(self, Link(self.clock, self.rng, up, down)) for up, down in mbps[:played]]
-        self.place(played / nodes)
-        for host in self.hosts:
-            saves = [keep_saving(host, lane) for lane in host.copies]
-            for activity in (host.keep_up(), *saves, Trainer(host).train()):
-                self.clock.start(activity, self.rng.random())
+        self.played_share = played / self.nodes
+        activities = [host.keep_up() for host in self.hosts]
+        activities += self.place_experts() + self.place_shards() + [Trainer(host).train() for host in self.hosts]
+        for activity in activities:
+            self.clock.start(activity, self.rng.random())
 
-    def place(self, played_share):
-        """Experts are spread evenly, and so are shards until links have been rated."""
+    def place_experts(self):
+        """Spreads them evenly, and returns what their hosts must keep doing."""
         model, hosts = self.model, self.hosts
-        experts = [hosts[index % len(hosts)] for index in range(round(model.experts * played_share))]
+        experts = [hosts[index % len(hosts)] for index in range(round(model.experts * self.played_share))]
         self.rng.shuffle(experts)
         self.layers = [experts[layer :: model.layers] for layer in range(model.layers)]
-        for host in experts:
-            keep(host, model.expert_params, EXPERT_COPIES)
+        saves = [expert_saves(host, count) for host, count in Counter(experts).items()]
+        return saves + [host.keep_stepping() for host in experts]
 
-        owners = self.spread(max(1, round(len(model.shards) * played_share)))
+    def place_shards(self):
+        """The same for shards. In a larger swarm, a played owner stands for several of the same stage."""
+        shards, is_whole_swarm = self.model.shards.copy(), self.played_share == 1
+        owners = self.spread(max(1, round(len(shards) * self.played_share)))
         self.rng.shuffle(owners)
-        self.owners = [owners[shard % len(owners)] for shard in range(len(model.shards))]
-        for host, params in zip(self.owners, model.shards, strict=True):
-            keep(host, params, SHARD_COPIES, played_share)
+        shards.sort(key=lambda shard: shard.stage)
+        held, owned = defaultdict(Counter), defaultdict(Counter)
+        for index, shard in enumerate(shards):
+            owner = owners[index * len(owners) // len(shards)]
+            held[owner, shard.stage][shard] += 1
+            owned[owner][shard] += self.played_share
+        self.holdings = [
+            Holding(owner, stage, kinds, 1 if is_whole_swarm else kinds.total())
+            for (owner, stage), kinds in held.items()
+        ]
+        return [shard_saves(owner, kinds) for owner, kinds in owned.items()]
 
     def spread(self, shards):
         """An owner for each shard, once no move to a faster link is worth making."""
@@ -61,37 +78,45 @@ class Swarm:
     def trip_s(self, one, other):
         return self._trips_s[frozenset((one, other))]
 
-    def route(self, index, tokens):
+    def route(self, index):
         """One round's calls: each a host, its rows, and the real messages that it stands for."""
-        model, rows = self.model, Counter()
-        each = model.layers // model.rounds
+        rows, each = Counter(), self.model.layers // self.model.rounds
         for experts in self.layers[index * each : (index + 1) * each]:
             weights = [host.attraction() * self.rng.lognormvariate(0, GATE_SPREAD) for host in experts]
-            for host, share in zip(experts, shares(weights, model.top_k), strict=True):
-                rows[host] += tokens * share
-        chosen = self.rng.sample(list(rows), min(len(rows), CALLS_MAX))
-        scale = rows.total() / sum(rows[host] for host in chosen)
-        messages = max(1.0, self.forward_messages / model.rounds / len(chosen))
-        return [(host, rows[host] * scale, messages) for host in chosen]
+            for host, share in zip(experts, shares(weights, TOP_K), strict=True):
+                rows[host] += STEP_TOKENS * share
+        return [(host, count, 1 / self.played_share) for host, count in rows.items()]
 
     def measure(self, start_s, end_s):
         """Plays the run, and returns its figures between these times."""
         self.clock.run_until(start_s)
-        for counts in (self.tally, self.outcomes, self.samples, *(host.link.sent for host in self.hosts)):
+        for counts in (self.tally, self.outcomes, self.gaps_s, self.samples):
             counts.clear()
+        for host in self.hosts:
+            host.link.sent, host.spent_s = Counter(), 0.0
         self.clock.run_until(end_s)
         node_s = len(self.hosts) * (end_s - start_s)
         sent = sum((host.link.sent for host in self.hosts), Counter())
-        largest = max(self.model.shards)
+        at_work = self.nodes * (1 if self.is_calm else share_at_work(self.model, self.hosts))
+        rounds_s = sorted(mean(self.gaps_s[host] or [end_s]) for host in self.hosts)
         return {
-            "useful": self.nodes * self.tally["visits"] / self.model.visits / node_s,
-            "tokens": self.nodes * self.tally["tokens"] / node_s,
+            "useful": at_work * self.tally["visits"] / self.model.visits / node_s,
+            "tokens": at_work * self.tally["tokens"] / node_s,
             "step_s": median(self.samples["step_s"]),
             "missed": median(self.samples["failed"]),
-            "trunk_s": self.model.shards.count(largest) * node_s / max(1, self.tally["pushes", largest]),
             "ok": self.outcomes["ok"] / self.outcomes.total(),
+            "visit_bytes": sent["calls"] / self.tally["visits"],
+            "round_s": median(rounds_s),
+            "slow_round_s": rounds_s[len(rounds_s) * 9 // 10],
+            "slowest_round_s": rounds_s[-1],
+            "pushes_per_s": self.nodes * mean(1 / round_s for round_s in rounds_s),
+            "cores": sum(host.spent_s for host in self.hosts) / node_s,
             **{purpose: sent[purpose] / node_s for purpose in ("calls", "trunk", "saves")},
         }
+
+
+def drawn_links(rng, count):
+    return [(rng.uniform(*MBPS), rng.uniform(*MBPS)) for _ in range(count)]
 
 
 def shares(weights, top_k):

@@ -1,83 +1,91 @@
-"""A trainer's exchange of the trunk (crates/train/src/exchange.rs and outbox.rs)."""
+"""A trainer's exchange of the trunk (crates/train/src/exchange.rs)."""
 
-import heapq
+from collections import Counter
+from dataclasses import dataclass
 
+from .batch import Batch
 from .call import Call
 from .figures import *
 
 
+@dataclass(eq=False)
+class Holding:
+    """The shards of one stage that one played node owns."""
+
+    owner: object
+    stage: int
+    # How many there are of each kind.
+    shards: Counter
+    # One, unless the owner stands for several.
+    messages: int
+
+    def call(self, op, request_bytes, reply_bytes):
+        """The sizes are functions of a shard."""
+        request, reply = (
+            sum((ITEM_BYTES + size(shard)) * count for shard, count in self.shards.items()) / self.messages
+            for size in (request_bytes, reply_bytes)
+        )
+        return Call(self.owner, op, "trunk", request, reply, self.messages, self.shards.total())
+
+
 class Exchange:
-    def __init__(self, node):
-        self.node, self.clock, self.swarm = node, node.clock, node.swarm
-        self.sizes = self.swarm.model.shards
-        self.longest_period_s = self.period_s(self.sizes.index(max(self.sizes)))
-        self.due = [(0.0, self.swarm.rng.random(), shard) for shard in range(len(self.sizes))]
-        heapq.heapify(self.due)
-        # Shards that wait for a step to use them, that have ever come, and whose gradient is complete.
-        self.arrived, self.fetched, self.owed = [], set(), []
-        self.pulling_bytes = self.pushing = self.steps_open = 0
-        self.clock.start(self.keep_pulling())
+    def __init__(self, node, valve):
+        self.node, self.clock, self.swarm, self.valve = node, node.clock, node.swarm, valve
+        self.asked = dict.fromkeys(self.swarm.holdings, 0.0)
+        self.updated, self.pushed = self.asked.copy(), self.asked.copy()
+        # Holdings with a ticket from a pull that no step was waiting for.
+        self.spare_tickets = set()
 
-    def period_if_whole_s(self, shard):
-        """Each shard gets the same share of the bytes."""
-        return self.sizes[shard] * len(self.sizes) / TRUNK_BYTES_PER_S
+    def pull(self, stage):
+        return self.pull_of([holding for holding in self.asked if holding.stage == stage], self.valve)
 
-    def is_small(self, shard):
-        return self.period_if_whole_s(shard) <= EVERY_STEP_PERIOD_S
+    def pull_of(self, holdings, valve):
+        self.asked.update(dict.fromkeys(holdings, self.clock.now))
+        calls = {holding: self.pull_call(holding) for holding in holdings}
+        return calls, Batch(self.node, list(calls.values()), valve)
 
-    def period_s(self, shard):
-        """Most pulls of a large shard bring only its change, at 2 bits, and so come more often."""
-        return self.period_if_whole_s(shard) * (1 if self.is_small(shard) else PULLED_BYTES_PER_WEIGHT)
+    def pull_call(self, holding):
+        since_s = self.clock.now - self.updated[holding]
+        return holding.call("forward", lambda _: 0, lambda shard: shard.pulled_bytes(since_s))
 
-    def begin_step(self):
-        self.steps_open += 1
-        for entry in self.arrived:
-            heapq.heappush(self.due, entry)
-        self.arrived = []
+    def load(self, pulling, usual_round_s):
+        """Waits for most of the pulls, and returns the holdings that the step has tickets for."""
+        calls, batch = pulling
+        yield from batch.most(usual_round_s)
+        answered = {holding for holding, call in calls.items() if call.outcome == "ok"}
+        self.updated.update(dict.fromkeys(answered, batch.began))
+        tickets = [holding for holding in calls if holding in answered or holding in self.spare_tickets]
+        self.spare_tickets -= set(calls)
+        late = {holding: call for holding, call in calls.items() if holding not in answered}
+        self.clock.start(self.keep_late_answers((late, batch)))
+        return tickets
 
-    def end_step(self):
-        self.steps_open -= 1
-        self.push()
+    def keep_late_answers(self, pulling):
+        calls, batch = pulling
+        yield from batch.all()
+        answered = [holding for holding, call in calls.items() if call.outcome == "ok"]
+        self.updated.update(dict.fromkeys(answered, batch.began))
+        self.spare_tickets.update(answered)
 
-    def push(self):
-        while self.owed:
-            self.clock.start(self.deliver(self.owed.pop()))
-
-    def keep_pulling(self):
+    def keep_fresh(self):
         while True:
-            while self.due and self.due[0][0] <= self.clock.now and self.pulling_bytes < PULL_BYTES_MAX:
-                shard = heapq.heappop(self.due)[2]
-                may_be_change = shard in self.fetched and not self.is_small(shard)
-                is_change = may_be_change and self.swarm.rng.randrange(CHANGES_IN_A_ROW + 1) > 0
-                size = self.sizes[shard] * (TWO_BITS if is_change else EIGHT_BITS)
-                self.pulling_bytes += size
-                self.clock.start(self.pull(shard, size))
-            yield 0.1
+            yield 1.0
+            due = [holding for holding, asked in self.asked.items() if self.clock.now >= asked + REFRESH_AFTER_S]
+            room, chosen = 2 * DELTA_BYTES_PER_S, []
+            for holding in sorted(due, key=self.asked.get):
+                if room > 0:
+                    room -= self.pull_call(holding).reply_bytes * holding.messages
+                    chosen.append(holding)
+            self.clock.start(self.keep_late_answers(self.pull_of(chosen, None)))
 
-    def pull(self, shard, size):
-        began, rng = self.clock.now, self.swarm.rng
-        call = Call(self.swarm.owners[shard], "forward", "trunk", 0, size)
-        yield from call.make(self.node)
-        self.pulling_bytes -= size
-        if call.outcome != "ok":
-            return heapq.heappush(self.due, (self.clock.now + 0.5, 0, shard))
-        first = shard not in self.fetched
-        self.arrived.append((began + self.period_s(shard) * (rng.uniform(0.1, 1) if first else 1), 0, shard))
-        self.fetched.add(shard)
-        self.owed += [] if first else [shard]
-        if not self.steps_open:
-            self.push()
-
-    def deliver(self, shard):
-        size = self.sizes[shard] * (FOUR_BITS if self.is_small(shard) else TWO_BITS)
-        for attempt in range(PUSH_ATTEMPTS):
-            while self.pushing == PUSHES_MAX:
-                yield 0.3
-            call = Call(self.swarm.owners[shard], "backward", "trunk", size, 0)
-            self.pushing += 1
-            yield from call.make(self.node)
-            self.pushing -= 1
-            if call.outcome == "ok":
-                self.swarm.tally["pushes", self.sizes[shard]] += 1
-                return
-            yield 2.0**attempt
+    def push(self, holdings):
+        step_bytes = self.swarm.model.pushed_bytes
+        for _ in range(PUSH_ATTEMPTS):
+            calls = [it.call("backward", lambda shard: shard.pushed_bytes(step_bytes), lambda _: 0) for it in holdings]
+            yield from Batch(self.node, calls, self.valve).all()
+            for holding, call in zip(holdings, calls, strict=True):
+                if call.outcome == "ok":
+                    self.swarm.gaps_s[self.node].append(self.clock.now - self.pushed[holding])
+                    self.pushed[holding] = self.clock.now
+            holdings = [holding for holding, call in zip(holdings, calls, strict=True) if call.outcome != "ok"]
+            yield PUSH_RETRY_PAUSE_S
