@@ -49,9 +49,9 @@ class Failover:
         return self.wholes * self.size + self.answers * on_wire(ITEM_BYTES)
 
     def mend(self, trainer):
-        trip_s = self.rng.uniform(*ROUND_TRIP_S)
+        trip_s, last_lender = self.rng.uniform(*ROUND_TRIP_S), self.rng.randrange(self.heir)
         while not (yield from self.pull(trainer, trip_s)):
-            if (yield from self.borrow(trainer)):
+            if (yield from self.borrow(trainer, last_lender)):
                 # The heir confirms what was borrowed.
                 self.answers += 1
                 yield trip_s
@@ -68,9 +68,10 @@ class Failover:
         yield trip_s / 2 + (self.transfer_s(self.heir, trainer) if has_room else 0)
         return has_room
 
-    def borrow(self, trainer):
+    def borrow(self, trainer, last_lender):
         for _ in range(LENDERS_PER_OWNER):
-            lender, trip_s = self.rng.randrange(self.heir), self.rng.uniform(*ROUND_TRIP_S)
+            lender = self.rng.choice([last_lender, self.rng.randrange(self.heir)])
+            trip_s = self.rng.uniform(*ROUND_TRIP_S)
             yield trip_s / 2
             if lender in self.mended_s:
                 yield trip_s / 2 + self.transfer_s(lender, trainer)

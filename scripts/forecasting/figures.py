@@ -24,8 +24,8 @@ TRANSFER_SHARE, CALLS_HEADROOM = 0.25, 1.25
 WAIT_MAX_S = {"greedy": 0.2, "forward": 0.7, "modest": 1.0, "backward": 1.0}
 FINISH_MAX_S, GREED_FACTOR = 1.5, 3
 USAGE_HALF_LIFE_S, PRESSURE_RELIEF, LINK_USED_EASY, LINK_USED_FULL = 4, 0.9, 0.55, 0.85
-# crates/model/src/limits.rs, precision.rs, push.rs and recipe.rs
-SHARD_PARAMS_MAX, VOCABULARY_SHARDS, RANK_MAX = 1 << 17, 8, 64
+# crates/model/src/limits.rs, layout.rs, precision.rs, push.rs and recipe.rs
+SHARD_PARAMS_MAX, HEAD_BIAS_PARAMS_MAX, VOCABULARY_SHARDS, RANK_MAX = 1 << 17, 2048, 8, 64
 ROW_BITS = {"forward": (3, 3), "backward": (2, 1)}
 STEPS_PER_TURNAROUND, STEP_INTERVAL_PER_WEIGHT_S = 2, 700e-9
 # crates/model/src/balance.rs, between its first and last gains

@@ -52,7 +52,7 @@ class Model:
 
         most = min(SHARD_PARAMS_MAX, vocab * WIDTH // VOCABULARY_SHARDS)
         vocabulary = cut(vocab, WIDTH, 0, most) + cut(vocab, WIDTH, self.rounds, most)
-        vocabulary += cut(vocab, 1, self.rounds)
+        vocabulary += cut(vocab, 1, self.rounds, HEAD_BIAS_PARAMS_MAX)
         others = [piece for layer in range(layers) for piece in self.cut_layer(layer // LAYERS_PER_ROUND)]
         self.shards = [Shard(*piece, 0.5 / len(kind)) for kind in (vocabulary, others) for piece in kind]
         self.params = sum(shard.params for shard in self.shards)
