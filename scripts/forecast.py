@@ -40,7 +40,11 @@ def report_training(model, found, draws):
     line("cores in use, mean", f"{found['cores']:.2f}")
     for name, key in (("median", "round_s"), ("p90", "slow_round_s"), ("slowest", "slowest_round_s")):
         moving = DELTA_BYTES_PER_S / BYTES_PER_MOVE * found[key] / model.params
-        line(f"the trunk's round, {name} trainer, s", f"{found[key]:.0f}", f"({moving:.1%} of its weights can move)")
+        line(
+            f"the trunk's round, {name} trainer, s",
+            f"{found[key]:.0f}",
+            f"({moving:.1%} of its weights can move)",
+        )
 
 
 def report_upload(model, options, found):
@@ -54,7 +58,11 @@ def report_upload(model, options, found):
         line(f"upload for {purpose}, KB/s", f"{rate / 1e3:.0f}")
     line("upload a month, TB a node", f"{sum(upload.values()) * 30 * 86_400 / 1e12:.2f}")
     pushes = [on_wire(it.pushed_bytes(model.pushed_bytes)) * found["pushes_per_s"] for it in model.shards]
-    line("pushes to one shard, median KB/s", f"{median(pushes) / 1e3:.0f}", f"(the most: {max(pushes) / 1e3:,.0f})")
+    line(
+        "pushes to one shard, median KB/s",
+        f"{median(pushes) / 1e3:.0f}",
+        f"(the most: {max(pushes) / 1e3:,.0f})",
+    )
 
 
 def report_crashes(model, options):
@@ -87,7 +95,10 @@ def arguments():
     parser.add_argument("--calm", action="store_true", help="no machine crashes")
     parser.add_argument("--age-s", type=float, default=86_400, help="how long the run has gone on")
     parser.add_argument(
-        "--headroom", type=float, default=HEADROOM_MAX, help="1 if nodes' threads lag, and send fewer messages"
+        "--headroom",
+        type=float,
+        default=HEADROOM_MAX,
+        help="1 if nodes' threads lag, and send fewer messages",
     )
     parser.add_argument(
         "--slowness", type=float, default=SLOWNESS, help="the arithmetic's time, beside an idle EPYC core's"

@@ -1,4 +1,4 @@
-"""A trainer's calls that are made together (crates/client/src/message.rs and valve.rs, crates/train/src/round.rs)."""
+"""Calls that are made together (crates/client/src/message.rs and valve.rs, crates/train/src/round.rs)."""
 
 from .figures import *
 

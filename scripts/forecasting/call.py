@@ -28,7 +28,9 @@ class Call:
         if host is caller:
             return self.end(self.serve(caller))
         request, reply = self.request_bytes, self.reply_bytes
-        held_s = caller.link.book(on_wire(request) * messages, on_wire(reply) * messages, GIVE_UP_AFTER_S - trip_s)
+        held_s = caller.link.book(
+            on_wire(request) * messages, on_wire(reply) * messages, GIVE_UP_AFTER_S - trip_s
+        )
         if held_s is None:
             return self.end("congested")
         caller.spend(MESSAGE_S * messages)
@@ -48,7 +50,9 @@ class Call:
         if clock.now > give_up:
             return self.end("timeout")
         if self.purpose == "calls":
-            caller.link.count_own(as_counted(request) * messages, as_counted(reply) * messages * (outcome == "ok"))
+            caller.link.count_own(
+                as_counted(request) * messages, as_counted(reply) * messages * (outcome == "ok")
+            )
         self.end(outcome)
 
     def serve(self, caller):

@@ -26,7 +26,7 @@ def churn_bytes_per_s(model, nodes):
 
 
 def share_at_work(model, hosts):
-    """A crash loses the steps in flight, rows go to its expert in vain, and a successor must fetch the trunk."""
+    """A crash loses the steps in flight and rows sent in vain, and a successor must fetch the trunk."""
     fetching_s = mean(on_wire(model.trunk_bytes) / host.link.down_rate for host in hosts)
     return 1 - CRASHES_PER_S * (WORK_IN_FLIGHT_S + FAILOVER_S + fetching_s)
 
@@ -80,4 +80,6 @@ class Failover:
         return False
 
     def transfer_s(self, sender, receiver):
-        return max(self.uplinks[sender].take(self.size / self.rates[sender]), self.size / self.rates[receiver])
+        return max(
+            self.uplinks[sender].take(self.size / self.rates[sender]), self.size / self.rates[receiver]
+        )

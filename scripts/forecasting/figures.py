@@ -44,8 +44,8 @@ ITEM_BYTES, UPKEEP_BYTES_PER_S = 35, 3.8e3
 FAILOVER_S, UNSAVED_MEAN_S = 17, 40
 # Measured early in a run: the size of an expert's save as a delta.
 SAVED_BITS_PER_WEIGHT = 6.3
-# Measured on an idle EPYC core by the `speed` example: a step of the trunk for each layer and for each word of the
-# vocabulary, an expert's optimizer, and its calls there and back by their rows.
+# Measured on an idle EPYC core by the `speed` example: a step of the trunk for each layer and for each
+# word of the vocabulary, an expert's optimizer, and its calls there and back by their rows.
 LAYER_S, WORD_S, EXPERT_STEP_S = 3.5 / 16, 2.4 / 32_768, 0.135
 EXPERT_CALLS_S = {1: 1.5e-3, 16: 4.8e-3, 256: 34e-3}
 # What the same work took in a swarm, with its packing and the trunk's exchange, on cores that nodes shared.
@@ -54,5 +54,5 @@ SLOWNESS = 1.6
 MESSAGE_S = 0.3e-3
 # The spread of the logarithm of experts' loads: the top 5% draw a tenth of the calls, as in `loom-third`.
 GATE_SPREAD = 0.35
-# Fitted to a run of 24 nodes: a played node is given this share of its link, to stand for all that is left out.
+# Fitted to a run of 24 nodes: a played node gets this share of its link, for all that is left out.
 LINK_FITTED = 0.89

@@ -69,7 +69,9 @@ class Model:
 
 def expert_call_s(rows):
     """There and back, between the sizes that were measured."""
-    few, many = (1, 16) if rows < 16 else (16, 256)
+    sizes = list(EXPERT_CALLS_S)
+    many = next((size for size in sizes[1:] if rows <= size), sizes[-1])
+    few = sizes[sizes.index(many) - 1]
     return EXPERT_CALLS_S[few] + (EXPERT_CALLS_S[many] - EXPERT_CALLS_S[few]) * (rows - few) / (many - few)
 
 

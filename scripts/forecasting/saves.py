@@ -1,4 +1,4 @@
-"""A host's saves, in a lane for experts and one for shards (crates/custody/src/member/pace.rs and saver.rs)."""
+"""A host's saves, in a lane for experts and one for shards (crates/custody/src/member/pace.rs)."""
 
 from math import sqrt
 
@@ -13,7 +13,9 @@ def expert_saves(host, experts):
 def shard_saves(host, shards):
     """A shard's save is about the deltas that a trainer would have pulled since the last."""
     return keep_saving(
-        host, SHARD_COPIES, lambda since_s: sum(it.pulled_bytes(since_s) * count for it, count in shards.items())
+        host,
+        SHARD_COPIES,
+        lambda since_s: sum(it.pulled_bytes(since_s) * count for it, count in shards.items()),
     )
 
 
@@ -22,7 +24,10 @@ def keep_saving(host, copies, delta_bytes):
     while not swarm.tally["visits"]:
         yield 1.0
     # In an old run, hosts have long been out of step.
-    born, began = clock.now - swarm.age_s, clock.now - swarm.rng.random() * min(swarm.age_s, UNSAVED_AGE_AIM_S)
+    born, began = (
+        clock.now - swarm.age_s,
+        clock.now - swarm.rng.random() * min(swarm.age_s, UNSAVED_AGE_AIM_S),
+    )
     size, took_s = delta_bytes(0), 0.0
     while True:
         cost_s = ROUND_COST_S + size * len(partners) / host.link.up_rate

@@ -10,7 +10,7 @@ TAKEN_PER_HOUR, KEPT_MAX = 1, 7 + 16
 
 
 def snapshot_costs(model, nodes):
-    """A node's mean upload in bytes a second, and its disk in bytes, at worst: no crashed holder ever returns."""
+    """A node's mean upload in bytes a second, and its disk in bytes, if no crashed holder ever returns."""
     experts = model.experts * EXPERT_BYTES
     held = (experts + model.trunk_bytes) * SNAPSHOT_COPIES * KEPT_MAX
     # The holders of a save keep it, so only the copies beyond theirs are sent. A shard's save has enough.

@@ -22,8 +22,14 @@ class Swarm:
     def __init__(self, model, options, seed):
         self.model, self.clock, self.rng, self.nodes = model, Clock(), random.Random(seed), options.nodes
         self.cores, self.headroom, self.age_s = options.cores, options.headroom, options.age_s
-        self.slowness, self.step_s, self.is_calm = options.slowness, model.step_s * options.slowness, options.calm
-        self.steady_bytes_per_s = UPKEEP_BYTES_PER_S + (0 if self.is_calm else churn_bytes_per_s(model, self.nodes))
+        self.slowness, self.step_s, self.is_calm = (
+            options.slowness,
+            model.step_s * options.slowness,
+            options.calm,
+        )
+        self.steady_bytes_per_s = UPKEEP_BYTES_PER_S + (
+            0 if self.is_calm else churn_bytes_per_s(model, self.nodes)
+        )
         self.forward_messages = min(model.experts, self.nodes * model.rounds)
         self.tally, self.outcomes, self.samples = Counter(), Counter(), defaultdict(list)
         # For each trainer, the times between its pushes to a shard.
@@ -35,7 +41,9 @@ class Swarm:
         self.hosts = [Host(self, Link(self.clock, self.rng, up, down)) for up, down in mbps[:played]]
         self.played_share = played / self.nodes
         activities = [host.keep_up() for host in self.hosts]
-        activities += self.place_experts() + self.place_shards() + [Trainer(host).train() for host in self.hosts]
+        activities += (
+            self.place_experts() + self.place_shards() + [Trainer(host).train() for host in self.hosts]
+        )
         for activity in activities:
             self.clock.start(activity, self.rng.random())
 

@@ -70,7 +70,9 @@ class Exchange:
     def keep_fresh(self):
         while True:
             yield 1.0
-            due = [holding for holding, asked in self.asked.items() if self.clock.now >= asked + REFRESH_AFTER_S]
+            due = [
+                holding for holding, asked in self.asked.items() if self.clock.now >= asked + REFRESH_AFTER_S
+            ]
             room, chosen = 2 * DELTA_BYTES_PER_S, []
             for holding in sorted(due, key=self.asked.get):
                 if room > 0:
@@ -81,11 +83,16 @@ class Exchange:
     def push(self, holdings):
         step_bytes = self.swarm.model.pushed_bytes
         for _ in range(PUSH_ATTEMPTS):
-            calls = [it.call("backward", lambda shard: shard.pushed_bytes(step_bytes), lambda _: 0) for it in holdings]
+            calls = [
+                it.call("backward", lambda shard: shard.pushed_bytes(step_bytes), lambda _: 0)
+                for it in holdings
+            ]
             yield from Batch(self.node, calls, self.valve).all()
             for holding, call in zip(holdings, calls, strict=True):
                 if call.outcome == "ok":
                     self.swarm.gaps_s[self.node].append(self.clock.now - self.pushed[holding])
                     self.pushed[holding] = self.clock.now
-            holdings = [holding for holding, call in zip(holdings, calls, strict=True) if call.outcome != "ok"]
+            holdings = [
+                holding for holding, call in zip(holdings, calls, strict=True) if call.outcome != "ok"
+            ]
             yield PUSH_RETRY_PAUSE_S
