@@ -47,7 +47,7 @@ SAVED_BITS_PER_WEIGHT = 6.3
 # Measured on an idle EPYC core by the `speed` example: a step of the trunk for each layer and for each
 # word of the vocabulary, an expert's optimizer, and its calls there and back by their rows.
 LAYER_S, WORD_S, EXPERT_STEP_S = 3.5 / 16, 2.4 / 32_768, 0.135
-EXPERT_CALLS_S = {1: 1.5e-3, 16: 4.8e-3, 256: 34e-3}
+EXPERT_CALLS_S = {1: 0.55e-3, 8: 3.25e-3, 16: 5.2e-3, 256: 34e-3}
 # What the same work took in a swarm, with its packing and the trunk's exchange, on cores that nodes shared.
 SLOWNESS = 1.6
 # At each end. At 1,000 nodes, 190 calls a second each way took 0.12 of a core with everything else included.
