@@ -32,6 +32,8 @@ struct Books {
     recent_seconds: f64,
     recent_flops: f64,
     booked_flops: [f64; 2],
+    /// When each queue's present job was handed to its thread.
+    running_since: [Option<Instant>; 2],
     /// The share of one core that the volunteer allows.
     share: f64,
     /// When the work already done will have been paid for at that share.
@@ -58,12 +60,22 @@ impl Drop for Booking<'_> {
     }
 }
 
+/// A job that has been handed to a thread, until it ends or its caller is dropped.
+struct Running<'a>(&'a Processor, Queue);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.books.lock().running_since[self.1 as usize] = None;
+    }
+}
+
 impl Processor {
     pub fn new(world: World) -> Self {
         let books = Books {
             recent_seconds: 1e8 * SECONDS_PER_FLOP_GUESS,
             recent_flops: 1e8,
             booked_flops: [0.0; 2],
+            running_since: [None; 2],
             share: 1.0,
             paid_at: world.now(),
         };
@@ -80,7 +92,9 @@ impl Processor {
 
     pub fn wait(&self, queue: Queue) -> Duration {
         let books = self.books.lock();
-        books.time_for(books.booked_flops[queue as usize])
+        // A job that is kept from the processor has already taken longer than any estimate says.
+        let running = books.running_since[queue as usize].map(|since| self.world.since(since));
+        books.time_for(books.booked_flops[queue as usize]).max(running.unwrap_or_default())
             + books.paid_at.saturating_duration_since(self.world.now())
     }
 
@@ -130,6 +144,8 @@ impl Processor {
                 timed()
             } else {
                 let _turn = self.turns[queue as usize].acquire().await;
+                self.books.lock().running_since[queue as usize] = Some(self.world.now());
+                let _running = Running(self, queue);
                 self.world.compute(timed).await
             }
         };

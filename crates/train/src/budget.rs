@@ -12,7 +12,8 @@ const SAVED_MAX: Duration = Duration::from_secs(2);
 /// A node that was long over its cap for others' sake trains again soon after that has ended.
 const DEBT_MAX: Duration = Duration::from_secs(10);
 /// Training's arithmetic always gets this much of the cap, or a swarm whose upkeep filled its caps would never learn.
-const TRAINING_SHARE_MIN: f64 = 0.04;
+/// A small model's messages cost ten times its arithmetic, so this comes to a tenth.
+const TRAINING_SHARE_MIN: f64 = 0.01;
 
 pub struct Budget {
     spent: Duration,

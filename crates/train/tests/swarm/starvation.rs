@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hivemesh_client::CallError;
 use hivemesh_ids::PartId;
 use hivemesh_model::{Bits, ModelSpec, Packed};
 use hivemesh_protocol::CALL_DEADLINE;
@@ -93,6 +94,23 @@ fn a_starved_node_that_falls_behind_its_socket_begins_early_to_give_up_its_many_
         let calls = &starved.client.world().meter().readings().histograms["call_s"];
         assert_eq!(calls.count, 800);
         assert!(calls.max < CALL_DEADLINE.as_secs_f64(), "a call took {} s", calls.max);
+    });
+}
+
+#[test]
+fn a_host_whose_job_is_kept_waiting_for_the_processor_refuses_the_calls_behind_it() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, ModelSpec { expert_hidden: 1024, ..small_spec() }, 1, 1).await;
+        let (host, caller, input) = (&swarm.members[0], &swarm.members[1], rows(256));
+        host.machine.set_cpu_cap(Some(0.1));
+        // A second of arithmetic, which takes ten to pay for.
+        let world = host.client.world().clone();
+        host.run(host.client.world().compute(move || world.count_flops(8e9))).await;
+
+        let call = async || caller.run(caller.client.forward(EXPERT, &input)).await.err();
+        assert_eq!([call().await, call().await], [Some(CallError::Timeout), Some(CallError::Busy)]);
+        bed.sleep(seconds(10)).await;
+        assert_eq!(call().await, None);
     });
 }
 
