@@ -161,7 +161,7 @@ moment when the ledger is rebuilt from hearsay. And half of promise 3, that an o
   Hunting became an option, and in seed 24, with the founders taken by lot, all nine seats were refilled 9 s after the last had died.
 - **Seed 23** offered 64 Mbps to an owner with 46 down and 12 up. Every call ended in time, and the four modest clients got 162 answers of 162
   from the same expert. But 46% of the storm's failures were timeouts: what the downlink drops can't be refused, and clients don't slow down for
-  timeouts. SECURITY.md excludes floods, so the storm now fills 70% of the downlink, as in `hot`. That is an easier test than the one that failed.
+  timeouts. SECURITY.md excludes floods, so the storm now fills 70% of the downlink, as in `hot`. That is an easier test than the one that failed, [and has since been undone](storms.md).
 - **Seed 27** hunted the leader again, but left the crowd 69 s to settle. Five seats had passed to it 40 s after it came, and the council lived. But 3 of the
   30 pieces of text were gone at the end, and every node said so. Text is cached, not repaired, and the guide says as much, so the judge now accepts that one warning if
   some node is gone for good. That loosened a rule, **and has since been undone:** a second reader saw that it would also have passed a bug that loses text.

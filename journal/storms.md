@@ -25,3 +25,12 @@ refused by the host, so that letting them wait longer still would help. It chang
 **The limit.** The calls made before the first sign of overload still time out, which is about 3 s of them on a narrow downlink. A program that doesn't use our client can still fill a link, as any flood can.
 
 **Not built.** Rejecting at random, by the ratio of requests to accepts, as Google's SRE book describes. By argument, with its usual factor of 2 half of what is sent still fails, and on a narrow downlink it fails by timing out.
+
+## Rows
+
+A storm's calls are larger than others, so a host's answers a second understate what it does. Reports now count its rows too, the storm's included. On real processes, one run each:
+
+| `hot` | each stormed host's rows a second, during ÷ before | its answers | failures that were refusals |
+| --- | --- | --- | --- |
+| as it is (seed 61; every promise held) | 1.18 | 0.95 | 99.7% |
+| 4 hosts at once, 512 rows a call, 150% of each downlink (seed 62; no promise broken, but void on a crowded machine) | 1.88 to 2.00 | 0.29 to 0.80 | 94.8% |
