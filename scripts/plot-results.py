@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """Draws docs/performance.md's plots from the reports in docs/results/. Needs matplotlib."""
 
+import csv
 import json
 from pathlib import Path
 
@@ -51,6 +52,18 @@ def throughput_against_nodes():
     finish(axes, "throughput.png")
 
 
+def rate_against_cap():
+    _, axes = plt.subplots(figsize=(8, 4.2))
+    runs = list(csv.DictReader((DOCS / "results" / "rate-against-cap.csv").read_text().splitlines()))
+    caps = [float(run["cap_cores"]) for run in runs]
+    rates = [float(run["useful_tokens_per_s_per_node"]) for run in runs]
+    axes.plot(caps, rates, "o-", label="modest with 32 nodes and no faults, one run of 120 s each")
+    axes.set(xlabel="each node's cap, cores", ylabel="useful tokens a second, each node")
+    axes.set(xlim=(0, None), ylim=(0, None))
+    finish(axes, "caps.png")
+
+
 if __name__ == "__main__":
     loss_against_time()
     throughput_against_nodes()
+    rate_against_cap()
