@@ -388,12 +388,28 @@ The small forms ran two at a time, beside lab runs. The large form ran on a quie
 **The lab, judged again,** at edf861c. `history.py` agreed with it on every promise and on the report, for `home` with 64 nodes (seed 601; 2.6 million calls, and no gradient sent twice).
 `rescore.py` gave 1.884 ± 0.013 bits per byte against a reported 1.921. As both times before, the reported figure is 0.03 to 0.04 higher.
 
+## Founders that die leader first, again
+
+[A council now outlives that](keeping-a-majority.md#when-the-leader-dies-first), so it is the only form of `founders`. These runs are of code from just before `4f64467`, with the first 30 MB of the corpus, on a machine shared with much else.
+
+| seed | peak load | calls | joins in time | the council | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 22, which once lost it | 67 | 50,432 | 505 | lived | held |
+| 1301 | 68 | 49,793 | 481 | lived | held |
+| 1302 | 137 | 51,672 | 516 | lived | **8 late joins, and 21 of 121 pieces of text lost** |
+
+A first start of seed 22 hung in the check itself, which copied a folder that a new node had yet to make.
+
+Neither failure of 1302 is mended. The organiser had a 15 Mbps uplink, which training also used, and died 90 s after it began; we don't know whether its `status` had yet called that safe. Four pieces were reported lost first, and 17 more later.
+The late joins began within seconds of the experts' return after the blackout, and were told for 20 s that some had no owner, while other newcomers reached those. Our guess is that a reader stays with the one keeper that it is connected to,
+which lacked the record. The same story on virtual time, with a join every 2 s, didn't show it.
+
 ## Not covered
 
 - Physical disks. The virtual machines' power cuts tear no block, and any sync there also saves all new names, so a missing sync of a folder would go unseen.
 - edf861c on real machines. Experts of 3 MB on real machines at all, or a pass with them on a busy machine.
 - What the shorter turns were made for. No client stalled for even 0.1 s in its runs, so they don't show that a starved caller now keeps its deadline.
-- More than one seed of each form on edf861c, and so a run of `recovery` on it that exits with 0. `--hunt-leader`, since e3888de.
+- More than one seed of each form on edf861c, and so a run of `recovery` on it that exits with 0.
 - Text that is still spreading when its holders die. Seed 924 met that by chance, and no form aims at it.
 - Hostile members, wrong clocks, full disks, a loss of every copy that lasts until it is reported, and faults aimed at any council but the first.
 - `saved` has no deadline: it took up to 40 s while its council had no leader within reach.

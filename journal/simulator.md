@@ -67,6 +67,9 @@ What it can't show is a bug that needs hours of *training*, or a timer of over 3
 | the staleness limit (33 let through) | 2 | 3 | 0.1.67 applied a gradient from 0.1.33 |
 | the client's floor on versions | 1 | 1 | a client was shown 0.2.191 after 0.2.192 |
 
+With long absences in the draw, just before `1e9c5c1`, the same six took 1, 4, 5, 4, 1 and 3 seeds. A seventh puts back the timer that gave up a save after 10 minutes. It took 8:
+an owner began 0.4.145 from 0.1.145, without the saved 0.1.159.
+
 The bugs that nobody planted are in [bugs-from-the-simulator.md](bugs-from-the-simulator.md).
 
 ## What it can't see
