@@ -256,10 +256,13 @@ Any change to the node reshuffles every seed, so a batch that passes once says l
 | 4b87818, with several councils | 2,000 to 2,399, new | 3: 2164, 2268, 2340 |
 | b80d757 | 3,000 to 3,399, new | 3: 3072, 3123, 3156 |
 | 64ae823, with rollbacks | 4,000 to 4,599, new | 3: 4108, 4167, 4375 |
-| 4f64467 | 5,000 to 5,599, new | 0 |
+| 4f64467 | 5,000 to 6,099, new | 0 |
+| by mistake, the build with the mutation that gives saves up | part of 7,000 to 7,499, stopped early | 5, which we didn't replay: three lost a save after 10 minutes, and two stalled |
+| **1e9c5c1** | 8,000 to 9,999, new | 0 |
+| 1e9c5c1 | 11,000 to 11,399, new, with a join every 4 s | 0 |
 
 The five of 1cb8aee had one cause, a few minutes old. A host weighs its link against the bytes of its experts' answers, and the sum of no floats
 is minus zero. So a host that had just been given its first expert wanted minus infinity rows, and the expert never took an idle step.
 They pass now and are kept as tests.
 
-The batches of d772998, dbfedce and bd03f75, and all from 4b87818 on, were built from those changes before a rebase, so not from exactly those commits.
+The batches of d772998, dbfedce and bd03f75, and those from 4b87818 to 4f64467, were built from those changes before a rebase, so not from exactly those commits.

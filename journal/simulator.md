@@ -50,7 +50,7 @@ Several councils used to need a thousand experts. The number is now in the run f
 | before | 100 | 2.7 s |
 | with long absences, several councils and rollbacks, and the node's other changes meanwhile | 600 | 5.2 s |
 
-So 2,000 seeds take 22 minutes on 8 cores. On the code that had the timer, 3 of the first 240 seeds lost a save. That was too few, because in a small swarm a part's holders are most of its council, so swarms with a long absence are now mostly of ten or more.
+So 2,000 seeds take 22 minutes on 8 cores, though the rare seed with both a thousand experts and an absence of hours can take 4 minutes alone. On the code that had the timer, 3 of the first 240 seeds lost a save. That was too few, because in a small swarm a part's holders are most of its council, so swarms with a long absence are now mostly of ten or more.
 
 What it can't show is a bug that needs hours of *training*, or a timer of over 3 hours.
 
