@@ -1,4 +1,4 @@
-"""Runs that put the rules for keeping the model at risk: snapshots, rollbacks, parts that wait, and a second founding."""
+"""Runs that put the keeping of the model at risk: snapshots, rollbacks, parts that wait, and a second founding."""
 
 import json
 import subprocess
@@ -112,7 +112,7 @@ class Rollback(Organised):
 
 
 class Absence(Organised):
-    """A second founding, a starved owner and leader, a shard whose holders are all away, and an expert that is given up."""
+    """A second founding, a starved owner and leader, a shard that waits, and an expert that is given up."""
 
     LENGTH_S = 440
     TWIN_S = 40
