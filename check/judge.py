@@ -67,7 +67,7 @@ def doubts(events, verdicts):
         yield f"never happened: {guides.JOINS_AT_WAKING}"
     if any(e["trains"] for e in events["status"]) and not verdicts["versions"].seen[promises.SHARDS_COMPARED]:
         yield f"never happened: {promises.SHARDS_COMPARED}"
-    if any(e["trains"] for e in events["status"]) and not events["safe_to_leave"] and events["folders_read"]:
+    if events["never_safe"]:
         yield "never happened: the organiser was told that it was safe to leave"
     for act in events["act"]:
         for name, what in keeping.MUST_BE_SEEN_IN.get(act["name"], ()):

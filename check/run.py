@@ -93,8 +93,9 @@ def check(options, links, nodes, callers, log):
     ending, form = threading.Event(), FORMS[options.form]
     for node in nodes:
         threading.Thread(target=node.watch, args=(ending,), daemon=True).start()
+    counter = threading.Thread(target=folders.count_when_safe, args=(nodes, log, options), daemon=True)
     if options.data:
-        threading.Thread(target=folders.count_when_safe, args=(nodes, log, options), daemon=True).start()
+        counter.start()
     found(form.present_at_first(nodes), options)
     callers.start_recorders()
     callers.start_joiner(form.present_at_first(nodes))
@@ -103,6 +104,8 @@ def check(options, links, nodes, callers, log):
     faults.run()
     for process in callers.processes:
         process.wait()
+    if counter.is_alive() and nodes[0].exists:
+        log.write("never_safe")
     faults.look_at_disks()
     callers.take_the_model(faults.fresh_invite(), log)
     log.write("lag", **links.control("lag"))

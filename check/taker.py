@@ -91,7 +91,7 @@ def pull_shards(record, options):
                 break
         recorder.download_shard(part)
 
-    with ThreadPoolExecutor(3) as pool:
+    with ThreadPoolExecutor(8) as pool:
         list(pool.map(both, (f"trunk.{index}" for index in range(options.shards))))
 
 
