@@ -74,10 +74,17 @@ def three_holders(events, timeline, verdict):
             verdict.require(len(hosts | gone) >= COPIES, "a save has fewer than 3 holders", e)
 
 
-def is_ordered_download(e, before, timeline):
-    """Until the old weights have been saved under their new version, a download gives them under their old one."""
-    return e["op"] == "download" and any(
-        loss.order["t0"] <= e["t"] and epoch(before) < loss.epoch for loss in timeline.ordered_losses[e["part"]]
+def is_ordered(e, before, events, timeline):
+    """Until the old weights are saved anew, a download has their old version, and initial weights have no save."""
+
+    def may_be_initial(order):
+        exports = (x for x in events["midway_export"] if x["snapshot"] == order.get("snapshot") and "versions" in x)
+        return "part" in order or any(e["part"] not in export["versions"] for export in exports)
+
+    return any(
+        e["op"] == "download" if e["version"] else may_be_initial(loss.order)
+        for loss in timeline.ordered_losses[e["part"]]
+        if loss.order["t0"] <= e["t"] and epoch(before) < loss.epoch
     )
 
 
@@ -92,8 +99,8 @@ def saved(events, timeline):
         known = highest_before(reads)
         for e in reads:
             before = known(e["t0"] - timeline.slack_s)
-            if before and e["version"] < before["version"] and is_ordered_download(e, before, timeline):
-                verdict.seen["downloads of what an order went back to, before it was saved anew"] += 1
+            if before and e["version"] < before["version"] and is_ordered(e, before, events, timeline):
+                verdict.seen["reads of what an order went back to, before it was saved anew"] += 1
             elif before:
                 verdict.require(e["version"] >= before["version"], "the saved version fell", before, e)
         outputs = {tuple(e["version"]): e for e in shown[part]}

@@ -52,6 +52,13 @@ class Planted(Story):
         self.call("download", 78, **old)
         self.finds("saved: the saved version fell")
 
+    def test_only_a_part_that_the_snapshot_has_at_its_initial_weights_may_have_no_save(self):
+        self.roll_back()
+        self.call("saved", 71)
+        self.finds("saved: the saved version fell")
+        self.events["midway_export"][0] |= {"versions": {}, "experts": {}}
+        self.finds()
+
     def test_a_rollback_gives_other_weights(self):
         self.roll_back()
         self.back["output"] = OTHER
