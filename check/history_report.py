@@ -5,7 +5,8 @@ Counters cover every expert and the history may cover only a share, so most figu
 
 from bisect import bisect_right
 from collections import Counter
-from itertools import pairwise
+from functools import partial
+from itertools import accumulate, pairwise
 from math import isclose
 
 from history_promises import Faults, grouped, in_time_order
@@ -36,7 +37,8 @@ def unsaved_ages_s(events):
     steps, ages = grouped(events["step"], "part"), []
     for part, saves in grouped(in_time_order(events["saved"]), "part").items():
         made = sorted((e["version"], e["t"]) for e in steps[part] if e["gradients"])
-        for old, new in pairwise(saves):
+        # A node that wakes from a pause may report a save again, long after newer ones.
+        for old, new in zip(accumulate(saves, partial(max, key=lambda e: e["version"])), saves[1:], strict=False):
             index = bisect_right(made, max(old["version"], new["version"][:-1] + [0]), key=lambda step: step[0])
             if index < len(made) and made[index][0] <= new["version"]:
                 ages.append(new["t"] - made[index][1])
