@@ -20,7 +20,7 @@ that lost is no longer in the tree; its entry names the commit that has it.
 - [Rounds](rounds.md): what it costs for several layers to call their experts together.
 - [Wire precision](wire-precision.md): 4 bits a number against 8.
 - [Step size](step-size.md): how a trainer sizes and spaces its steps without being told its link.
-- [The forecast](the-forecast.md): predicting a run that we can't make: one method that failed its test, and one that passed.
+- [The forecast](the-forecast.md): predicting a run that we can't make: one method that failed its test, one that passed, and what limits 4,000 nodes.
 - [The tail of a round](the-tail-of-a-round.md): how long a trainer waits, and for whom.
 - [Balancing](balancing.md): the bias that keeps experts' loads even.
 - [GPU](gpu.md): the trunk on a graphics card, whose gain is not measured.

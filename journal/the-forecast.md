@@ -1,5 +1,9 @@
 # Forecasting a run that can't be made
 
+We forecast Open Loom by playing the code's rules on drawn links, and test the method by committing a prediction before a run. It now gives **158,000 useful tokens/s** for 4,000 volunteers,
+against a target of 190,000, and a trunk's round of 20 s for the median trainer. Its latest test, at 60 nodes and 16 layers, came out 15% high, where 20% was allowed.
+[The last section](#after-the-links-budget-and-exact-deltas) has the present figures. Those before it are of earlier rules.
+
 ## The problem
 
 Open Loom is 4,000 nodes with 12B parameters. The largest runs that we can make have 1,000 nodes or full-size experts, but not both.
@@ -100,7 +104,7 @@ figure too, and compared two different draws of links. On the same links the cos
 
 ## After the changes for full links
 
-**The 60-node test was of the earlier rules.** The method now plays [the present ones](full-links.md), and again nothing was fitted: two bits, shards
+**The 60-node test was of the earlier rules.** The method then played [the next ones](full-links.md), and again nothing was fitted: two bits, shards
 of the sizes that the code cuts, the valve, three lanes of saves, and transfers that get a quarter of a link and count in its use. It leaves out a save's wait for
 its spare copy, and that initial weights aren't sent, which matters only before measuring begins.
 
@@ -108,7 +112,7 @@ Changed rules need a new test, so we committed [a prediction for three `full-siz
 3,419, 4,430 and 3,216 useful tokens/s from 120 to 400 s, on seeds 441 to 443. Its weak point is that 98% of its calls succeed, where short real runs had 93 to 95%.
 **It passed:** the runs made 3,782, 5,078 and 3,598, so it was 10, 13 and 11% low. 95 to 97% of their calls succeeded.
 
-| [4,000 volunteers](../docs/results/forecast-open-loom.txt), four plays each | useful tokens/s | a step, s | calls that succeed | the trunk goes round in, s |
+| 4,000 volunteers (`56ab2bb`), four plays each | useful tokens/s | a step, s | calls that succeed | the trunk goes round in, s |
 | --- | --- | --- | --- | --- |
 | **as the code stands** | **94,000** | 31 | 92% | 276 |
 | a trunk 20 times as fast, as a card might be | 95,000 | 22 | 93% | 280 |
@@ -118,3 +122,70 @@ Changed rules need a new test, so we committed [a prediction for three `full-siz
 **So 100,000 is still not forecast.** The plays gave 92,000 to 98,000, and the gap is smaller than the 14% by which the method missed in its test. The trunk's
 upload fell from 668 to 448 KB/s, yet without the valve the rate is about what it was. We think that the room goes to the slack that saves now keep, but didn't play that apart.
 **Nearly all of the gain is the valve's, and that is the least tested part:** with 2 layers it measured 2 to 3%, and the one small run of 16 layers that had it has no twin without it.
+
+## After the link's budget and exact deltas
+
+Nearly every rule changed, so most of the script was rewritten (`fb3b2ad`). It plays rows of 3, 3, 2 and 1 bits, the link's budget, overlapping steps, each stage's pulls and pushes, near hosts called later,
+the cap on the processor, and saves as deltas. It no longer plays `tiny`. It still leaves out routers that translate addresses, handovers, how links' rates are learned, and how the rate of messages rises.
+
+### What a small message costs
+
+Among 4,096 experts a call has 8 rows, and no run of ours has such calls at full width. So we measured the transport on virtual time (`--example measure -- small`), with 100 hosts on home links:
+
+| a message, bytes | 100 | 600 | 1,200 | 1,600 | 2,400 | 3,200 | 4,800 | 20,000 | 200,000 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| what its caller sends | 239 | 751 | 1,348 | 1,831 | 2,644 | 4,862 | 6,520 | 22,378 | 224,824 |
+
+Headers, acknowledgements and repeats are mild. The step is at three packets, where parity begins. With calls that are refused or late, a useful visit comes to 842 bytes at 4,000 nodes, of which 584 are its rows.
+
+### Fitting it
+
+We made [one run of 24 nodes](../docs/results/loom-24-nodes-811.json) and compared node by node. It made 1,238 useful tokens/s from 120 s on, and 1,362 from 190 s on.
+
+- **The old fitted figure was not what we had called it.** We had said that a node finds 84% of its link. The nodes' estimates were 94 to 97% of their links in the mean. Given that much, the play made 1,601.
+- **Arithmetic is slower in a swarm** than in the `speed` example: nodes used 0.86 cores, against the play's 0.57. They share their machines, and also pack rows, compress gradients and emulate links. A factor of 1.6 matched that, and the length of a step.
+- **Fast trainers were refused ten times as often as slow ones** (4 to 6% of calls against 0.5%), since a host takes them for greedy. The play gained that rule, which changed its rate little: 1,551.
+- The rest we could not explain, so **a played node gets 89% of its link,** which gives 1,355. That and the 1.6 are the two fitted figures.
+
+### The test
+
+[The prediction](../docs/results/forecast-before-the-fifth-loom-run.txt) for 60 nodes was 4,177 useful tokens/s from 120 s on. **[The run](../docs/results/loom-fifth-1414.json) made 3,638, so it was 15% high, and passed.** Nothing was fitted afterwards.
+Steps took 25.0 s against 22.5, and 97.2% of calls succeeded against 98.2%. The median trainer made a step every 15 s, as predicted, and the slowest every 100 s against 120.
+Most of the ten machines had a load over their 8 cores, which may be part of the miss. The play has no faults and no handovers, and so nothing like the run's *longest* gap for any one shard, which was 56 s for the median trainer and 378 s for the worst.
+
+### What it found in Open Loom
+
+- **The limit on messages** held 4,000 nodes to at most 159,000 tokens/s, useful or not. That rate now rises while a node's thread keeps up. The forecast assumes that it does; if it never did, the swarm would make 119,000.
+- **The head's bias would have drowned its owner.** It was one shard, and a vector has no low rank, so each push was 17 KB where other shards' are about 1 KB: 33 Mbps from 4,000 trainers. It is now cut into 16.
+- **The one core that hosts is the limit,** and no longer the links. A call streams all of an expert's weights however few rows it has, and it rewrote all of their gradient too. An expert now gathers 64 rows before it adds to that (`5999303`).
+
+| an expert there and back, ms; medians of 12 alternate runs on a noisy machine | 1 row | 8 | 16 | 256 |
+| --- | --- | --- | --- | --- |
+| before | 2.6 | 7.3 | 9.2 | 50 |
+| with rows gathered | 0.8 | 4.7 | 7.5 | 49 |
+
+The script has the second row, scaled so that 256 rows take the 34 ms of the machine that it was fitted on. We also wrote products for a few rows that don't copy the weights into panels. At 8 rows they took 4.2 and 5.1 ms
+against 5.0 and 6.6, which was within that machine's noise, so we didn't keep them. A wrong guess: we first took the cost of 8 rows from a line between 1 and 16, which was too low, and expected gathering to give 186,000.
+
+| 4,000 volunteers, one play each on the same links | useful tokens/s | the median trainer's round, s |
+| --- | --- | --- |
+| **as the code stands** ([four plays](../docs/results/forecast-open-loom.txt) give 158,000) | **160,000** | 20 |
+| without gathering | 120,000 | 23 |
+| steps of two sequences | 153,000 | 43 |
+| parity only from six packets | 164,000 | 20 |
+
+Larger steps save processor time, but their messages reach the size that takes parity, and more of them are late. Three cores a node give 165,000, since an expert still answers one call at a time.
+Cores as fast as ours are when idle give 206,000, and twice that speed 228,000, which is the links' limit. **So the target of 190,000 is missed on the processors that we have measured in a swarm.**
+What to try next, as an argument: a host could answer the calls that are waiting for an expert in one product, since 16 rows cost only 1.6 times what 8 do.
+None of this is tested by a run. The test's calls had 500 rows, and its hosts had time to spare.
+
+### Failovers
+
+A played swarm would see two crashes, so it bears their mean cost instead: 9 KB/s on each link for shards and checkpoints, and about 0.3% of its time. One shard's failover is played apart, with every trainer, on links that are otherwise idle:
+
+| trainers | whole copies from the heir | all that it sends for the failover, MB | half have the shard after, s | all, s |
+| --- | --- | --- | --- | --- |
+| 40 | 5 | 0.8 | 6 | 11 |
+| 4,000 | 12 | 3.6 | 15 | 22 |
+
+Sending every trainer a copy would take 540 MB. The cost is not quite the same at both sizes: the ration runs for longer, and each trainer is refused and confirmed in answers of about 180 bytes, which make half of the 3.6 MB.
