@@ -4,6 +4,16 @@
 In `modest` (seed 31, four machines of 8 cores) a node then uses 0.072 of its 0.08 cores where `5c1df00` used 0.055, and the swarm makes 57,000 useful tokens a second against 27,000.
 That includes a cheaper trunk and smaller rows, which came at the same time.
 
+| `modest`, all on the same four machines | seed | to 2.05, s | tokens/s a node | worst 30 s ÷ best | DHT's bytes | late calls | void |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| [`5c1df00`](../docs/results/earlier/modest-5c1df00-31.json) | 31 | 162 | 103 | 65% | 5.4% | 672 | yes |
+| [`fa60400`](../docs/results/modest-31.json) | 31 | 109 | 212 | 59% | 3.3% | 0 | no |
+| [`5c1df00`](../docs/results/earlier/modest-5c1df00-32.json) | 32 | 205 | 72 | 63% | 6.6% | 736 | yes |
+| [with the last row of the next table](../docs/results/modest-32.json) | 32 | 107 | 221 | 62% | 2.7% | 0 | **yes** |
+
+So the target comes 1.5 and 1.9 times sooner, where we wanted 2.5. The last run was void on the machine that also scores the model, with 1.3% of packets late, nearly all outside the `cpu` fault.
+These machines are fast enough that the old code doesn't collapse on them. Its lab also enforces the cap [in another way](a-starved-node.md).
+
 ![The rate against the cap](../docs/images/caps.png)
 
 The rate now rises smoothly with the cap, and no promise broke at any ([figures](../docs/results/rate-against-cap.csv); seed 53). Above 0.2 cores the cap is no longer used up.
@@ -37,6 +47,6 @@ they overloaded four machines of 8 cores, and 400 overloaded two with the old co
 ## Not built, and not reached
 
 - **Batching across callers,** and several packets in one system call. In these profiles the most that either could save is about 6%.
-- **Steadiness.** The worst 30 s should be 70% of the best, for each node. In `modest` it is about half. A newcomer takes 12 s to begin training, and while the crowd takes its parts the others lose a third of their rate, to handshakes,
+- **Steadiness.** The worst 30 s should be 70% of the best, for each node. In `modest` it is 59 and 62%. A newcomer takes 12 s to begin training, and while the crowd takes its parts the others lose a third of their rate, to handshakes,
   announcements and calls to experts that have moved. A swarm of 300 also makes more for each node than one of 200, and we have not found why.
 - **A council's leader** spends its whole cap of 0.08 cores among 300 nodes, on 120 to 170 KB a second of custody, and hardly trains. That cost grows with its council.

@@ -22,10 +22,10 @@ def reports(pattern):
     return [json.loads(path.read_text()) for path in sorted((DOCS / "results").glob(f"{pattern}.json"))]
 
 
-def finish(axes, name):
+def finish(axes, name, legend_at="best"):
     axes.grid(alpha=0.25)
     axes.spines[["top", "right"]].set_visible(False)
-    axes.legend(frameon=False, fontsize=9, labelspacing=0.35)
+    axes.legend(frameon=False, fontsize=9, labelspacing=0.35, loc=legend_at)
     axes.figure.savefig(DOCS / "images" / name, dpi=100, bbox_inches="tight")
 
 
@@ -60,7 +60,7 @@ def rate_against_cap():
     axes.plot(caps, rates, "o-", label="modest with 32 nodes and no faults, one run of 120 s each")
     axes.set(xlabel="each node's cap, cores", ylabel="useful tokens a second, each node")
     axes.set(xlim=(0, None), ylim=(0, None))
-    finish(axes, "caps.png")
+    finish(axes, "caps.png", "lower right")
 
 
 if __name__ == "__main__":
