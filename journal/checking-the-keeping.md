@@ -23,11 +23,18 @@ At 641ea7d.
 | 1001 | rollback | **91 downloads had a lower version than an earlier save.** All else held. |
 | 1002 | absence | **A newcomer didn't train while a shard waited,** and 2 downloads as above. |
 | 1006 | strain | The five held. The judge objected to two nodes' warnings of unreadable files. |
+| 1010 | waking | held |
+| 1009 | recovery | No violation, but inconclusive: the organiser was destroyed before it was told that it could leave, which the judge now allows. |
+| 1007 | absence, full size | **The newcomer didn't train,** with 86 of 87 shards. |
+| 1008 | rollback, full size | **One join was late,** and 36 reads of saves fell, 26 of them to no save at all. The weights were right. |
 
 - **The newcomer** had 28 of 29 shards for the whole minute that two of them waited, while 8 running trainers had copies. It asked one random peer every 5 s, whether or not that peer trained.
   The test of borrowing had passed, with one lender among seven peers. That was mended.
 - **Downloads after an order.** From a rollback or a give-up until the new owner's first save, `expert_weights` gives the older weights under their own version, and `export` reads the same way. Under faults the last such answer came 42 s after
   the order. The weights were the right ones for that version, and no call, pull or `saved` ever fell. It is now [a stated exception](../docs/promises.md#2-versions-only-go-forward), and **the judge was loosened** to allow just that.
+- **A complete snapshot may have experts at their initial weights,** if they had not yet been saved. With full-size parts, 55 s into the run, that was 1 of 16, and later 3 of 16. A rollback then throws their training away, and `saved` said
+  for 48 s that there was no save. The documents did say the first; they now say the second, and the judge allows it for just those parts.
+- **The late join** took 10.7 to 11.5 s for five experts, 7.8 s of it to connect. Its bootstrap node had restarted 5 s before, in the middle of a rollback, on a machine at a load of 14. No fault excuses it, and **its cause wasn't found.**
 - **Unreadable files** are now kept and reported for good, so the judge's rule that no node is in trouble at the end had become wrong. A node whose disk was corrupted now *must* give that warning, and may give no other.
 
 ## The fault tests that changed since 5c1df00
@@ -37,7 +44,7 @@ Read, not run, unless it says so.
 | change | verdict |
 | --- | --- |
 | `own` is written on the council's yes, and dated from the question | **Honest, but it means less.** The council vouches for that moment, and an heir that skipped the question would still be caught. But the line no longer bounds when an heir begins to *serve*: a slow yes lets it answer after its successor has saved, and neither judge can see that. The promises allow as much of any deposed owner. Also, the date is of the *last* try, and an heir that never gets a yes writes no line, so joins to its part are excused; only the tests of progress would notice. |
-| Both judges drop the excuse of 10 minutes, and gain one for orders | Stricter on absence. A rollback excuses one loss of *any* size, at any later time: neither history judge asks whether the part went back to the snapshot. Custody's referee does, and now the black box. |
+| Both judges drop the excuse of 10 minutes, and gain one for orders | Stricter on absence. A rollback excuses one loss of *any* size, at any later time: neither history judge asks whether the part went back to the snapshot. Custody's referee did, and now the black box and the simulator do. |
 | `a_partition_splits_a_council_and_only_the_majority_saves` | Right to differ, since caretakers no longer stop. It now also shows that the minority has saved nothing after 615 s, and that old epochs end within 60 s of healing. |
 | The two tests of 10 minutes | Stricter: one waits 1,500 s and not 560, and the other reads the returning holders' disks. |
 | `an_heir_finds_a_holder_and_no_leader` skips more seeds | Right to differ, and it still fails if all are skipped. |
@@ -46,8 +53,18 @@ Read, not run, unless it says so.
 | The lab's cap on cores sleeps after each turn, where it froze a node for up to a second | **Gentler, and changed after `modest` had failed.** The sleep in a period is the same, and the new shape is nearer to Linux's, whose period is 100 ms. So we accept it, but `modest` on this code and on 5c1df00 now differ in the fault as well as in the node, and fewer late calls can't all be put down to the node. Both shapes let the network's thread alone take up to twice the cap. |
 | `seeds.rs` became stories | Stricter where we read them (`heirs.rs` and part of `councils.rs`): they force their case and assert it. The old seeds' names all have a story or two. |
 | The simulator's new draws | Wider. Nobody trains or calls in the middle of a long absence, so nothing that grows with work is tested there. |
-| The simulator's new excuses | **Looser in two places.** After a long absence or two deaths, the organiser may re-found a council that one voter has left, where it took two. And a part was given up on the *nodes'* word that its holders were gone, even if they named none, where the old code read the disks. |
+| The simulator's new excuses | **Looser.** After a long absence or two deaths, the organiser may re-found a council that one voter has left, where it took two. That can only be a council of six or fewer, whose limit is documented, but it would hide one that failed to grow again. Also, a part was given up on the *nodes'* word that its holders were gone; it reads the disks again since we said so. |
+| A seed's faults wait until each council has six voters | **Looser,** and changed after a failure. No seed now kills a founder that is still a council's only voter, which stalls that council until the organiser recovers it. |
+| A seed leaves four nodes alive | Right: it may now kill all of a part's holders for good, and fewer could show no progress. |
+| The handover story has a client of its own | Right to differ: on a shared client, overtaken answers are rightly `outdated`. It is a little easier, since that client watches every part beforehand. |
+| Forged copies are counted call by call | Stricter. |
+| The story of a link that collapses asks for no lost *save*, where it first asked for no lost *step* | Weaker, but as much as is promised. So nothing shows that such a node hands over, and isn't just failed over. |
 | The founders die leader first, and the storm has 64 Mbps | Both are as they were before 8262a3c and 7e62028, but for the runs' lengths, which leave less calm than then. The storm passes because the *callers'* clients refuse, which says nothing of a caller with another client. |
 | Train's tests, for the new exchange | The two that moved are as strict, for a design that pulls at every step. **Eight unit tests went with the old exchange,** and nothing took over those of a forgotten base, or of a ticket's staying with the weights that were used. One assertion about an heir's weights was met by any call that succeeded. Tests of both were added after we said so, and that one was tightened. |
 | Model's tests, for rotated rows | Right to differ: a bound on each number can't hold after a rotation. But accuracy under 8 bits is now tested at widths of 64 and 512 and one scale, where it was at every width to 200 and 25 scales. A width that 8 doesn't divide isn't rotated, and is not tested. |
 | Two foundings: the founder may be a holder in both | Harmless. It has one key in both, and the same test shows that no connection crosses and that the first swarm's weights are unchanged. The first swarm never trains after they meet; in `absence` it does. |
+
+## The lab, judged again
+
+`history.py` agreed with the lab on every promise and on the report, for `split` and `night` with seed 801 at 4d36457. At first it said that `split`'s report understated the age of unsaved work, 25 s against 58. That was its own
+mistake: a node that woke from a pause had reported an old save again. `rescore.py` gave `split`'s model 1.854 ± 0.013 bits per byte against a reported 1.890, so the reported figure is 0.04 higher, as in every earlier round.
