@@ -24,6 +24,7 @@ TRAINS_WITHIN_S = 60
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
 UNREADABLE = "can't be read"
+GIVEN_UP = "1 of the parts went on from an older save"
 SHARDS_COMPARED = "saved shards compared with a pull"
 SAVES_SEEN = "saved versions seen"
 FIRST_SEEN_SHORT = "saved versions first seen with under 3 holders"
@@ -288,10 +289,13 @@ def nodes_are_well(until_end, calm_t, timeline, verdict):
     wiped = {fault["host"] for fault in timeline.faults if fault.get("disk") in ("empty", "stale")}
     for host, status in last_seen.items():
         # A node never deletes what it can't read, so one whose files were damaged says so for good.
-        troubles = [trouble for trouble in status["troubles"] if not (host in corrupted and UNREADABLE in trouble)]
+        told = [
+            trouble for trouble in status["troubles"] if not (timeline.has_given_up and trouble.startswith(GIVEN_UP))
+        ]
+        troubles = [trouble for trouble in told if not (host in corrupted and UNREADABLE in trouble)]
         verdict.require(status["t"] < calm_t or not troubles, "a node is in trouble at the end", host, troubles)
         if host in corrupted - wiped:
-            verdict.require(troubles != status["troubles"], "damaged files are no longer reported", host)
+            verdict.require(troubles != told, "damaged files are no longer reported", host)
     for host, status in last_seen.items():
         gone = timeline.struck(host, inf, inf, ("down",))
         verdict.require(gone or status["t"] > calm_t, "a node says nothing after the last fault", host)

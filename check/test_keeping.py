@@ -104,6 +104,14 @@ class Planted(Story):
             status["abandoned"] = []
         self.finds("absences: a part that didn't wait was given up", "absences: a copy that turned up isn't reported")
 
+    def test_a_loss_may_be_warned_of_only_if_it_was_ordered(self):
+        for status in self.events["status"]:
+            status["abandoned"] = [PART]
+        self.events["status"][-1]["troubles"] = ["1 of the parts went on from an older save"]
+        self.finds("progress: a node is in trouble at the end")
+        self.add("way_back", 26, t0=25, part=PART, code=0)
+        self.finds()
+
     def test_two_foundings_connect_in_silence(self):
         for status in self.events["status"]:
             status["founding"] = "first"
