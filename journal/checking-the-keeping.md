@@ -4,7 +4,10 @@
 is told that it may leave, and ends with an export from the dead nodes' folders. Its README lists each promise about keeping the model, with how it is checked or that it isn't.
 Whoever did this wrote none of the node, but unlike [the check's first author](outside-check.md) read parts of it, in order to review its tests.
 
-Each run had a virtual machine of 8 cores to itself, and ran on homelinks. No run that gave a verdict was repeated.
+**Result.** The first round found a newcomer that couldn't train while a shard waited, and an unstated exception to the second promise. In the last, of 14 runs, none lost a save or gave a wrong answer.
+Two full-size rollbacks, one in each round, had a late join. The judge was loosened on the way for four things that the documents state: two kinds of read just after an order, and two warnings. Each is told below.
+
+Each run had a virtual machine of 8 cores to itself, and ran on homelinks. Full-size parts overload it, at loads of up to 26. No seed that gave a verdict on those machines was repeated.
 
 ## Would it see a shard that is served and saved differently?
 
@@ -35,7 +38,39 @@ At 641ea7d.
 - **A complete snapshot may have experts at their initial weights,** if they had not yet been saved. With full-size parts, 55 s into the run, that was 1 of 16, and later 3 of 16. A rollback then throws their training away, and `saved` said
   for 48 s that there was no save. The documents did say the first; they now say the second, and the judge allows it for just those parts.
 - **The late join** took 10.7 to 11.5 s for five experts, 7.8 s of it to connect. Its bootstrap node had restarted 5 s before, in the middle of a rollback, on a machine at a load of 14. No fault excuses it, and **its cause wasn't found.**
-- **Unreadable files** are now kept and reported for good, so the judge's rule that no node is in trouble at the end had become wrong. A node whose disk was corrupted now *must* give that warning, and may give no other.
+- **Unreadable files** are now kept and reported for good, so the judge's rule that no node is in trouble at the end had become wrong, and **was loosened.** A node whose disk was corrupted now *must* give that warning, and may give no other.
+
+## The last round
+
+edea96e and 37da1cb were the newest code when each run began; the second has two more changes to hosts.
+
+| seed | form | commit | calls | joins in time | pulls compared with a save | longest unsaved, s | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1110 | faults | 37da1cb | 29,347 | 567 | 211 | 8 | held |
+| 1107 | faults, no trainers | 37da1cb | 28,878 | 562 | | 8 | held |
+| 1302 | founders | edea96e | 22,716 | 538 | 160 | 8 | held |
+| 1109 | recovery | 37da1cb | 29,810 | 441 | 135 | 8 | held |
+| 1105 | strain | edea96e | 32,937 | 520 | 181 | 8 | held |
+| 1112 | strain | 37da1cb | 32,419 | 472 | 198 | 7 | held |
+| 1106 | waking | edea96e | 32,751 | 3,489 | 244 | 8 | held |
+| 1103 | rollback | edea96e | 49,744 | 1,024 | 482 | 8 | held |
+| 1102 | absence, of 650 s | edea96e | 84,965 | 1,506 | 482 | 8 | failed, and **held when judged again** |
+| 1104 | faults, full size | edea96e | 44,783 | 702 | 9 | 63 | held |
+| 1111 | faults, full size | 37da1cb | 44,861 | 712 | 12 | 58 | held |
+| 1101 | rollback, full size | edea96e | 87,653 | 1,460 | 160 | 56 | **one join was late** |
+| 1108 | absence, full size | edea96e | 54,209 | 828 | 21 | 64 | no violation, but **inconclusive** |
+| 1113 | absence, full size | 37da1cb | 53,617 | 825 | 19 | 54 | held |
+
+- **Seed 1101.** With no fault at work, one owner said `Busy` to everyone for 8 s, and a join had its answer after 10.9. The lab would count the refusal as an answer; this judge can't tell it from the client's own, and doesn't.
+  That run and seed 1102 began before the judge allowed for parts that go back to their initial weights, and were judged again for that.
+- **Seed 1102.** A shard waited for 650 s, longer than the old timer, and lost nothing. The newcomer was training 8 s after it started. At the end 22 nodes warned that a part had gone on from an older save, which is true and is
+  promised, so **the judge was loosened** for a part that the run gave up. In the other runs of this form no node gave that warning at the end: **a restart can forget it,** since it is a counter of the process. The note of the abandoned copy stays.
+- **Seed 1108.** The shard that was meant to wait was served, probably because a newer save had just gone to another holder. Seed 1113 was run to make up for that, and there the newcomer trained.
+- **Seed 1302** had failed on a machine at a load of about 100, on earlier code: 21 of 121 pieces of text died with the founders, and 8 joins after the blackout failed. That record doesn't say whether the organiser had been told that it could leave.
+  Here it was told 11 s before the first death. So this pass doesn't cancel that failure. In no run was the text called safe with under four other copies, but all four may be on founders.
+- The storms of 64 Mbps had 87% and 86% of their failures as refusals, where 80% is asked.
+
+**Not covered:** upgrades, `init --from`, automatic snapshots, a starved caller, routers, several councils, power cuts, and trainers' own copies of shards. `rollback` never scores the model, so it shows that weights come back, and not that the rate had ruined them.
 
 ## The fault tests that changed since 5c1df00
 
