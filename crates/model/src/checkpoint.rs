@@ -52,8 +52,7 @@ impl Checkpoint {
 
     /// Of weights that come from another run, and have had no training in this one.
     pub fn of(part: PartId, weights: &[f32], bias: f32) -> Self {
-        let weights = Packed::pack(weights, weights.len(), Bits::Eight);
-        Self { format: FORMAT, part, age: Age::default(), bias, weights }
+        Self { format: FORMAT, part, age: Age::default(), bias, weights: Packed::repack(weights) }
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -128,6 +127,17 @@ fn a_delta_rebuilds_a_checkpoint_byte_for_byte_however_many_weights_moved() {
             assert_eq!(spec.patch(part, base, &delta).as_ref(), Ok(&new));
             assert!(spec.patch(part, base, &delta[..delta.len() - 1]).is_err());
         }
+    }
+}
+
+#[test]
+fn saved_weights_are_imported_exactly_whatever_their_steps() {
+    // In training, a group's largest weight is seldom 127 steps, which is what a fresh rounding would make it.
+    for most in 1..=127 {
+        let step = half::bf16::from_f32(0.3 / most as f32).to_f32();
+        let weights: Vec<f32> =
+            (0..100).map(|place| (most - place % 64 % (2 * most)) as f32 * step).collect();
+        assert_eq!(Checkpoint::of(PartId(0), &weights, 0.0).weights.values(), weights, "{most} steps");
     }
 }
 

@@ -92,6 +92,18 @@ impl Packed {
         Self { bits, width: if whole_rows { width as u32 } else { 0 }, seed, bytes }
     }
 
+    /// One row at 8 bits. Numbers that came from such a row are kept exactly, whatever its steps were.
+    pub(crate) fn repack(values: &[f32]) -> Self {
+        let mut packed = Self::pack(values, values.len(), Bits::Eight);
+        for (group, bytes) in values.chunks(GROUP).zip(packed.bytes.chunks_mut(2 + GROUP)) {
+            if let Some(step) = exact_step(group) {
+                bytes[..2].copy_from_slice(&step.to_le_bytes());
+                bytes[2..].copy_from_slice(&counts(group, step)[..group.len()]);
+            }
+        }
+        packed
+    }
+
     /// The numbers, if they are whole rows of `width`, finite and of a sane size.
     pub fn unpack(&self, width: usize) -> Result<Vec<f32>, UnpackError> {
         if width != self.width as usize
@@ -240,6 +252,16 @@ pub(crate) fn counts(group: &[f32], step: bf16) -> [u8; GROUP] {
         }
     }
     counts
+}
+
+/// A step of which every number is a whole count that fits a byte.
+fn exact_step(group: &[f32]) -> Option<bf16> {
+    let largest = largest(group);
+    (1..=i8::MAX).rev().map(f32::from).find_map(|count| {
+        let step = bf16::from_f32(largest / count);
+        let divides = |value: &f32| (value / step.to_f32()).round() * step.to_f32() == *value;
+        (count * step.to_f32() == largest && group.iter().all(divides)).then_some(step)
+    })
 }
 
 /// The largest magnitude, or NaN if there is one: as integers, NaN's bits sort above infinity's.

@@ -53,7 +53,8 @@ fn a_run_whose_nodes_were_all_killed_is_exported_from_their_folders_and_begun_ag
     assert_eq!(founder.json("leave")["handed_over"], true);
     fs::remove_dir_all(desk.path("again")).unwrap();
     desk.run("export begun --dtype f32 --dir h0");
-    assert!((bits_per_byte(&desk, "begun") - loss).abs() < 0.002);
+    let begun = bits_per_byte(&desk, "begun");
+    assert!((begun - loss).abs() < 0.002, "{begun} against {loss}");
 
     // A trainer that took the seed's trunk for the owners' would begin at 8 bits.
     let trainer = desk.join("trainer", &format!("{} --port 0", hosts[0].invite()));
