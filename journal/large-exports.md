@@ -57,3 +57,11 @@ Each export carries `exported.py`, the same file as the Python package's plain P
 Three things were not as we guessed. `transformers` takes a config's `top_k` for a setting of sampling, so the wrapper renames it. The embedding reads the last four tokens,
 so the cache needs a slot for it. And recent releases pass the cache under a new name, which our first wrapper swallowed with its other options; the test of cached against uncached
 generation caught that.
+
+## An import rounded the weights twice
+
+Rounding to 8 bits again changed nothing while each group's largest weight was always 127 steps. Once groups kept their
+steps from one version to the next, for the sake of deltas, it moved the weights. The test that begins a run again from
+an export showed it in one run of six. On four models from the lab, an import changed the loss on other text by 0.001 to
+0.006 bits a byte. `Packed::repack` now looks for a step that holds a group exactly, and all four score the same to the last digit.
+A bfloat16 export has lost the exact values, so it is still rounded.
