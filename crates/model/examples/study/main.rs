@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use clap::Parser;
 use hivemesh_corpus::{Text, Token};
 use hivemesh_dataset::Tokenizer;
-use hivemesh_model::{Bits, ModelSpec, Skew, SkewLayout};
+use hivemesh_model::{ModelSpec, Precision, Skew, SkewLayout};
 
 use swarm::Swarm;
 
@@ -81,8 +81,9 @@ struct Timing {
     /// The share of calls that fail.
     #[arg(long, default_value_t = 0.03)]
     lost: f64,
-    #[arg(long, default_value = "8", value_parser = parse_bits)]
-    bits: Bits,
+    /// Of an expert's input, its output, the output's gradient and the input's.
+    #[arg(long, default_value = "8,8,8,8", value_parser = parse_bits)]
+    bits: Precision,
     /// The time between a part's saves; 0 scores the live model.
     #[arg(long, default_value_t = 0.0)]
     save_s: f64,
@@ -90,15 +91,10 @@ struct Timing {
     planned_s: f64,
 }
 
-fn parse_bits(text: &str) -> Result<Bits, &'static str> {
-    match text {
-        "2" => Ok(Bits::Two),
-        "3" => Ok(Bits::Three),
-        "4" => Ok(Bits::Four),
-        "8" => Ok(Bits::Eight),
-        "32" => Ok(Bits::Full),
-        _ => Err("give 2, 3, 4, 8 or 32"),
-    }
+fn parse_bits(text: &str) -> Result<Precision, &'static str> {
+    let bits: Option<Vec<u8>> = text.split(',').map(|bits| bits.parse().ok()).collect();
+    bits.and_then(|bits| Precision::new(bits.try_into().ok()?))
+        .ok_or("give four numbers of bits, such as 3,3,2,1")
 }
 
 impl Args {

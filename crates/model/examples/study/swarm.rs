@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hivemesh_corpus::Tokens;
 use hivemesh_ids::PartId;
 use hivemesh_model::{
-    Batch, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, ShardGradient, Trunk, Visit,
+    Batch, Bits, Feedback, Learner, Model, ModelSpec, Packed, Pass, Routes, ShardGradient, Trunk, Visit,
 };
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -189,7 +189,7 @@ impl<'a> Swarm<'a> {
         let (mut round, mut outputs) = (Vec::new(), Vec::new());
         for mut visit in pass.dispatch(&trainer.routes) {
             let rows = visit.rows.len() / self.spec.expert_width;
-            visit.rows = self.sent(&visit.rows);
+            visit.rows = self.sent(&visit.rows, self.timing.bits.input);
             self.visits[visit.part.0 as usize] += rows;
             let owner = &mut self.owners[visit.part.0 as usize];
             owner.rows += rows as f32;
@@ -197,7 +197,7 @@ impl<'a> Swarm<'a> {
             trainer.routes.set(visit.part, Some(owner.learner.bias()));
             let ticket = (!self.rng.random_bool(self.timing.lost / 2.0)).then(|| owner.ticket(self.now_s));
             let output = ticket.map(|_| owner.learner.forward(&visit.rows));
-            outputs.push(output.map(|output| self.sent(&output)));
+            outputs.push(output.map(|output| self.sent(&output, self.timing.bits.output)));
             round.push((visit, ticket));
         }
         pass.combine(outputs);
@@ -207,11 +207,11 @@ impl<'a> Swarm<'a> {
     fn backward(&mut self, trainer: &mut Trainer, pass: &mut Pass) {
         let round = trainer.rounds.pop().expect("a round is out");
         let returned = round.into_iter().zip(pass.output_gradients()).map(|((visit, ticket), dy)| {
-            let dy = self.sent(&dy?);
+            let dy = self.sent(&dy?, self.timing.bits.output_gradient);
             let owner = &mut self.owners[visit.part.0 as usize];
             let taken = !self.rng.random_bool(self.timing.lost / 2.0) && owner.spend(ticket?, self.now_s);
             let dx = taken.then(|| owner.learner.backward(&visit.rows, &dy))?;
-            Some(self.sent(&dx))
+            Some(self.sent(&dx, self.timing.bits.input_gradient))
         });
         pass.absorb(returned.collect());
     }
@@ -237,8 +237,8 @@ impl<'a> Swarm<'a> {
     }
 
     /// Rows as they come off the wire.
-    fn sent(&self, rows: &[f32]) -> Vec<f32> {
+    fn sent(&self, rows: &[f32], bits: Bits) -> Vec<f32> {
         let width = self.spec.expert_width;
-        Packed::pack(rows, width, self.timing.bits).unpack(width).expect("training has not diverged")
+        Packed::pack(rows, width, bits).unpack(width).expect("training has not diverged")
     }
 }
