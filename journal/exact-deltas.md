@@ -51,7 +51,7 @@ integrator windup, so we tried shrinking a shard's steps as its lag passed 15% (
 | steps shrink with the lag; training began about 20 s late | 15%, 38% | 185 | 2.435 |
 
 The late start explains perhaps 0.03 of that, so we removed it. **Whether so large a lag does harm over a month is not known.** In `deep` about 2% of a layer's weights can move in a turnaround, which is the lowest figure that the
-study tried, and it tried that for only 80 turnarounds.
+study tried. [Over 800 turnarounds](what-to-compress.md#ten-times-as-long-on-words) its cost fell from 0.10 to 0.02, with no sign of windup, but that was one narrow model, and a month has 100,000.
 
 ## Not built, and why
 

@@ -44,6 +44,20 @@ We did not stretch its leases.
 **The ceiling on messages** was 200 to 400 a second for every trainer. Under a cap it is now eight times that, since the budget counts what they cost. Without one it rises towards that while the thread shows no lag. We have not measured that at 1,000 nodes:
 they overloaded four machines of 8 cores, and 400 overloaded two with the old code as well.
 
+## The last runs failed
+
+We ran `modest` again at `4bd76e9`, with new seeds, on six machines and with 45 s to form.
+
+| seed | to 2.05, s | late calls | late joins |
+| --- | --- | --- | --- |
+| [731](../docs/results/modest-731.json) | 253 | 316, at the `cpu` fault; the worst took 6.1 s | 3 |
+| [732](../docs/results/modest-732.json) | 219 | 0 | 2 |
+
+In both, the swarm stalled for about 170 s before it formed, and a repeat of 731 stalled for over 200 s. Two runs on five machines did not stall. `5c1df00` formed within about 30 s on six machines, though on other ones and with no faults.
+So this is probably a regression, and **we have not found its cause.** Our suspects are the elections of 2 s, newcomers who win seats, and heirs who wait for a capped leader to confirm them. The next step is to reproduce it in the simulator, with 300 capped nodes that start at once.
+
+`thousand` on one machine of 32 cores (seed 741) saturated it and was void; a build overlapped part of that run. We suspect the higher ceiling on messages, and did not run the old code beside it.
+
 ## Not built, and not reached
 
 - **Batching across callers,** and several packets in one system call. In these profiles the most that either could save is about 6%.

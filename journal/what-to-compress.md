@@ -74,3 +74,19 @@ Low rank with a third of the bytes beats the largest entries with all of them. W
 Overshooting was meant to cancel the lag, and it hurt. Experts that follow would make saves small, but they lose most where the time to a target is decided.
 
 A running average of each shard, which [we no longer save](exact-deltas.md), would have made the saved model better by 0.042 at 100 s, 0.016 at 200 s and nothing at the end.
+
+## Ten times as long, on words
+
+Those runs were short and on bytes, so we repeated the choices in the Rust study: Debian's documentation with a tokenizer of 4,096 words, width 128, 8 layers, 6 trainers and about 800 turnarounds. Each row is one run, of seed 3.
+
+| | 460 s | 1,840 s | 4,600 s |
+| --- | --- | --- | --- |
+| nothing compressed | 2.812 | 2.468 | 2.268 |
+| rows at 3, 3, 2 and 1 bits | 2.844 | 2.485 | 2.301 |
+| low-rank pushes of 18 KB | 2.875 | 2.545 | 2.307 |
+| 7% of the trunk moves in a turnaround | 2.855 | 2.479 | 2.277 |
+| 2% does | 2.916 | 2.514 | 2.285 |
+| rows, pushes and following together | 2.979 | 2.592 | 2.353 |
+| half the tokens, at 4 bits | 2.980 | 2.686 | 2.498 |
+
+The cost of following shrinks as the run goes on, from 0.10 to 0.02. The cost of small rows does not. All three together cost 0.085 at the end, where halving the tokens costs 0.23, but early on the two are level.
