@@ -1,13 +1,12 @@
 """What the guides promise of snapshots, rollbacks, parts that wait, foundings, stopped nodes' folders and the text."""
 
-from promises import same
+from promises import ROLLED_BACK_WITHIN_S, same
 from record import OFFLINE_EXPORT
 from timeline import answered, grouped, with_version
 from verdict import Verdict
 
 #: A part that is only this many steps past its snapshot may have trained back over them before anyone looked.
 UNSEEN_STEPS = 10
-ROLLED_BACK_WITHIN_S = 120
 GOES_ON_WITHIN_S = 45
 #: Besides the organiser's own.
 TEXT_COPIES = 4

@@ -21,6 +21,8 @@ UNSAVED_S_MAX = 85
 LARGE_EXPERT_BYTES = 2_000_000
 #: Once the faults are over, no trainer goes this long without a step.
 TRAINS_WITHIN_S = 60
+#: After an order, a part has gone back and been saved anew within this time.
+ROLLED_BACK_WITHIN_S = 120
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
 UNREADABLE = "can't be read"
@@ -78,14 +80,17 @@ def three_holders(events, timeline, verdict):
 def is_ordered(e, before, events, timeline):
     """Until the old weights are saved anew, a download has their old version, and initial weights have no save."""
 
-    def may_be_initial(order):
-        exports = (x for x in events["midway_export"] if x["snapshot"] == order.get("snapshot") and "versions" in x)
-        return "part" in order or any(e["part"] not in export["versions"] for export in exports)
+    def is_what_it_went_back_to(loss):
+        if "part" in loss.order:
+            return e["version"][-1:] <= loss.start[0]["version"][-1:]
+        exports = (x for x in events["midway_export"] if x["snapshot"] == loss.order["snapshot"] and "versions" in x)
+        return any(e["version"] == (export["versions"].get(e["part"]) or []) for export in exports)
 
-    return any(
-        e["op"] == "download" if e["version"] else may_be_initial(loss.order)
+    return (e["op"] == "download" or not e["version"]) and any(
+        is_what_it_went_back_to(loss)
         for loss in timeline.ordered_losses[e["part"]]
-        if loss.order["t0"] <= e["t"] and epoch(before) < loss.epoch
+        if loss.order["t0"] <= e["t"] and e["t0"] <= loss.order["t0"] + ROLLED_BACK_WITHIN_S
+        if epoch(before) < loss.epoch
     )
 
 

@@ -52,6 +52,16 @@ class Planted(Story):
         self.call("download", 78, **old)
         self.finds("saved: the saved version fell")
 
+    def test_a_download_after_a_rollback_has_no_old_version_but_the_snapshots(self):
+        self.roll_back()
+        self.call("download", 71, version=[0, 1, 1], output=OTHER, hash="one")
+        self.finds("saved: the saved version fell")
+
+    def test_a_download_has_the_old_version_for_two_minutes_at_most(self):
+        self.roll_back()
+        self.call("download", 195, version=[0, 1, 2], output=SNAPSHOT, hash="two")
+        self.finds("saved: the saved version fell")
+
     def test_only_a_part_that_the_snapshot_has_at_its_initial_weights_may_have_no_save(self):
         self.roll_back()
         self.call("saved", 71)

@@ -99,6 +99,16 @@ Read, not run, unless it says so.
 | Model's tests, for rotated rows | Right to differ: a bound on each number can't hold after a rotation. But accuracy under 8 bits is now tested at widths of 64 and 512 and one scale, where it was at every width to 200 and 25 scales. A width that 8 doesn't divide isn't rotated, and is not tested. |
 | Two foundings: the founder may be a holder in both | Harmless. It has one key in both, and the same test shows that no connection crosses and that the first swarm's weights are unchanged. The first swarm never trains after they meet; in `absence` it does. |
 
+## Three changes, read again
+
+A second reader found that none of these was as strict as what it replaced.
+
+- **A download after an order** (`aae9279`, `1f5f683`) could have any lower version, for any time. Now it must have the snapshot's own version, or after a give-up no later step than the new owner began at, and must begin within 120 s of the order.
+  Two planted faults that the old rule passed now fail. A new `rollback` run (seed 1501) kept every promise under the new rule, with 254 such reads; `absence` was not run again. After a give-up, "no save" still passes within that time even if an older copy survives.
+  The exception is ours and not the contract's. To be rid of it, a download would have to be refused until the new save.
+- **The warning of a part that was given up** (`5183501`) names no part, so it could hide another loss on a node that has since restarted. The rule for saves still catches any loss that a client saw. This is not mended.
+- **The lab's cap** (`fa60400`) no longer freezes a node for a second, which had made two calls of 3.06 s in `modest`. The old shape should come back as a variant. This is not mended.
+
 ## The lab, judged again
 
 `history.py` agreed with the lab on every promise and on the report, for `split` and `night` with seed 801 at 4d36457. At first it said that `split`'s report understated the age of unsaved work, 25 s against 58. That was its own
