@@ -154,3 +154,8 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The second round's benchmarks](second-round-benchmarks.md): every scenario, before and after.
 - [The forecast](the-forecast.md): predicting 4,000 volunteers, with every test that it failed.
 - [Training the whole `loom`](the-whole-loom.md): 12B weights on 200 nodes.
+
+## Bugs
+
+One entry for each: how it showed, its cause, the fix, what that cost, and the test.
+

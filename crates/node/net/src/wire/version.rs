@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 /// A release that changes any message raises `newest`, and keeps `oldest` where the release before it can follow.
-pub const WIRE_VERSIONS: Versions = Versions { oldest: 4, newest: 4 };
+pub const WIRE_VERSIONS: Versions = Versions { oldest: 5, newest: 5 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Versions {
