@@ -8,6 +8,8 @@ import torch
 import hivemesh
 
 ROOT = Path(__file__).parents[2]
+# Copies that never change, so that editing the project changes no test.
+TEXTS = ROOT / "python/tests/texts"
 WIDTH = 32
 # Each test that needs experts that no gradient has touched takes a layer for itself.
 LAYERS = 10

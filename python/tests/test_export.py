@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 import torch
-from conftest import DEVICE, ROOT, eventually
+from conftest import DEVICE, ROOT, TEXTS, eventually
 from transformers import AutoModelForCausalLM
 
 import hivemesh
@@ -17,7 +17,7 @@ from hivemesh.torch import load_export
 # Uneven on purpose: the first axis doesn't divide among the layers, nor the layers among the rounds.
 SKEW = 'skew={expert_share=0.1,call_share=0.3,layout="scattered"}'
 MODEL = ["layers=3", "rounds=2", "grid=[7,5,2]", "expert_width=32", "context=32", SKEW]
-CORPUS, HELD_OUT = ROOT / "crates/node/model/src", ROOT / "LICENSE"
+CORPUS, HELD_OUT = TEXTS / "source.txt.gz", ROOT / "LICENSE"
 
 
 def free_port():

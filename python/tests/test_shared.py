@@ -6,7 +6,7 @@ import sys
 
 import pytest
 import torch
-from conftest import DEVICE, ROOT, eventually
+from conftest import DEVICE, ROOT, TEXTS, eventually
 from torch import nn
 
 import hivemesh
@@ -51,7 +51,7 @@ def test_a_model_too_large_for_the_run_and_a_bad_gradient_are_named(swarm):
 
 def test_the_example_learns_and_is_short():
     example = ROOT / "python/examples/language_model.py"
-    command = [sys.executable, example, ROOT / "ARCHITECTURE.md", "--steps", "300"]
+    command = [sys.executable, example, TEXTS / "prose.txt", "--steps", "300"]
     output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     losses = [float(loss) for loss in re.findall(r"step \d+: ([\d.]+) bits", output)]
     assert losses[0] > 7.5 and max(losses[-3:]) < 4
