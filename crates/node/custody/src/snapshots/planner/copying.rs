@@ -105,8 +105,11 @@ impl Planner {
         });
         for (&id, manifest) in catalog.snapshots.iter().filter(|(id, _)| Some(id.0) >= catalog.since_s) {
             for (&part, record) in records.iter().filter(|&(&part, _)| manifest.lacks(part)) {
-                let is_wanted =
-                    !self.asked.contains_key(&(id, part)) && !self.awaits_rollback(view, part, record);
+                // Only the founder has an import, and its uplink is needed for the owners' fetches. The part is taken
+                // once its first owner has saved it.
+                let is_wanted = !self.asked.contains_key(&(id, part))
+                    && !record.is_imported()
+                    && !self.awaits_rollback(view, part, record);
                 let Some(saved) = record.saved.as_ref().filter(|_| is_wanted) else { continue };
                 let item = Item { id, part, label: saved.label };
                 let is_free =
