@@ -88,7 +88,7 @@ impl CopyIndex {
                 && Some(digest) != copy.base()
                 && (version < epoch_start || is_before_last_save)
         };
-        copies.extract_if(.., is_superseded).for_each(|held| self.tombstones.add(sender, held.label.digest));
+        copies.extract_if(.., is_superseded).for_each(|held| self.tombstones.add(sender, held.label));
     }
 
     pub fn mark(&self) -> StoreMark {
@@ -111,14 +111,14 @@ impl CopyIndex {
         let copies = self.copies.entry(part).or_default();
         for held in copies.extract_if(.., |held| held.added <= mark && held.label == label) {
             if !is_forged {
-                self.tombstones.add(held.sender, label.digest);
+                self.tombstones.add(held.sender, label);
             }
         }
     }
 
-    /// Whether the copy is neither here nor was dropped on purpose.
-    pub fn has_lost(&self, part: PartId, digest: Digest) -> bool {
-        self.file_of(part, digest).is_none() && !self.tombstones.has(digest)
+    /// Whether the copy is neither here nor was dropped on purpose as a save of `generation`.
+    pub fn has_lost(&self, part: PartId, digest: Digest, generation: u32) -> bool {
+        self.file_of(part, digest).is_none() && !self.tombstones.has(digest, generation)
     }
 
     /// Forgets the copies in a file that are not among those just `found` intact. Returns whether there were any.

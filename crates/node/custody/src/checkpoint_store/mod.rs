@@ -213,11 +213,11 @@ impl CheckpointStore {
     }
 
     /// The saves of which the council lists this node as a holder, and which it has lost.
-    pub fn missing(&self, statuses: &[SaveStatus]) -> Vec<(PartId, Digest)> {
+    pub fn missing(&self, statuses: &[SaveStatus], generation: u32) -> Vec<(PartId, Digest)> {
         let index = &self.state.lock().index;
         let expected =
             statuses.iter().filter(|status| status.listed).filter_map(|one| Some((one.part, one.saved?)));
-        let lacked = expected.filter(|&(part, label)| index.has_lost(part, label.digest));
+        let lacked = expected.filter(|&(part, label)| index.has_lost(part, label.digest, generation));
         lacked.map(|(part, label)| (part, label.digest)).collect()
     }
 

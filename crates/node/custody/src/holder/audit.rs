@@ -73,6 +73,7 @@ impl CopyHolder {
     /// The leader's reply shows what is missing here, so it is asked again until there is nothing more to report.
     async fn compare_with_leader(self: &Arc<Self>, council: u16) -> Option<()> {
         let (context, mut missing) = (&self.context, Vec::new());
+        let generation = context.directory.generation(council);
         loop {
             let (mark, labels) = (context.store.mark(), context.store.labels());
             let held = labels
@@ -82,7 +83,7 @@ impl CopyHolder {
             let remembered = self.memberships[usize::from(council)].remembered_saves();
             let signature = (!missing.is_empty()).then(|| {
                 let report = Command::ReportLostCopies { holder: context.id(), copies: missing.clone() };
-                context.sign(council, context.directory.generation(council), report)
+                context.sign(council, generation, report)
             });
             let audit = Audit {
                 council,
@@ -96,7 +97,10 @@ impl CopyHolder {
                 abandoned: self.abandoned(council),
             };
             let statuses = context.ask_leader(council, &audit).await?;
-            missing = context.store.missing(&statuses);
+            if context.directory.generation(council) != generation {
+                return None;
+            }
+            missing = context.store.missing(&statuses, generation);
             // Just after a start, the other holders may have lost their disks too. An old copy here may then be the best.
             if context.uptime() >= AUDIT_EVERY && audit.missing.is_empty() {
                 self.world().spawn(self.clone().drop_obsolete(
