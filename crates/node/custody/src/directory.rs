@@ -183,7 +183,7 @@ impl Directory {
 
     /// Asks `peer` who leads, and returns whether it named a newer leader.
     pub async fn ask_for_leader(&self, peer: PeerId, council: u16, enrol: bool) -> bool {
-        let known = self.with_chain(council, Chain::bookmark).flatten();
+        let known = self.known.lock().trust.bookmark(council);
         let reply = self.call(peer, &FindLeader { council, enrol, known }, CALL_TIME).await;
         let Ok(Some((leader_certificate, contact))) = reply else { return false };
         self.net.learn(contact);

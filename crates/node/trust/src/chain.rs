@@ -4,8 +4,9 @@
 //! for as long as two signers of the last but one are still there to sign it. So a chain grows by only one
 //! certificate each time that a council's whole membership has changed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use hivemesh_ids::PeerId;
 use hivemesh_net::OrganiserKeys;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,8 @@ pub struct SignersCertificate {
     pub endorsements: Vec<Endorsement>,
 }
 
-/// A chain without a root certificate is abridged, for a receiver that already has the certificates before its first.
+/// A chain without a root certificate is abridged, for a receiver that already has the start of it. It then begins
+/// with a stub, which has only the number of the last certificate that was left out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
     pub scope: Scope,
@@ -40,11 +42,18 @@ pub struct TrustStore {
     organiser: OrganiserKeys,
     /// Only a founding key can begin a chain, so there are no more than councils.
     chains: BTreeMap<u16, Chain>,
+    /// The councils of which an abridged chain left out too much. They get no bookmark until a whole one has come.
+    wanted_whole: BTreeSet<u16>,
 }
 
 impl Chain {
     pub fn signers(&self) -> &Signers {
         &self.last.signers
+    }
+
+    /// The only voter with which this generation of the council began.
+    pub fn founder(&self) -> Option<PeerId> {
+        self.certificates().next()?.signers.peers.first().copied()
     }
 
     fn certificates(&self) -> impl Iterator<Item = &SignersCertificate> {
@@ -56,14 +65,26 @@ impl Chain {
     }
 
     pub fn abridged(&self, known: &[Bookmark]) -> Self {
-        let Some(known) = known.iter().find(|known| known.scope == self.scope) else { return self.clone() };
-        let unknown = self.earlier.iter().filter(|one| one.signers.number > known.number);
-        Self {
-            scope: self.scope,
-            root_certificate: None,
-            earlier: unknown.cloned().collect(),
-            last: self.last.clone(),
-        }
+        let known = known.iter().find(|known| known.scope == self.scope).map(|known| known.number);
+        let Some(parent) = self.earlier.iter().rposition(|one| Some(one.signers.number) <= known) else {
+            return self.clone();
+        };
+        let signers =
+            Signers { number: self.earlier[parent].signers.number, peers: Vec::new(), sole: Vec::new() };
+        let mut earlier = vec![SignersCertificate { signers, endorsements: Vec::new() }];
+        earlier.extend_from_slice(&self.earlier[parent + 1..]);
+        Self { scope: self.scope, root_certificate: None, earlier, last: self.last.clone() }
+    }
+
+    /// This chain up to the certificate numbered `parent`, then `between`, and then the last of `end`.
+    fn continued(&self, parent: u64, between: &[SignersCertificate], end: &Self) -> Option<Self> {
+        let kept = self.certificates().position(|one| one.signers.number == parent)? + 1;
+        Some(Self {
+            scope: end.scope,
+            root_certificate: self.root_certificate.clone(),
+            earlier: self.certificates().take(kept).chain(between).cloned().collect(),
+            last: end.last.clone(),
+        })
     }
 
     /// Those of `endorsements` with which a new certificate would replace the last one, if there are enough. A sole
@@ -79,10 +100,29 @@ impl Chain {
         (chosen.len() == SIGNERS || self.signers().are_met_by(&chosen)).then_some(chosen)
     }
 
+    /// Whether a certificate with these endorsements must be added by [`Self::append`].
+    ///
+    /// A sole signer may replace only what it signed alone itself. Otherwise a member that last saw a certificate in
+    /// which that signer didn't count alone would be shown one that goes round it, just as a forgery would.
+    pub fn must_append(&self, endorsements: &[Endorsement]) -> bool {
+        let signer = |one: &Endorsement| one.signer;
+        endorsements.len() < SIGNERS
+            && !endorsements.iter().map(signer).eq(self.last.endorsements.iter().map(signer))
+    }
+
     /// Does nothing, and returns false, unless the certificate is the next and is genuine.
     pub fn extend(&mut self, next: SignersCertificate) -> bool {
+        let replaces = self.shortcut(&next.endorsements).as_ref() == Some(&next.endorsements);
+        self.add(next, replaces)
+    }
+
+    /// The same, but the last certificate stays in the chain.
+    pub fn append(&mut self, next: SignersCertificate) -> bool {
+        self.add(next, false)
+    }
+
+    fn add(&mut self, next: SignersCertificate, replaces: bool) -> bool {
         let SignersCertificate { signers, endorsements } = &next;
-        let replaces = self.shortcut(endorsements).as_ref() == Some(endorsements);
         let follows = signers.number == self.signers().number + 1
             && signers.is_sound()
             && (replaces || self.signers().are_met_by(endorsements))
@@ -97,20 +137,33 @@ impl Chain {
 
 impl TrustStore {
     pub fn new(organiser: impl Into<OrganiserKeys>) -> Self {
-        Self { organiser: organiser.into(), chains: BTreeMap::new() }
+        Self { organiser: organiser.into(), chains: BTreeMap::new(), wanted_whole: BTreeSet::new() }
     }
 
     pub fn newest(&self, council: u16) -> Option<&Chain> {
         self.chains.get(&council)
     }
 
+    pub fn bookmark(&self, council: u16) -> Option<Bookmark> {
+        self.newest(council).filter(|_| !self.wanted_whole.contains(&council))?.bookmark()
+    }
+
     pub fn bookmarks(&self) -> Vec<Bookmark> {
-        self.chains.values().filter_map(Chain::bookmark).collect()
+        self.chains.keys().filter_map(|&council| self.bookmark(council)).collect()
     }
 
     /// Verifies a chain, and keeps it if it is the newest. Returns it unabridged, if it is genuine.
     pub fn learn(&mut self, chain: &Chain) -> Option<Chain> {
-        let whole = self.complete(chain).filter(|whole| self.is_genuine(whole))?;
+        let Some(mut whole) = self.complete(chain) else {
+            self.wanted_whole.extend(self.known(chain.scope).map(|known| known.scope.council));
+            return None;
+        };
+        if !self.is_genuine(&whole) {
+            whole = self.graft(&whole).filter(|grafted| self.is_genuine(grafted))?;
+        }
+        if chain.root_certificate.is_some() {
+            self.wanted_whole.remove(&whole.scope.council);
+        }
         let age = |chain: &Chain| (chain.scope.generation, chain.signers().number);
         if self.newest(whole.scope.council).is_none_or(|known| age(known) < age(&whole)) {
             self.chains.insert(whole.scope.council, whole.clone());
@@ -132,6 +185,19 @@ impl TrustStore {
         })
     }
 
+    /// Whether two signers of one known certificate have signed `statement`. That needs no chain of its own.
+    pub(crate) fn is_signed_by_two(
+        &self,
+        scope: Scope,
+        statement: Statement<'_>,
+        endorsements: &[Endorsement],
+    ) -> bool {
+        let known = self.known(scope).filter(|known| known.scope == scope);
+        endorsements.len() == SIGNERS
+            && known.is_some_and(|known| known.certificates().any(|one| one.signers.are_met_by(endorsements)))
+            && scope.verify_all(statement, endorsements)
+    }
+
     fn known(&self, scope: Scope) -> Option<&Chain> {
         self.newest(scope.council).filter(|known| known.scope.generation == scope.generation)
     }
@@ -140,12 +206,27 @@ impl TrustStore {
         if chain.root_certificate.is_some() {
             return Some(chain.clone());
         }
-        let (known, first) = (self.known(chain.scope)?, chain.certificates().next()?);
-        // The parent is never the last known certificate. The council may have replaced that, and others would refuse
-        // a chain that ran through it.
-        let parent = known.earlier.iter().position(|one| one.signers.are_met_by(&first.endorsements))?;
-        let earlier = known.earlier[..=parent].iter().chain(&chain.earlier).cloned().collect();
-        Some(Chain { root_certificate: known.root_certificate.clone(), earlier, ..chain.clone() })
+        let (stub, rest) = chain.earlier.split_first()?;
+        self.known(chain.scope)?.continued(stub.signers.number, rest, chain)
+    }
+
+    /// Hangs the end of a chain on the known one, leaving out what a sole signer that no longer counts has signed.
+    ///
+    /// The known chain may skip true certificates: anyone can make one that does, and 1.0.0-rc.1 did by mistake. Those
+    /// can't then be told from forgeries, but what two known signers have signed since needs none of them.
+    fn graft(&self, chain: &Chain) -> Option<Chain> {
+        let known = self.known(chain.scope).filter(|known| known.scope == chain.scope)?;
+        let is_known = |certificate| known.certificates().any(|one| one == certificate);
+        let shown: Vec<_> = chain.certificates().collect();
+        let doubted = shown.windows(2).rposition(|pair| {
+            !self.are_current(chain.scope, &pair[0].signers, &pair[1].endorsements) && !is_known(pair[1])
+        })?;
+        (doubted + 2..shown.len()).find_map(|first| {
+            let SignersCertificate { signers, endorsements } = shown[first];
+            let fits = |one: &&Signers| one.number < signers.number && one.are_met_by(endorsements);
+            let parent = known.certificates().map(|one| &one.signers).filter(fits).last()?;
+            known.continued(parent.number, &chain.earlier[first..], chain)
+        })
     }
 
     /// Signatures that were checked before are not checked again.

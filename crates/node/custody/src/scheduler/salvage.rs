@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hivemesh_ids::{PartId, PeerId};
 
 use crate::checkpoint::{Digest, Label};
+use crate::import::IMPORTED;
 use crate::limits::COPIES_OF_SHARD;
 use crate::receipt::Voucher;
 use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
@@ -75,7 +76,10 @@ impl SearchResults {
             let CopyEvidence { holders, snapshot_holders, remembered_by, voucher } = evidence;
             let members: BTreeSet<_> =
                 holders.iter().chain(snapshot_holders).chain(remembered_by.keys()).collect();
+            // An import has no voucher, but the organiser chose the node on which to recover the council.
+            let founder = council_state.authority.chain.founder();
             members.len() >= 2
+                || (label.version == IMPORTED && founder.is_some_and(|founder| holders.contains(&founder)))
                 || council_state
                     .catalog
                     .snapshots

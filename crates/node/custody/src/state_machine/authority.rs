@@ -29,9 +29,13 @@ impl Authority {
     }
 
     /// Returns whether the certificate was accepted.
-    pub fn certify(&mut self, certificate: SignersCertificate) -> bool {
+    pub fn certify(
+        &mut self,
+        certificate: SignersCertificate,
+        add: fn(&mut Chain, SignersCertificate) -> bool,
+    ) -> bool {
         let before = self.chain.signers().peers.clone();
-        let is_accepted = self.chain.extend(certificate);
+        let is_accepted = add(&mut self.chain, certificate);
         let signers = self.chain.signers();
         self.former.extend(before.into_iter().filter(|&peer| !signers.has(peer)));
         self.former.drain(..self.former.len().saturating_sub(REPLICAS_MAX));

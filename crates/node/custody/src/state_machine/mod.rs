@@ -124,6 +124,8 @@ pub enum Command {
         parts: Vec<(PartId, u32)>,
     },
     Certify(SignersCertificate),
+    /// The same, but it never replaces the chain's last certificate.
+    CertifyAppended(SignersCertificate),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -386,7 +388,14 @@ impl CouncilState {
             }
             Command::Unassign { parts } => parts.into_iter().for_each(|part| self.begin_epoch(part, None)),
             Command::Certify(certificate) => {
-                effects.extend(self.authority.certify(certificate).then_some(Effect::SignaturesDue));
+                effects.extend(
+                    self.authority.certify(certificate, Chain::extend).then_some(Effect::SignaturesDue),
+                );
+            }
+            Command::CertifyAppended(certificate) => {
+                effects.extend(
+                    self.authority.certify(certificate, Chain::append).then_some(Effect::SignaturesDue),
+                );
             }
             Command::Save { by, batch } => {
                 for save in &batch.saves {

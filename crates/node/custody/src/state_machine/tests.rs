@@ -116,7 +116,7 @@ fn a_leader_gives_itself_only_a_replicas_share_of_the_saved_parts() {
     let signers = Signers { number: 2, peers, sole: Vec::new() };
     let endorsements =
         vec![council_state.authority.chain.scope.endorse(&founder, Statement::Signers(&signers))];
-    assert!(council_state.authority.certify(SignersCertificate { signers, endorsements }));
+    assert!(council_state.authority.certify(SignersCertificate { signers, endorsements }, Chain::extend));
     let mut anns = anns_state();
     assert!(save(&mut anns, ANN, (1, 5), 1, &[0, 1, 2]));
     council_state.records.values_mut().for_each(|record| *record = anns.records[&PART].clone());

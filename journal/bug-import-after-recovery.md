@@ -1,0 +1,14 @@
+# A recovered council did not believe the founder's import
+
+**How it showed.** Two of the first three nodes went for good, and the organiser ran `order recover` on the founder. Nothing
+was served, and after `give-up` every part began from random weights.
+
+**Cause.** A census wants two witnesses, and an import has neither a second holder nor a voucher.
+
+**Fix.** It believes an import that is held by the node on which the organiser recovered the council. The chain's first
+certificate names that node.
+
+**Test.** `a_council_that_is_recovered_on_its_founder_finds_the_import`, which is the case above, passes.
+
+**What is left.** If the council is recovered on another node, and no other surviving replica remembers the import, the
+parts wait. Recovering it again on the founder mends that.
