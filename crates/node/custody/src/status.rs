@@ -47,6 +47,9 @@ pub struct ReplicaStatus {
     /// False while this node catches up.
     pub votes: bool,
     pub voters: Vec<PeerId>,
+    /// On the leader: an absent voter that nobody can replace, and that stays because its removal would gain nothing.
+    #[serde(default)]
+    pub unpaired_voter: Option<PeerId>,
     /// On the leader: the council is full, and each of its parts runs where it should.
     pub settled: bool,
 }

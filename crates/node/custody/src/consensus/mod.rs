@@ -52,7 +52,7 @@ pub use election::ELECTION_TICKS;
 pub use log::Comparison;
 pub use log_file::{DiskWrite, PersistentState};
 pub use message::{LogId, RaftMessage, StateDigest};
-pub use quorum::{FORGETFUL_MAX, LogTrust, VOTERS_SAFE_MIN, shortfall as quorum_shortfall};
+pub use quorum::{FORGETFUL_MAX, LogTrust, VOTERS_SAFE_MIN, is_met_after, shortfall as quorum_shortfall};
 pub use raft_node::{Output, RaftNode};
 
 /// The replicated state machine.

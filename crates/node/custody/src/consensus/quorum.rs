@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Configuration, ReplicaId};
+use super::{ConfChange, Configuration, ReplicaId};
 
 /// We assume that at most this many of a council's voters have stale, corrupt or empty disks at one time.
 pub const FORGETFUL_MAX: usize = 2;
@@ -35,6 +35,15 @@ pub fn is_met(configuration: &Configuration, agree: impl Fn(ReplicaId) -> Option
     })
 }
 
+/// Whether the voters who `agree` would be a quorum of the joint configuration that `conf_change` begins.
+pub fn is_met_after(
+    configuration: &Configuration,
+    conf_change: &ConfChange,
+    agree: impl Fn(ReplicaId) -> Option<LogTrust>,
+) -> bool {
+    configuration.enter_joint(conf_change).is_some_and(|(joint, _)| is_met(&joint, agree))
+}
+
 /// How many absent voters must come back, with the trust `returning`, to make a quorum. `None` if all of them
 /// wouldn't.
 pub fn shortfall(
@@ -61,7 +70,6 @@ mod tests {
     use hivemesh_ids::PeerId;
 
     use super::*;
-    use crate::consensus::ConfChange;
 
     /// One letter a voter: sure, unsure, blank, or not agreeing.
     fn met(voters: &str) -> bool {

@@ -8,15 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use hivemesh_ids::PeerId;
 
 use super::Replica;
 use crate::limits::CALL_TIME;
+use crate::state_machine::CouncilState;
 use crate::wire::AskConfiguration;
 
 /// How many peers are asked.
 const CONFIGURATION_CHECK_PEERS: usize = 32;
 /// The time that other nodes are given to find this one again, before each attempt.
 const CONFIGURATION_CHECK_DELAY: Duration = Duration::from_secs(12);
+/// For this many attempts a newer revision is heeded on anybody's word, which gives the replicas time to bear it out.
+const RUMOURS_HEEDED: usize = 5;
 
 impl Replica {
     pub fn configuration_revision(&self) -> u64 {
@@ -27,26 +31,46 @@ impl Replica {
         self.state.lock().raft.note_newest_revision(newest_revision);
     }
 
+    /// Whether `peer` is believed when it tells of a newer configuration. It must be a replica, or else a newer
+    /// certificate than this replica's must show that the council has gone on.
+    fn is_borne_out(&self, peer: PeerId) -> bool {
+        let Some(CouncilState { authority, .. }) = self.council_state() else { return false };
+        let own = authority.chain.signers();
+        let newest = self.directory.with_chain(self.council, |chain| chain.signers().number);
+        own.has(peer) || newest > Some(own.number)
+    }
+
     pub(super) async fn check_configuration(self: Arc<Self>) {
         let (directory, question) = (&self.directory, AskConfiguration { council: self.council });
-        let mut newest = 0;
+        let (mut newest, mut rumours) = (0, 0);
         while !self.state.lock().raft.is_sure() {
             self.world().sleep(CONFIGURATION_CHECK_DELAY).await;
             if !self.state.lock().raft.needs_configuration_check() || !directory.look_up(self.council).await {
                 continue;
             }
-            let peers = directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS);
-            let answers = join_all(peers.map(|peer| directory.call(peer, &question, CALL_TIME))).await;
-            let is_ours = |&(generation, _): &(u32, u64)| generation == self.generation;
-            newest = answers
-                .iter()
-                .flatten()
-                .copied()
-                .filter(is_ours)
-                .map(|(_, revision)| revision)
-                .fold(newest, u64::max);
+            let peers: Vec<_> = directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS).collect();
+            let answers =
+                join_all(peers.iter().map(|&peer| directory.call(peer, &question, CALL_TIME))).await;
+            let own = self.configuration_revision();
+            let claims = peers.iter().zip(&answers).filter_map(|(&peer, answer)| {
+                let &(generation, revision) = answer.as_ref().ok()?;
+                (generation == self.generation && revision > own).then_some((peer, revision))
+            });
+            let claims: Vec<_> = claims.collect();
+            join_all(claims.iter().map(|&(peer, _)| directory.ask_for_leader(peer, self.council, false)))
+                .await;
+            let mut rumoured = 0;
+            for (peer, revision) in claims {
+                let most = if self.is_borne_out(peer) { &mut newest } else { &mut rumoured };
+                *most = revision.max(*most);
+            }
+            rumours += usize::from(rumoured > 0);
             if answers.is_empty() || answers.iter().any(Result::is_ok) {
-                self.note_newest_revision(newest);
+                self.note_newest_revision(if rumours <= RUMOURS_HEEDED {
+                    newest.max(rumoured)
+                } else {
+                    newest
+                });
             }
         }
     }

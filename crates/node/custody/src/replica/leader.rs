@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
 use futures::future::join_all;
@@ -42,6 +42,8 @@ pub struct LeaderState {
     announced: Option<Gathering>,
     /// A signers' certificate is being signed, or is on its way through the log.
     pub certifying: bool,
+    /// Since when the voters have been counted, for a change of configuration that would give up a vote.
+    pub roll_call: Option<Instant>,
     identity: Identity,
     /// The members that have the present leader certificate, and those that must be sent it with its whole chain.
     shown: BTreeSet<PeerId>,
@@ -133,6 +135,7 @@ impl Replica {
                 scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt),
                 leader_certificate,
                 certifying: false,
+                roll_call: None,
                 identity: self.directory.net.identity().clone(),
                 shown: BTreeSet::new(),
                 behind: BTreeSet::new(),
@@ -193,7 +196,11 @@ impl Replica {
     }
 
     pub(super) fn tick_leader(self: &Arc<Self>, state: &mut ReplicaState) {
-        let ReplicaState { raft, leader_state: Some(leader_state), liars, .. } = state else { return };
+        let ReplicaState { raft, leader_state: Some(leader_state), liars, heard, suspects, .. } = state
+        else {
+            return;
+        };
+        suspects.note_led(self.world().now());
         let Some((configuration, council_state)) = raft.state() else { return };
         leader_state.ticks += 1;
         leader_state.scheduler.exclude_liars(liars);
@@ -215,7 +222,7 @@ impl Replica {
         if leader_state.ticks.is_multiple_of(ENTRY_TICKS.max(slowdown.into())) {
             self.propose_entry(raft, leader_state);
         }
-        self.reconfigure(raft, leader_state);
+        self.reconfigure(raft, leader_state, heard);
     }
 
     fn poll_members(

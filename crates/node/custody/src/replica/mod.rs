@@ -22,6 +22,7 @@
 
 #[cfg(any(test, feature = "hostile"))]
 pub mod attack;
+mod barred_suspects;
 mod commit;
 mod configuration_check;
 mod cross_checks;
@@ -52,6 +53,7 @@ use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK, VOTER_HEARD_WITHIN};
 use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{CreateReplica, RaftCall};
 use crate::{Outage, ReplicaStatus};
+use barred_suspects::BarredSuspects;
 use leader::LeaderState;
 use validation::Candidacy;
 
@@ -70,6 +72,9 @@ pub struct Replica {
     stopped: AtomicBool,
 }
 
+/// When each replica of the configuration last sent a message, and how far it then trusted its log.
+type Heard = BTreeMap<ReplicaId, (Instant, LogTrust)>;
+
 struct ReplicaState {
     raft: RaftNode<CouncilState>,
     writes: VecDeque<DiskWrite>,
@@ -77,8 +82,7 @@ struct ReplicaState {
     leader_state: Option<LeaderState>,
     /// The last sender that isn't in this replica's configuration yet, so that it can be answered.
     unknown_sender: Option<(ReplicaId, PeerId)>,
-    /// When each replica of the configuration last sent a message, and how far it then trusted its log.
-    heard: BTreeMap<ReplicaId, (Instant, LogTrust)>,
+    heard: Heard,
     /// The newest term for which a leader certificate has been shown, and that leader.
     leader: Option<(u64, PeerId)>,
     candidacy: Candidacy,
@@ -86,8 +90,7 @@ struct ReplicaState {
     chain_shared: u64,
     /// The peers that have lied to this replica. It takes no more messages from them.
     liars: BTreeSet<PeerId>,
-    /// Named suspects, whom this replica will neither follow nor vote for.
-    suspects: BTreeSet<PeerId>,
+    suspects: BarredSuspects,
 }
 
 impl ReplicaState {
@@ -146,7 +149,7 @@ impl Replica {
             candidacy: Candidacy::default(),
             chain_shared: 0,
             liars: BTreeSet::new(),
-            suspects: BTreeSet::new(),
+            suspects: BarredSuspects::new(world.now()),
         });
         let (has_writes, snapshot_check, stopped) = Default::default();
         let scope = layout.scope(council, generation);
@@ -210,6 +213,9 @@ impl Replica {
             leads: leader_state.is_some(),
             votes: raft.is_sure() && voters.iter().any(|&(replica, _)| replica == self.id),
             voters: voters.into_iter().map(|(_, peer)| peer).collect(),
+            unpaired_voter: leader_state
+                .as_ref()
+                .and_then(|leader_state| raft.peer(leader_state.scheduler.unpaired_voter()?)),
             settled: leader_state
                 .as_ref()
                 .is_some_and(|leader_state| leader_state.scheduler.is_settled() && !leader_state.certifying)

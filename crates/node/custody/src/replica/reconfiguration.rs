@@ -13,10 +13,10 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_trust::{Chain, Endorsement, Signers, SignersCertificate, Statement};
 
-use super::Replica;
 use super::leader::LeaderState;
-use crate::consensus::{ConfChange, Configuration, RaftNode};
-use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
+use super::{Heard, Replica};
+use crate::consensus::{ConfChange, Configuration, RaftNode, is_met_after};
+use crate::limits::{CALL_TIME, MEMBER_LATE, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
 use crate::scheduler::VoterPlan;
 use crate::state_machine::{Authority, Command, CouncilState};
 use crate::wire::Certify;
@@ -24,6 +24,9 @@ use crate::wire::Certify;
 /// Once a certificate has enough signatures, it waits a round trip more for those with which it could replace the
 /// chain's last.
 const SHORTCUT_AWAITED: Duration = Duration::from_secs(1);
+/// A count of the voters that hasn't found a quorum in this time begins again. It allows for several heartbeats and a
+/// round trip.
+const ROLL_CALL_TIME: Duration = Duration::from_secs(4);
 
 impl Replica {
     /// Takes the next step toward the voters that the scheduler wants. It is proposed at once, without waiting for
@@ -32,7 +35,9 @@ impl Replica {
         self: &Arc<Self>,
         raft: &mut RaftNode<CouncilState>,
         leader_state: &mut LeaderState,
+        heard: &Heard,
     ) {
+        let roll_call = leader_state.roll_call.take();
         let Some((configuration, CouncilState { authority, .. })) = raft.state() else { return };
         if !(leader_state.scheduler.hears_a_majority(configuration) && raft.can_reconfigure()) {
             return;
@@ -63,17 +68,51 @@ impl Replica {
             ));
         }
         if let Some(VoterPlan::TransferLeadership(replica)) = planned {
-            raft.transfer_leadership(replica);
-        } else if conf_change != ConfChange::default() {
+            return raft.transfer_leadership(replica);
+        }
+        // A joint configuration without a quorum can never be left, and the scheduler notices deaths only after
+        // seconds. So before a vote is given up, those who remain must have answered since that was planned.
+        if self.gives_up_a_vote(configuration, &conf_change, heard) {
+            let began = roll_call
+                .filter(|&began| self.world().since(began) < ROLL_CALL_TIME * self.directory.slowdown());
+            let began = began.unwrap_or(self.world().now());
+            let answered = |replica| match heard.get(&replica) {
+                _ if replica == self.id => Some(raft.log_trust()),
+                heard => heard.filter(|&&(when, _)| when > began).map(|&(_, log_trust)| log_trust),
+            };
+            if !is_met_after(configuration, &conf_change, answered) {
+                leader_state.roll_call = Some(began);
+                return;
+            }
+        }
+        if conf_change != ConfChange::default() {
             tracing::debug!(council = self.council, ?conf_change, "changing the configuration");
             raft.propose_conf_change(&conf_change);
         }
     }
 
+    /// False if it only puts learners in the places of silent voters, which must not wait.
+    fn gives_up_a_vote(
+        &self,
+        configuration: &Configuration,
+        conf_change: &ConfChange,
+        heard: &Heard,
+    ) -> bool {
+        let removed = || configuration.voters().filter(|(replica, _)| conf_change.remove.contains(replica));
+        let answers =
+            |replica| heard.get(&replica).is_some_and(|&(when, _)| self.world().since(when) < MEMBER_LATE);
+        removed().count() > conf_change.promote.len() || removed().any(|(replica, _)| answers(replica))
+    }
+
     async fn certify_signers(self: Arc<Self>, term: u64, chain: Chain, signers: Signers) {
         match self.gather_signatures(&chain, &signers).await {
             Some(endorsements) => {
-                let certify = vec![Command::Certify(SignersCertificate { signers, endorsements })];
+                let command = if chain.must_append(&endorsements) {
+                    Command::CertifyAppended
+                } else {
+                    Command::Certify
+                };
+                let certify = vec![command(SignersCertificate { signers, endorsements })];
                 if let Some(applied) =
                     self.with_leader_state(term, |leader_state| leader_state.submit(certify))
                 {

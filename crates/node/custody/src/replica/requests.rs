@@ -33,7 +33,7 @@ impl Replica {
             .flat_map(|(configuration, _)| configuration.voters())
             .map(|(_, peer)| peer)
             .collect();
-        state.suspects =
+        state.suspects.named =
             suspects.iter().copied().filter(|peer| voters.contains(peer)).take(voters.len() / 4).collect();
     }
 

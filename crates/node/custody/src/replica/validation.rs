@@ -40,6 +40,9 @@ impl Replica {
         let (blank, is_authorized, follows) = {
             let state = &mut *self.state.lock();
             let is_authorized = self.is_authorized(state, from, &message, credential);
+            if is_authorized && message.is_from_leader() && message.term() >= state.raft.term() {
+                state.suspects.hear_leader(from, self.world().now());
+            }
             (
                 state.raft.state().is_none(),
                 is_authorized,
@@ -76,7 +79,9 @@ impl Replica {
         {
             return false;
         }
-        if state.suspects.contains(&from) && (message.is_from_leader() || message.is_request_vote()) {
+        if state.suspects.bars(from, self.world().now())
+            && (message.is_from_leader() || message.is_request_vote())
+        {
             return false;
         }
         let is_signer =
@@ -236,8 +241,12 @@ impl Replica {
             let is_due = !leader_certificate.as_ref().is_some_and(has_it) && chain.scope == self.scope;
             is_due.then(|| LeaderCertificate::new(chain, term, self.directory.net.id(), votes))?
         };
-        // The last leader may have shown a newer chain than this replica has yet applied.
-        if let Some(renewed) = self.directory.with_chain(self.council, renew).flatten().or_else(|| renew(own))
+        // The last leader may have shown a newer chain than this replica has yet applied. Otherwise its own is
+        // better, since that skips no certificate.
+        let if_newer =
+            |chain: &Chain| (chain.signers().number > own.signers().number).then(|| renew(chain))?;
+        if let Some(renewed) =
+            self.directory.with_chain(self.council, if_newer).flatten().or_else(|| renew(own))
         {
             *leader_certificate = Some(renewed);
         }

@@ -219,9 +219,14 @@ impl Scheduler {
         is_missing: impl Fn(ReplicaId) -> bool,
     ) -> Option<VoterPlan> {
         let next = self.voter_planner.plan(configuration, &self.members, &is_caught_up, is_missing);
+        let is_in_place = |replica| is_caught_up(replica) || Some(replica) == self.unpaired_voter();
         self.voters_settled =
-            next.is_none() && configuration.replicas().all(|(replica, ..)| is_caught_up(replica));
+            next.is_none() && configuration.replicas().all(|(replica, ..)| is_in_place(replica));
         next
+    }
+
+    pub fn unpaired_voter(&self) -> Option<ReplicaId> {
+        self.voter_planner.unpaired
     }
 
     /// The parts that can go on only after the members have been asked what they hold.

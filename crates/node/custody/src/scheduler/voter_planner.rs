@@ -21,6 +21,10 @@ const SPARE_LEARNERS: usize = 3;
 const VOTER_AWAITED: Duration = Duration::from_secs(45);
 /// The same, if it would be left with fewer than `VOTERS_SAFE_MIN`. A guess.
 const VOTER_GIVEN_UP: Duration = Duration::from_secs(120);
+/// From this many voters up, absent ones that nobody can replace are removed only in pairs. Eight need the same
+/// majority as nine, so removing one would only give up its vote. Four are better than five with one absent, since
+/// after a blackout they can still be unanimous.
+const PAIRS_FROM: usize = 7;
 /// A learner that has not caught up in this time is replaced by another. A guess.
 const LEARNER_PATIENCE: Duration = Duration::from_secs(40);
 /// It may be added again after this long.
@@ -45,6 +49,8 @@ pub struct VoterPlanner {
     /// Peers that were added as learners and never caught up, and when they were removed.
     failed: BTreeMap<PeerId, Duration>,
     pub liars: BTreeSet<PeerId>,
+    /// The absent voter that the last plan kept, for want of a second to remove with it.
+    pub unpaired: Option<ReplicaId>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -62,6 +68,8 @@ struct ReplicaGroups {
     spare_learners: Vec<(VoterRank, ReplicaId)>,
     learning: Vec<(VoterRank, ReplicaId)>,
     failed: Vec<(VoterRank, ReplicaId)>,
+    /// The absent voters that still vote, and are absent only in that they are leaving.
+    leaving: BTreeSet<ReplicaId>,
 }
 
 impl VoterPlanner {
@@ -74,6 +82,7 @@ impl VoterPlanner {
             kept_up: BTreeMap::new(),
             failed: BTreeMap::new(),
             liars: BTreeSet::new(),
+            unpaired: None,
         }
     }
 
@@ -131,17 +140,19 @@ impl VoterPlanner {
         let mut groups = ReplicaGroups::default();
         for (rank @ VoterRank { peer, .. }, replica, role) in replicas {
             let (report, silence) = (members.live(peer), members.silence(peer));
-            let is_fit = members.stays(peer)
-                && !self.liars.contains(&peer)
+            let works = !self.liars.contains(&peer)
                 && report.is_none_or(|report| report.writable)
                 && self.lag(replica, members) < LEARNER_PATIENCE;
+            let is_fit = works && members.stays(peer);
+            let votes = works && silence < MEMBER_DOUBTED && !is_missing(replica);
+            if votes && !is_fit {
+                groups.leaving.insert(replica);
+            }
             let list = match role {
                 Role::Learner if !is_fit => &mut groups.failed,
                 Role::Learner if is_caught_up(replica) && silence < MEMBER_LATE => &mut groups.spare_learners,
                 Role::Learner => &mut groups.learning,
-                _ if peer == self.me || (is_fit && silence < MEMBER_DOUBTED && !is_missing(replica)) => {
-                    &mut groups.present
-                }
+                _ if peer == self.me || (is_fit && votes) => &mut groups.present,
                 _ => &mut groups.absent,
             };
             list.push((rank, replica));
@@ -180,8 +191,11 @@ impl VoterPlanner {
     /// Removes absent voters. One is normally kept until it has been replaced, since it may return just when others
     /// fail. But in the end it goes anyway, because a council that never shrank would lose its majority to deaths
     /// that came one at a time.
+    ///
+    /// A voter that leaves takes its vote along. If the rest would then be no majority, enough silent voters go first,
+    /// however briefly they have been away. So the change may be cut short at any point.
     fn drop_absent(
-        &self,
+        &mut self,
         groups: &ReplicaGroups,
         conf_change: &mut ConfChange,
         members: &MemberTable,
@@ -191,7 +205,23 @@ impl VoterPlanner {
         let mut size = groups.present.len() + groups.absent.len();
         let mut absent = groups.absent.clone();
         absent.sort_by_key(|(rank, _)| (members.stays(rank.peer), Reverse(members.silence(rank.peer))));
-        for (VoterRank { peer, .. }, replica) in absent {
+        let (leaving, silent): (Vec<_>, Vec<_>) =
+            absent.into_iter().partition(|(_, replica)| groups.leaving.contains(replica));
+        let mut silent = silent.into_iter();
+        let mut voting = groups.present.len() + leaving.len();
+        for (_, replica) in leaving {
+            voting -= 1;
+            while 2 * voting < size
+                && let Some((_, silent)) = silent.next()
+            {
+                size -= 1;
+                conf_change.remove.push(silent);
+            }
+            size -= 1;
+            conf_change.remove.push(replica);
+        }
+        let mut may_return = None;
+        for (VoterRank { peer, .. }, replica) in silent {
             let away = members.silence(peer).max(self.lag(replica, members));
             let floor = match members.live(peer) {
                 Some(report) if report.leaving => 1,
@@ -202,8 +232,11 @@ impl VoterPlanner {
             if size > floor {
                 size -= 1;
                 conf_change.remove.push(replica);
+                may_return = (floor > 1 && !self.liars.contains(&peer)).then_some(replica).or(may_return);
             }
         }
+        self.unpaired = may_return.filter(|_| size.is_multiple_of(2) && size + 1 >= PAIRS_FROM);
+        conf_change.remove.retain(|&replica| Some(replica) != self.unpaired);
     }
 
     /// While no voter is absent, spare learners replace voters of worse rank.

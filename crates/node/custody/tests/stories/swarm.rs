@@ -315,7 +315,11 @@ impl Swarm {
         let settled = |swarm: &Self| {
             let (up, leaders, served) = (swarm.up(), swarm.leaders(), swarm.served());
             let is_whole = |replica: &ReplicaStatus| {
-                replica.settled && replica.voters.iter().all(|&peer| up.contains(&swarm.index(peer)))
+                let runs = |peer: PeerId| up.contains(&swarm.index(peer));
+                // One absent voter stays if an even number run, and nobody is there to take its place.
+                let may_stay =
+                    |peer| replica.unpaired_voter == Some(peer) && replica.voters.len() == up.len() + 1;
+                replica.settled && replica.voters.iter().all(|&peer| runs(peer) || may_stay(peer))
             };
             let owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
             leaders.len() == usize::from(swarm.config.councils)

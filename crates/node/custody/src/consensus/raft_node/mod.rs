@@ -42,6 +42,9 @@ pub struct RaftNode<M: StateMachine> {
     last_sender_life: u64,
     sure: bool,
     newest_revision_heard: Option<u64>,
+    /// The revision at the end of the log when that was heard. Others may learn that a change is committed before this
+    /// replica has written so, and its disk is not stale for that.
+    revision_logged: u64,
     tally: Tally,
     turnout: Turnout,
     /// The term that this replica leads, if it does.
@@ -96,6 +99,7 @@ impl<M: StateMachine> RaftNode<M> {
             last_sender_life: 0,
             sure: false,
             newest_revision_heard: None,
+            revision_logged: 0,
             tally: Tally::default(),
             turnout: Turnout::default(),
             leader_term: None,
@@ -188,11 +192,15 @@ impl<M: StateMachine> RaftNode<M> {
     /// Gives the newest revision of the configuration that any other node knows of.
     pub fn note_newest_revision(&mut self, newest_revision: u64) {
         self.newest_revision_heard = Some(newest_revision);
+        let logged = self.raw_node.store().persistent_state().replay();
+        self.revision_logged = logged.map_or(0, |(_, configuration, _)| configuration.revision());
     }
 
     fn may_campaign(&self, configuration: &Configuration) -> bool {
         !self.needs_configuration_check()
-            || self.newest_revision_heard.is_some_and(|newest| newest <= configuration.revision())
+            || self
+                .newest_revision_heard
+                .is_some_and(|newest| newest <= configuration.revision().max(self.revision_logged))
     }
 
     fn hasten_election(&mut self) {
@@ -243,7 +251,8 @@ impl<M: StateMachine> RaftNode<M> {
             }
         }
         if self.probation.highest_barrier() > self.raw_node.raft.raft_log.last_index() {
-            self.propose(&[]);
+            // A barrier is exempt from the limit on proposals, since nothing may be able to commit without it.
+            self.append(&[]);
         }
         self.process_ready();
     }
@@ -251,11 +260,15 @@ impl<M: StateMachine> RaftNode<M> {
     /// Appends one entry, and returns its index. If that index is applied while this replica still leads the same
     /// term, the commands were committed.
     pub fn propose(&mut self, commands: &[M::Command]) -> Option<u64> {
-        self.leader_term?;
         let log = &self.raw_node.raft.raft_log;
         if log.last_index() - log.committed >= UNCOMMITTED_ENTRIES_MAX {
             return None;
         }
+        self.append(commands)
+    }
+
+    fn append(&mut self, commands: &[M::Command]) -> Option<u64> {
+        self.leader_term?;
         self.raw_node.propose(encode(&commands), Vec::new()).ok()?;
         let index = self.raw_node.raft.raft_log.last_index();
         self.process_ready();
