@@ -159,3 +159,9 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
+- [Members that left and came back were locked out](bug-skipped-certificates.md)
+- [A council destroyed its own majority](bug-council-removes-its-majority.md)
+- [An import stalled when a snapshot fell due](bug-import-and-snapshot.md)
+- [After `order recover`, a part stayed dead with no warning](bug-dead-part-after-recovery.md)
+- [Four ways for a council never to elect or commit again](bug-councils-that-never-elect.md)
+- [A recovered council did not believe the founder's import](bug-import-after-recovery.md)

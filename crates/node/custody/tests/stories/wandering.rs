@@ -1,0 +1,198 @@
+//! Random stories in which every node keeps its own disk and comes back in the end, so the swarm must work again with
+//! no order. `CUSTODY_SEEDS=0..200` runs more of them.
+
+use std::time::Duration;
+
+use hivemesh_testbed::{Nat, Testbed, run};
+use hivemesh_world::Rng;
+use rand::Rng as _;
+use rand::seq::IndexedRandom;
+
+use crate::swarm::Swarm;
+
+fn over_seeds(usual: &str, story: impl AsyncFn(Testbed)) {
+    let seeds = std::env::var("CUSTODY_SEEDS").unwrap_or(usual.into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        println!("seed {seed}");
+        run(seed, async |bed| story(bed).await);
+    }
+}
+
+impl Swarm {
+    fn tell(&self, what: std::fmt::Arguments<'_>) {
+        println!("{:9.3} {what}", self.bed.now().as_secs_f64());
+    }
+
+    async fn wait_one_of(&self, rng: &mut Rng, choices_ms: &[u64]) {
+        self.bed.sleep(Duration::from_millis(*choices_ms.choose(rng).unwrap())).await;
+    }
+
+    fn down(&self) -> Vec<usize> {
+        (0..self.nodes.len()).filter(|&node| !self.machine(node).is_up()).collect()
+    }
+
+    async fn bring_back(&mut self, node: usize) {
+        self.restart(node).await;
+        self.tell(format_args!("{node} is back"));
+    }
+
+    async fn assert_all_is_well(&self, limit_s: u64) {
+        self.settle(limit_s).await;
+        self.save_all(100).await;
+        assert_eq!(self.losses(), 0);
+    }
+}
+
+async fn comings_and_goings(bed: Testbed) {
+    let mut rng = bed.rng();
+    let size = rng.random_range(3..=8usize);
+    let mut swarm = Swarm::training(bed, size, 10).await;
+    let has_crashes = rng.random_bool(0.6);
+    for _ in 0..3 {
+        let staying = rng.random_range(1..size);
+        while swarm.up().len() > staying {
+            let node = *swarm.up().choose(&mut rng).unwrap();
+            if has_crashes && rng.random_bool(0.35) {
+                swarm.kill(&[node]);
+                swarm.tell(format_args!("{node} dies"));
+            } else {
+                let has_handed_over = swarm.machine(node).run(swarm.life(node).custody.leave()).await;
+                swarm.machine(node).kill();
+                swarm.tell(format_args!("{node} has left: {has_handed_over:?}"));
+            }
+            swarm.wait_one_of(&mut rng, &[0, 500, 2000, 8000, 50_000]).await;
+        }
+        while let Some(&node) = swarm.down().choose(&mut rng) {
+            swarm.bring_back(node).await;
+            swarm.wait_one_of(&mut rng, &[0, 500, 2000, 8000, 20_000]).await;
+        }
+        swarm.assert_all_is_well(300).await;
+    }
+}
+
+async fn upset(swarm: &mut Swarm, rng: &mut Rng) {
+    let size = swarm.nodes.len();
+    let leader = swarm.leaders().first().map_or(0, |&(leader, _)| leader);
+    let node = if rng.random_bool(0.25) { leader } else { rng.random_range(0..size) };
+    match rng.random_range(0..20) {
+        _ if !swarm.machine(node).is_up() => swarm.bring_back(node).await,
+        0..5 => {
+            swarm.kill(&[node]);
+            swarm.tell(format_args!("{node} dies"));
+        }
+        5..9 => {
+            let (custody, machine) = (swarm.life(node).custody.clone(), swarm.machine(node).clone());
+            drop(swarm.bed.spawn(async move {
+                if machine.run(custody.leave()).await.is_some() {
+                    machine.kill();
+                }
+            }));
+            swarm.tell(format_args!("{node} begins to leave"));
+        }
+        9..11 => {
+            let side: Vec<_> = (0..size).filter(|_| rng.random_bool(0.3)).collect();
+            swarm.bed.heal();
+            swarm.isolate(&side);
+            swarm.tell(format_args!("{side:?} are cut off"));
+        }
+        11..14 => {
+            swarm.bed.heal();
+            swarm.tell(format_args!("the network heals"));
+        }
+        14 => {
+            swarm.machine(node).disk().set_fsync(Duration::from_millis(rng.random_range(100..3000)));
+            swarm.tell(format_args!("{node}'s disk is slow"));
+        }
+        15 => {
+            swarm.kill(&swarm.up());
+            swarm.tell(format_args!("the power fails"));
+            for node in 0..size {
+                swarm.restart(node).await;
+            }
+        }
+        _ => {
+            for node in swarm.down() {
+                if rng.random_bool(0.7) {
+                    swarm.bring_back(node).await;
+                }
+            }
+        }
+    }
+}
+
+async fn turmoil(bed: Testbed) {
+    let mut rng = bed.rng();
+    let size = rng.random_range(4..=16usize);
+    let mut swarm = Swarm::new(bed, 10);
+    for node in 0..size {
+        swarm
+            .grow_behind(if node < 3 || rng.random_bool(0.7) { Nat::Open } else { Nat::PortRestricted })
+            .await;
+    }
+    swarm.settle(120).await;
+    swarm.train(true);
+    for _ in 0..60 {
+        upset(&mut swarm, &mut rng).await;
+        swarm.wait_one_of(&mut rng, &[0, 300, 1000, 2500, 6000, 15_000, 30_000]).await;
+    }
+    swarm.bed.heal();
+    (0..size).for_each(|node| swarm.machine(node).disk().set_fsync(None));
+    // By then everyone who was leaving has gone.
+    swarm.wait(65).await;
+    for node in swarm.down() {
+        swarm.bring_back(node).await;
+    }
+    swarm.assert_all_is_well(400).await;
+}
+
+async fn recovery_race(bed: Testbed) {
+    let mut rng = bed.rng();
+    let mut swarm = Swarm::training(bed, rng.random_range(9..=20), 24).await;
+    swarm.wait(30).await;
+    let (away, is_cut_off) = (swarm.voters()[..5].to_vec(), rng.random_bool(0.5));
+    if is_cut_off {
+        swarm.isolate(&away);
+    } else {
+        swarm.kill(&away);
+    }
+    swarm.wait(rng.random_range(20..60)).await;
+    let here: Vec<_> = swarm.up().into_iter().filter(|node| !away.contains(node)).collect();
+    let (node, lead_s) = (*here.choose(&mut rng).unwrap(), rng.random_range(-12..45i64));
+    swarm.tell(format_args!("{away:?} return {lead_s} s after the order on {node}; cut off: {is_cut_off}"));
+    if lead_s >= 0 {
+        swarm.recover(node, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(lead_s.unsigned_abs()).await;
+    }
+    swarm.bed.heal();
+    for node in swarm.down() {
+        swarm.bring_back(node).await;
+    }
+    if lead_s < 0 {
+        swarm.wait(lead_s.unsigned_abs()).await;
+        swarm.recover(node, &swarm.organiser, 1).await.unwrap();
+    }
+    swarm.wait(30).await;
+    swarm.settle(300).await;
+    swarm.save_all(100).await;
+    swarm.wait(70).await;
+    let silent: Vec<_> =
+        swarm.parts().filter(|&part| !swarm.history(part).accounts_for_every_save()).collect();
+    assert!(silent.is_empty(), "saves of {silent:?} were lost without a word");
+    assert!(is_cut_off || swarm.losses() == 0, "{} saves were lost", swarm.losses());
+}
+
+#[test]
+fn a_small_swarm_outlasts_any_comings_and_goings() {
+    over_seeds("0..10", comings_and_goings);
+}
+
+#[test]
+fn a_swarm_outlasts_restarts_leaves_and_partitions_in_quick_succession() {
+    over_seeds("0..4", turmoil);
+}
+
+#[test]
+fn a_recovered_council_goes_on_whenever_the_old_majority_returns() {
+    over_seeds("0..5", recovery_race);
+}
