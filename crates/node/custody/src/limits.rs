@@ -21,6 +21,8 @@ pub const COPIES: usize = 4;
 pub const COPIES_OF_SHARD: usize = 6;
 /// The peers that a member is offered to keep its copies: enough for a shard, and two spares.
 pub const PARTNERS: usize = COPIES_OF_SHARD + 1;
+/// The most holders that a record lists: the owner, its partners and an heir.
+pub const HOLDERS_MAX: usize = PARTNERS + 2;
 
 // Councils.
 

@@ -68,6 +68,7 @@ calls! {
     56: AskSaveStatus [LIST] => Option<Vec<SaveStatus>> [LIST], Control, Custody;
     57: CheckReplica [SMALL] => Opinion [SMALL], Control, Custody;
     60: CheckSaves [LIST] => Opinion [SMALL], Control, Custody;
+    150: AskVersions [LIST] => Vec<(PartId, Version)> [LIST], Control, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -299,6 +300,12 @@ pub struct AskSaveStatus {
     pub parts: BTreeSet<PartId>,
 }
 
+/// Holder to holder, before it drops a copy for a later save: which versions of these parts do you have?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskVersions {
+    pub parts: BTreeSet<PartId>,
+}
+
 /// What a council has on record for one part, as it tells a holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SaveStatus {
@@ -314,6 +321,10 @@ pub struct SaveStatus {
     pub listed: bool,
     /// Whether enough peers have the save that copies of its ancestors may be dropped.
     pub safe: bool,
+    /// Who has the save, if the caller is not listed.
+    pub holders: Vec<PeerId>,
+    /// The number of the last rollback that the part has been through.
+    pub rollback: u64,
 }
 
 /// Leader to member, in a census or a search for a lost part: what is on your disk?
@@ -461,13 +472,15 @@ impl PartCopy {
 }
 
 impl SaveStatus {
-    /// Whether `sender` owns the part in the copy's epoch, and has told the truth about its last save.
+    /// Whether `sender` owns the part in the copy's epoch, and has told the truth about its last save and
+    /// claims no rollback that is yet to come.
     pub fn confirms(&self, sender: PeerId, copy: &PartCopy) -> bool {
         let Version { generation, epoch, .. } = copy.checkpoint.label.version;
         self.part == copy.checkpoint.part
             && (self.owner, self.current) == (Some(sender), (generation, epoch))
             && copy.last_save == LastSave::of(self.saved, self.serial)
             && copy.since >= self.lineage.since
+            && copy.checkpoint.label.rollback <= self.rollback
     }
 }
 

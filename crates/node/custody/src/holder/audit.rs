@@ -152,7 +152,8 @@ impl CopyHolder {
             opinions.iter().filter(|opinion| opinion.contains(copy)).count()
                 >= if copy.is_forged { majority } else { 1 }
         };
-        store.remove(obsolete.into_iter().filter(is_agreed).collect(), mark).await;
+        let agreed = obsolete.into_iter().filter(is_agreed).collect();
+        store.remove(self.with_successors(agreed, &answers.concat()).await, mark).await;
     }
 
     /// The newest abandoned copy of each part.

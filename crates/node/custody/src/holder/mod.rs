@@ -6,6 +6,7 @@
 mod audit;
 mod snapshots;
 mod store;
+mod successors;
 
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskDate, List};
 use crate::wire::{
-    AskConfiguration, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot,
+    AskConfiguration, AskSaveStatus, AskVersions, Audit, Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot,
     ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, FetchCheckpoint, FindLeader, GiveUp,
     ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
@@ -44,6 +44,7 @@ impl Member {
             member.holder.read_copy(part, digest).await
         });
         self.on(|member, _, challenge| async move { member.holder.answer_challenge(challenge).await });
+        self.on(|member, _, AskVersions { parts }| async move { member.holder.versions(&parts) });
         self.on(|member, from, search| async move { member.answer_search(from, search) });
         self.on(
             |member, from, request| async move { member.holder.keep_snapshot_items(from, request).await },

@@ -354,8 +354,9 @@ impl Replica {
             let time_as_leader = leader_state.scheduler.time_as_leader();
             let parts_to_search = parts_to_search.iter().filter(|sought| still.contains(sought));
             let is_from_a_member = |voucher: &Voucher| voucher.is_from_a_member(&self.directory.net);
-            let commands =
-                parts_to_search.filter_map(|sought| results.resume(sought, council_state, is_from_a_member));
+            let ordered = leader_state.snapshots.orders.rollback_number();
+            let commands = parts_to_search
+                .filter_map(|sought| results.resume(sought, council_state, ordered, is_from_a_member));
             drop(leader_state.submit(commands.collect()));
             leader_state.next_search = Some(time_as_leader + SEARCH_EVERY);
             Some(())

@@ -22,6 +22,8 @@ const DATE_READ_EVERY: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub struct Snapshots {
     planner: Planner,
+    /// As of the last plan.
+    pub orders: SnapshotOrders,
     /// The last proposal, which must be applied before the next is planned.
     proposed: Option<oneshot::Receiver<()>>,
     /// The swarm's date, and when it was read.
@@ -50,6 +52,7 @@ impl Replica {
         };
         let Some((configuration, council_state)) = raft.state() else { return };
         let (snapshots, now) = (&mut leader_state.snapshots, self.world().now());
+        snapshots.orders = orders;
         if !snapshots.reading_date && snapshots.date.is_none_or(|(_, read)| now >= read + DATE_READ_EVERY) {
             snapshots.reading_date = true;
             self.world().spawn(self.clone().read_date());

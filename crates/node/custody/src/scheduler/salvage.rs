@@ -64,11 +64,13 @@ impl SearchResults {
         self.parts.entry(part).or_default().entry(label).or_default()
     }
 
-    /// How a part should go on, or `None` if it is to wait. `record` is from before the search began.
+    /// How a part should go on, or `None` if it is to wait. `record` is from before the search began, and
+    /// `ordered` is the number of the organiser's last rollback.
     pub fn resume(
         &self,
         (part, record): &(PartId, PartRecord),
         council_state: &CouncilState,
+        ordered: u64,
         is_from_a_member: impl Fn(&Voucher) -> bool,
     ) -> Option<Command> {
         let (part, generation) = (*part, council_state.generation());
@@ -90,6 +92,8 @@ impl SearchResults {
         let mut newest_first: Vec<_> = self.parts.get(&part).into_iter().flatten().collect();
         newest_first.retain(|(label, _)| {
             (label.version.generation, label.version.epoch) <= (generation, record.epoch)
+                && (label.rollback <= ordered || !record.given_up)
+                && (record.given_up || !record.rewound || record.saved_digest() == Some(label.digest))
         });
         newest_first.sort_by_key(|(label, evidence)| Reverse((label.version, evidence.holders.len())));
 
@@ -113,6 +117,10 @@ impl SearchResults {
             holders.truncate(COPIES_OF_SHARD);
             Some(Copies { label, holders })
         });
+        // Either the order is on its way to this leader, or the label is false and the part waits to be given up.
+        if from.as_ref().is_some_and(|copies| copies.label.rollback > ordered) {
+            return None;
+        }
         record
             .may_resume(from.as_ref().map(|copies| copies.label.version), generation)
             .then_some(Command::Resume { part, epoch: record.epoch, serial: record.serial, from })

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use hivemesh_ids::PartId;
 use serde::{Deserialize, Serialize};
 
-use super::{Header, Item, Retention, SNAPSHOTS_MAX, SnapshotId};
+use super::{Header, Item, Retention, SNAPSHOT_COPIES, SNAPSHOTS_MAX, SnapshotId};
 use crate::checkpoint::Label;
 use crate::state_machine::{Copies, PartRecord};
 
@@ -111,6 +111,7 @@ impl Catalog {
                 let is_in_snapshot = match &to {
                     Target::Checkpoint(copies) => {
                         manifest.and_then(|one| one.labels.get(&part)) == Some(&copies.label)
+                            && (1..=SNAPSHOT_COPIES).contains(&copies.holders.len())
                     }
                     Target::Initial => manifest.is_some_and(|manifest| manifest.is_unsaved(part)),
                     Target::Unchanged => true,

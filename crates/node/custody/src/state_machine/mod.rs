@@ -21,7 +21,7 @@ pub use signed::SignedCommand;
 
 use crate::checkpoint::{Digest, Label};
 use crate::consensus::StateMachine;
-use crate::limits::{COPIES_MIN, PARTNERS};
+use crate::limits::{COPIES_MIN, HOLDERS_MAX};
 use crate::snapshots::{Catalog, Change, Header};
 use crate::wire::{Discard, GiveUp, SaveStatus};
 
@@ -199,7 +199,13 @@ impl PartRecord {
     /// Going back past the last save takes the organiser's order, or a report from every holder that its copy is
     /// lost. The holders' reports are not enough for a save that a census found, which may not have been the last.
     /// Nor are they for an import, before which there were only random weights.
+    ///
+    /// A part that has just gone back goes on from nothing else without the order. Its holders are only those whom a
+    /// leader named, and the newer copies are the ones that were thrown away.
     pub fn may_resume(&self, from: Option<Version>, generation: u32) -> bool {
+        if self.rewound {
+            return self.given_up || (from.is_some() && from == self.saved_version());
+        }
         let is_lost =
             |saved: &Copies| saved.holders.is_empty() && saved.label.version.generation == generation;
         self.given_up
@@ -239,6 +245,10 @@ impl CouncilState {
             lineage: record.lineage.clone(),
             listed: record.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
             safe: record.saved.as_ref().is_some_and(&is_safe),
+            holders: (record.saved.iter().filter(|saved| !saved.holders.contains(&holder)))
+                .flat_map(|saved| saved.holders.clone())
+                .collect(),
+            rollback: record.rollback,
         })
     }
 
@@ -252,7 +262,8 @@ impl CouncilState {
     /// It must come from the present owner, in its present life, epoch and generation. An epoch's first save, before
     /// which the record's `serial` is zero, must show its [`Origin`] if the part was saved before. The serial must
     /// rise, and the version must not fall. The holders must be distinct: at least three, and at most the owner, its
-    /// partners and an heir.
+    /// partners and an heir. The label may claim no rollback that the part has not been through, since a census
+    /// would believe it.
     ///
     /// An honest leader asks this before it proposes a save (`replica/commit.rs`), so most refusals never reach the
     /// log.
@@ -272,7 +283,8 @@ impl CouncilState {
             && (record.serial > 0 || record.saved.is_none() || save.origin.as_ref().is_some_and(is_rightful))
             && save.serial > record.serial
             && record.saved.as_ref().is_none_or(|saved| version >= saved.label.version)
-            && (COPIES_MIN..=PARTNERS + 2).contains(&holders.len())
+            && save.label.rollback <= record.rollback
+            && (COPIES_MIN..=HOLDERS_MAX).contains(&holders.len())
             && save.held_by.len() == holders.len();
         accepted.then(|| Copies { label: save.label, holders: holders.into_iter().collect() })
     }
@@ -311,7 +323,11 @@ impl CouncilState {
         generation: u32,
     ) -> Option<Effect> {
         let resumed = from.as_ref().map(|copies| copies.label.version);
-        if !(record.needs_search() && record.may_resume(resumed, generation)) {
+        // No heir could save after a version from an epoch that is yet to come.
+        let is_possible = |Copies { label: Label { version, .. }, holders }: &Copies| {
+            (version.generation, version.epoch) <= (generation, record.epoch) && holders.len() <= HOLDERS_MAX
+        };
+        if !(record.needs_search() && record.may_resume(resumed, generation) && from.iter().all(is_possible)) {
             return None;
         }
         let (lost, epoch) = (record.saved_version(), record.epoch.saturating_add(1));

@@ -47,6 +47,8 @@ impl Command {
         match self {
             Self::GiveUp { order, .. } => order.generation == scope.generation && order.is_from(organiser),
             Self::Discard(order) => order.is_from(organiser),
+            // The record takes its number from the label, and no order could outrank one that was made up.
+            Self::Resume { from: Some(copies), .. } => copies.label.rollback <= orders.rollback_number(),
             Self::Snapshots(Change::RollBack { number, snapshot, to, .. }) => {
                 orders.rollback.is_some_and(|order| {
                     let is_as_ordered =

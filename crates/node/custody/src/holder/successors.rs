@@ -1,0 +1,58 @@
+//! Before a holder drops a copy for a later save, it makes sure that the later one exists.
+//!
+//! The council's record doesn't show that. Only the leader checks receipts, so it can record a save of its own on
+//! members who never saw it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use hivemesh_ids::{PartId, PeerId, Version};
+
+use super::CopyHolder;
+use crate::checkpoint_store::ObsoleteCopy;
+use crate::limits::{CALL_TIME, HOLDERS_MAX};
+use crate::wire::{AskVersions, SaveStatus};
+
+/// One more than the liars that a council may have.
+const WITNESSES: usize = 2;
+
+impl CopyHolder {
+    /// The versions of these parts that are on this disk as saves.
+    pub fn versions(&self, parts: &BTreeSet<PartId>) -> Vec<(PartId, Version)> {
+        let labels = self.context.store.labels().into_iter();
+        labels.filter(|(part, _)| parts.contains(part)).map(|(part, label)| (part, label.version)).collect()
+    }
+
+    /// Those of the `copies` that are forged, or whose part's last save is on this disk or on two other members'.
+    /// A still later save will do, since the holders may have moved on by the time that they are asked.
+    pub(super) async fn with_successors(
+        &self,
+        mut copies: Vec<ObsoleteCopy>,
+        statuses: &[SaveStatus],
+    ) -> Vec<ObsoleteCopy> {
+        let (directory, held) = (&self.context.directory, self.context.store.labels());
+        let status_of = |part| statuses.iter().find(|status| status.part == part);
+        let is_here = |part| status_of(part).and_then(|one| one.saved).is_some_and(|saved| held.contains(&(part, saved)));
+        let mut questions = BTreeMap::<PeerId, BTreeSet<PartId>>::new();
+        for &ObsoleteCopy { part, .. } in copies.iter().filter(|copy| !copy.is_forged && !is_here(copy.part)) {
+            for &holder in status_of(part).iter().flat_map(|status| status.holders.iter().take(HOLDERS_MAX)) {
+                questions.entry(holder).or_default().insert(part);
+            }
+        }
+        let ask = async |(holder, parts)| {
+            let versions = directory.call(holder, &AskVersions { parts }, CALL_TIME).await.ok();
+            // A member can make any number of keys for its pure clients.
+            versions.filter(|_| directory.net.member_behind(holder) == holder)
+        };
+        let answers = join_all(questions.into_iter().map(ask)).await;
+        let is_elsewhere = |copy: &ObsoleteCopy| {
+            let Some(saved) = status_of(copy.part).and_then(|status| status.saved) else { return false };
+            let succeeds = |&(part, version): &(PartId, Version)| {
+                part == copy.part && version >= saved.version && version > copy.label.version
+            };
+            answers.iter().flatten().filter(|versions| versions.iter().any(succeeds)).count() >= WITNESSES
+        };
+        copies.retain(|copy| copy.is_forged || is_here(copy.part) || is_elsewhere(copy));
+        copies
+    }
+}
