@@ -20,6 +20,7 @@ use crate::checkpoint::Digest;
 use crate::config::council_of;
 use crate::directory::Directory;
 use crate::limits::{SLOW_CALL_TIME, TICK};
+use crate::opinions::Opinion;
 use crate::retrieve::{FetchError, Retriever};
 use crate::state_machine::Copies;
 use crate::wire::{CheckSaves, Discard, GiveUp, ListWaiting, PartLocation, SaveToCheck, Survey};
@@ -46,11 +47,15 @@ pub enum ArchiveError {
     NotYetSaved(PartId),
     #[error("no other voter bears out what its council's leader says of part {}; try again, and look for suspects in `hivemesh status`", .0.0)]
     Disputed(PartId),
+    #[error(
+        "no other voter bears out what council {0}'s leader says of its snapshots; try again, and if that goes on, look for suspects in `hivemesh status`"
+    )]
+    DisputedSnapshots(u16),
     #[error("that key did not found this run; use the organiser's")]
     NotOrganiser,
     #[error("the swarm keeps no snapshot {0}; `hivemesh snapshots` lists those that it does")]
     NoSuchSnapshot(SnapshotId),
-    #[error("the snapshot has yet to take part {}; try again when a peer that holds its save is running", .0.0)]
+    #[error("the snapshot lacks part {}; if it is under ten minutes old, try again when a peer that holds that part's save is running", .0.0)]
     NotInSnapshot(PartId),
 }
 
@@ -77,7 +82,10 @@ type Lines = BTreeMap<PartId, PartLocation>;
 
 impl Archive {
     pub fn new(net: Net, dht: Dht, parts: u32, councils: u16, organiser: PeerId) -> Self {
-        let directory = Directory::new(net, dht, organiser);
+        Self::through(Directory::new(net, dht, organiser), parts, councils)
+    }
+
+    pub(crate) fn through(directory: Directory, parts: u32, councils: u16) -> Self {
         Self {
             retriever: Arc::new(Retriever::new(directory.clone())),
             window: Arc::new(FetchWindow::new()),
@@ -151,11 +159,15 @@ impl Archive {
             generation: self.directory.generation(council),
             saves: vec![SaveToCheck { part, digest, reached: (0, 0) }],
         };
+        self.bears_out(council, &question).await
+    }
+
+    async fn bears_out(&self, council: u16, question: &impl Rpc<Reply = Opinion>) -> bool {
         // The replicas may have to be looked up first, or their answers may be held up behind checkpoints.
         let ask = async {
             loop {
                 if let Some(leader) = self.directory.leader(council)
-                    && let Some(is_seconded) = self.directory.is_seconded(council, leader, &question).await
+                    && let Some(is_seconded) = self.directory.is_seconded(council, leader, question).await
                 {
                     return is_seconded;
                 }

@@ -15,6 +15,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::codec::{decode, encode};
 use crate::limits::CALL_TIME;
+use crate::snapshots::calendar::Calendar;
 use crate::wire::FindLeader;
 use crate::{Gathering, Outage};
 
@@ -39,6 +40,7 @@ pub struct Directory {
     pub net: Net,
     dht: Dht,
     pub organiser: OrganiserKeys,
+    pub calendar: Arc<Calendar>,
     known: Arc<Mutex<Known>>,
 }
 
@@ -61,7 +63,7 @@ impl Directory {
             answered: None,
             rng: net.world().rng(),
         };
-        Self { net, dht, organiser, known: Arc::new(Mutex::new(known)) }
+        Self { net, dht, organiser, calendar: Arc::default(), known: Arc::new(Mutex::new(known)) }
     }
 
     pub fn world(&self) -> &World {

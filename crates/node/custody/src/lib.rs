@@ -55,5 +55,6 @@ pub use import::{IMPORTED, Import};
 pub use limits::COPIES;
 pub use offline::{FoundOnDisk, OfflineArchive};
 pub use outage::Outage;
+pub use snapshots::calendar::DATE_SLACK_S;
 pub use snapshots::{Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, Tier};
 pub use status::{AbandonedCopy, CustodyStatus, PartSurvey, ReplicaStatus, Saved, WaitingPart};

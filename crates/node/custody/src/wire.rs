@@ -15,7 +15,11 @@ use crate::limits::CHECKPOINT_BYTES_MAX;
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
-use crate::snapshots::wire::{AskDate, Keep, Kept, List, Listed};
+use crate::snapshots::Item;
+use crate::snapshots::wire::{
+    AskContents, AskDate, CheckItems, CheckListing, Contents, Holdings, Keep, Kept, List, Listed, Second,
+    Seconded, Standing,
+};
 use crate::state_machine::{Copies, Lineage, SaveBatch};
 use crate::{Training, WaitingPart};
 
@@ -68,7 +72,11 @@ calls! {
     56: AskSaveStatus [LIST] => Option<Vec<SaveStatus>> [LIST], Control, Custody;
     57: CheckReplica [SMALL] => Opinion [SMALL], Control, Custody;
     60: CheckSaves [LIST] => Opinion [SMALL], Control, Custody;
-    150: AskVersions [LIST] => Vec<(PartId, Version)> [LIST], Control, Custody;
+    150: AskHeld [LIST] => Held [LIST], Call, Custody;
+    151: Second [LIST] => Option<Seconded> [2 * SMALL], Call, Custody;
+    152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
+    153: CheckItems [LIST] => Option<Vec<Standing>> [SMALL], Call, Custody;
+    154: CheckListing [LIST] => Opinion [SMALL], Call, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -108,12 +116,15 @@ pub struct Certify {
 }
 
 /// Replica to replica: does your log lead to the Raft snapshot that I was sent?
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CompareSnapshot {
     pub council: u16,
     pub generation: u32,
     pub at: LogId,
     pub digest: StateDigest,
+    /// Asked when no replica could say. The digest then covers only the signers and the catalog, and is compared with
+    /// whatever state the replica has.
+    pub is_partial: bool,
 }
 
 /// Voter to the other replicas, before it gives up its log on a leader's word: has replica `held` been removed, and
@@ -300,10 +311,19 @@ pub struct AskSaveStatus {
     pub parts: BTreeSet<PartId>,
 }
 
-/// Holder to holder, before it drops a copy for a later save: which versions of these parts do you have?
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AskVersions {
-    pub parts: BTreeSet<PartId>,
+/// To a holder, from one who won't take a leader's word for what it holds: which of these do you have?
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AskHeld {
+    pub saves_of: BTreeSet<PartId>,
+    pub items: BTreeSet<Item>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Held {
+    pub saves: Vec<(PartId, Version)>,
+    pub holdings: Holdings,
+    /// It is leaving a council that has one of the items.
+    pub is_leaving: bool,
 }
 
 /// What a council has on record for one part, as it tells a holder.

@@ -29,7 +29,8 @@ use crate::{Allowance, Capacity, JoinError, NodeConfig, Profile, Suspect, addres
 
 /// A run overshoots its length by about this much training, and its steps in flight.
 const SCHEDULE_READ_EVERY: Duration = Duration::from_secs(2);
-/// Between a run's end and its last snapshot, for the steps in flight to be applied and saved.
+/// Between a run's end and its last snapshot, for the steps in flight to be applied. A council
+/// then waits until they are saved.
 const LAST_SAVES_S: u64 = 120;
 /// Between looks at whether the run has started. It takes no I/O.
 const GATHERING_CHECKED_EVERY: Duration = Duration::from_secs(1);
@@ -206,7 +207,7 @@ impl Node {
         let (paused, mut snapshot_orders) = self.0.orders.read(|set| (set.paused(), set.snapshot_orders()));
         let progress = self.progress();
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
-        snapshot_orders.snapshot = snapshot_orders.snapshot.max(self.last_snapshot(&progress));
+        snapshot_orders.last = self.last_snapshot(&progress);
         self.0.custody.set_orders(snapshot_orders);
         if self.0.orders.read(OrderSet::starts) {
             self.0.custody.order_start();

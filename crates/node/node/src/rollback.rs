@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hivemesh_custody::{ArchiveError, SNAPSHOTS_MAX, SnapshotId, SnapshotInfo, SnapshotList};
+use hivemesh_custody::{ArchiveError, DATE_SLACK_S, SNAPSHOTS_MAX, SnapshotId, SnapshotInfo, SnapshotList};
 use hivemesh_run::{Order, OrderSet, Organiser};
 use hivemesh_world::history::Event;
 
@@ -38,7 +38,13 @@ impl Guest {
     /// Orders a snapshot, and waits until it is whole and safe.
     pub async fn take_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
         let (list, retention) = (self.archive.snapshots().await?, &self.run.snapshots);
-        let ordered: Vec<_> = list.snapshots.iter().filter(|one| retention.is_ordered(one.id)).collect();
+        // One that is kept past its time, or that was taken while most calendars were ahead, takes no place.
+        let counts = |id: SnapshotId| {
+            retention.is_ordered(id)
+                && list.now_s < retention.expiry_s(id)
+                && id.0 <= list.now_s.saturating_add(DATE_SLACK_S)
+        };
+        let ordered: Vec<_> = list.snapshots.iter().filter(|one| counts(one.id)).collect();
         if ordered.len() >= SNAPSHOTS_MAX {
             return Err(SnapshotError::TooMany);
         }

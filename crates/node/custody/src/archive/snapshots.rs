@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use super::ARCHIVE_ATTEMPTS;
 use super::{Archive, ArchiveError};
 use crate::retrieve::FetchError;
-use crate::snapshots::wire::{List, Listed};
+use crate::snapshots::Elsewhere;
+use crate::snapshots::wire::{AskContents, CheckListing, List, Listed};
 use crate::state_machine::Copies;
 use crate::{PartState, SnapshotId, council_of};
 
@@ -88,9 +89,54 @@ impl Archive {
     }
 
     async fn list(&self, council: u16, locate: Option<SnapshotId>) -> Result<Listed, ArchiveError> {
-        let mut listed = self.ask_leader(council, &List { council, locate }).await?;
-        listed.contacts.drain(..).for_each(|contact| _ = self.directory.net.learn(contact));
-        Ok(listed)
+        // An honest leader is doubted when its catalog has changed since it answered.
+        for _ in 0..ARCHIVE_ATTEMPTS {
+            let mut listed = self.ask_leader(council, &List { council, locate }).await?;
+            listed.contacts.drain(..).for_each(|contact| _ = self.directory.net.learn(contact));
+            let label =
+                |(part, copies): &(PartId, Option<Copies>)| (*part, copies.as_ref().map(|one| one.label));
+            let question = CheckListing {
+                council,
+                generation: self.directory.generation(council),
+                summaries: listed.summaries.clone(),
+                locate,
+                located: listed.located.iter().map(label).collect(),
+                rolled_back: listed.rolled_back.clone(),
+            };
+            if self.bears_out(council, &question).await {
+                return Ok(listed);
+            }
+        }
+        Err(ArchiveError::DisputedSnapshots(council))
+    }
+
+    /// What all councils but this one have of each snapshot.
+    pub(crate) async fn snapshots_beyond(&self, own: u16) -> Result<Elsewhere, ArchiveError> {
+        let share = async |council| {
+            let parts =
+                (0..self.parts).filter(|&part| council_of(PartId(part), self.councils) == council).count();
+            let summaries = self.list(council, None).await?.summaries;
+            let contents = self.ask_leader(council, &AskContents { council }).await?;
+            Ok(Elsewhere {
+                full: contents
+                    .is_full
+                    .into_iter()
+                    .filter(|&(_, is_full)| is_full)
+                    .map(|(id, _)| id)
+                    .collect(),
+                complete: summaries
+                    .iter()
+                    .filter(|one| one.parts as usize >= parts && one.copies >= 2)
+                    .map(|one| one.id)
+                    .collect(),
+            })
+        };
+        let shares = try_join_all((0..self.councils).filter(|&council| council != own).map(share)).await?;
+        let both = |one: Elsewhere, other: Elsewhere| Elsewhere {
+            full: &one.full & &other.full,
+            complete: &one.complete & &other.complete,
+        };
+        Ok(shares.into_iter().reduce(both).unwrap_or_default())
     }
 }
 

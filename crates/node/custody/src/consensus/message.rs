@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::ReplicaId;
+use super::log_file::AppliedState;
 use super::quorum::LogTrust;
 use crate::codec::decode;
 
@@ -156,6 +157,12 @@ impl RaftMessage {
     pub fn snapshot(&self) -> Option<(LogId, StateDigest)> {
         let MessageBody::InstallSnapshot { at, state } = &self.body else { return None };
         Some((*at, blake3::hash(state).into()))
+    }
+
+    /// The state machine in an InstallSnapshot.
+    pub fn snapshot_state<M: DeserializeOwned>(&self) -> Option<M> {
+        let MessageBody::InstallSnapshot { state, .. } = &self.body else { return None };
+        Some(decode::<AppliedState<M>>(state)?.machine)
     }
 
     /// The commands in its entries.

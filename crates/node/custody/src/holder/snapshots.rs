@@ -1,51 +1,114 @@
-//! This node as a holder of snapshots: it keeps what its leaders ask it to, and drops only what has expired.
+//! This node as a holder of snapshots. It keeps what its leaders ask it to, and drops what has expired or is spare, but
+//! does neither on one member's word.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::{FutureExt, StreamExt};
 use hivemesh_ids::{PartId, PeerId};
 
 use super::CopyHolder;
 use crate::checkpoint::{Checkpoint, hashing};
 use crate::limits::{
-    AUDIT_EVERY, BUNDLE_PARTS_MAX, CHECKPOINT_SLACK_BYTES, MEMBERS_MAX, SAVE_BATCH_BYTES_MAX,
-    SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
+    AUDIT_EVERY, BUNDLE_PARTS_MAX, CALL_TIME, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX, MEMBERS_MAX,
+    SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
 };
-use crate::snapshots::calendar::{own_date_s, swarm_date_s};
-use crate::snapshots::wire::{Keep, Kept};
-use crate::snapshots::{Header, Item};
+use crate::snapshots::calendar::{own_date_s, recent_date_s};
+use crate::snapshots::wire::{AskContents, CheckItems, Contents, Holdings, Keep, Kept, Standing};
+use crate::snapshots::{Header, Item, SNAPSHOT_COPIES, SnapshotId};
 use crate::state_machine::Copies;
+use crate::wire::AskHeld;
+
+/// The nearest replica may be behind, the next may be dead, and a third may lie.
+const REPLICAS_ASKED_MAX: usize = 4;
+/// A new leader may ask for a later save than the last one did, before either is entered.
+const UNENTERED_MAX: usize = 2;
+/// The council takes a few seconds to let a snapshot go, so a holder that has just found it expired soon asks again.
+const EXPIRY_RETRY: Duration = Duration::from_secs(4);
 
 impl CopyHolder {
     /// Answers once every item that could be had is synced. `None` while an earlier call is still being worked on.
     pub async fn keep_snapshot_items(&self, from: PeerId, request: Keep) -> Option<Kept> {
-        let (context, Keep { council, headers, items, contacts, known }) = (&self.context, request);
+        let (context, Keep { council, headers, mut items, mut surplus, contacts, known }) =
+            (&self.context, request);
         let lock = self.snapshot_copying.get(usize::from(council));
         let _copying = lock.filter(|_| context.directory.leader(council) == Some(from))?.try_lock().ok()?;
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
         let is_the_councils =
             |part: PartId| part.0 < context.layout.parts && context.layout.council_of(part) == council;
-        let mut jobs = Vec::new();
-        for (item, sources) in
-            items.into_iter().filter(|(item, _)| is_the_councils(item.part)).take(SAVE_BATCH_PARTS_MAX)
-        {
-            let header = headers.iter().find(|header| header.id == item.id)?;
-            jobs.push(self.keep_item(header, item, sources));
+        for list in [&mut items, &mut surplus] {
+            // One call is for one checkpoint of a part, in each snapshot.
+            let mut seen = BTreeSet::new();
+            list.retain(|(item, _)| is_the_councils(item.part) && seen.insert((item.id, item.part)));
+            list.truncate(SAVE_BATCH_PARTS_MAX);
         }
+        let headers: BTreeMap<_, _> = headers.into_iter().map(|header| (header.id, header)).collect();
         let largest = context.config.checkpoint_bytes.0.max(context.config.checkpoint_bytes.1);
+        let has_room = || context.store.has_room_for_snapshot((largest + CHECKPOINT_SLACK_BYTES) as u64);
+        if !has_room() {
+            self.drop_surplus(council, from, &headers, surplus).await;
+        }
+        let asked = items.iter().map(|&(item, _)| item).collect();
+        let standings = self.standings(council, from, &headers, asked).map(Arc::new).shared();
+        let mut jobs = Vec::new();
+        for (item, sources) in items {
+            jobs.push(self.keep_item(headers.get(&item.id)?, item, sources, standings.clone()));
+        }
         let at_once = (SAVE_BATCH_BYTES_MAX / largest.max(1)).clamp(1, BUNDLE_PARTS_MAX);
         futures::stream::iter(jobs).buffer_unordered(at_once).count().await;
         let holdings = self.snapshots.holdings(is_the_councils);
         Some(Kept {
-            has_room: context.store.has_room_for_snapshot((largest + CHECKPOINT_SLACK_BYTES) as u64),
+            has_room: has_room(),
             holdings: Some(holdings).filter(|holdings| Some(holdings.hash()) != known),
         })
     }
 
+    pub fn snapshot_holdings(&self, items: &BTreeSet<Item>) -> Holdings {
+        self.snapshots.holdings_of(|item| items.contains(item))
+    }
+
+    /// What a replica other than the leader's says of the items, under these headers.
+    async fn standings(
+        &self,
+        council: u16,
+        leader: PeerId,
+        headers: &BTreeMap<SnapshotId, Header>,
+        items: Vec<Item>,
+    ) -> BTreeMap<Item, Standing> {
+        let directory = &self.context.directory;
+        let mut replicas = match leader == self.context.id() || directory.signs_alone(council, leader) {
+            true => vec![leader],
+            false => directory.signers(council, &[leader]),
+        };
+        replicas.truncate(if items.is_empty() { 0 } else { REPLICAS_ASKED_MAX });
+        let (generation, headers) = (directory.generation(council), headers.values().cloned().collect());
+        let question = CheckItems { council, generation, headers, items };
+        let knows_any = |standings: &Vec<Standing>| standings.iter().any(|&one| one != Standing::Unknown);
+        let standings = directory.ask_any(replicas, 1, &question, |_, reply| reply.filter(knows_any)).await;
+        question.items.into_iter().zip(standings.unwrap_or_default()).collect()
+    }
+
     /// Takes the checkpoint from this node's own disk if it is there, and otherwise from one of the `holders`.
-    async fn keep_item(&self, header: &Header, Item { part, label, .. }: Item, holders: Vec<PeerId>) {
-        let checkpoint = match self.read_copy(part, label.digest).await {
+    async fn keep_item(
+        &self,
+        header: &Header,
+        item: Item,
+        mut holders: Vec<PeerId>,
+        standings: impl Future<Output = Arc<BTreeMap<Item, Standing>>>,
+    ) {
+        let Item { id, part, label } = item;
+        // The copy is read at once, since it may be dropped for a later save while the replica is asked.
+        let (own, standings) = join(self.read_copy(part, label.digest), standings).await;
+        let rivals = || self.snapshots.holdings_of(|held| (held.id, held.part) == (id, part)).items.len();
+        match standings.get(&item) {
+            Some(Standing::Entered) => {}
+            Some(Standing::Wanted) if rivals() < UNENTERED_MAX => {}
+            _ => return,
+        }
+        holders.truncate(2 * HOLDERS_MAX);
+        let checkpoint = match own {
             Some(bytes) => {
                 let checkpoint = Checkpoint { part, label, bytes };
                 hashing(self.world(), checkpoint.bytes.len(), || checkpoint.is_intact().then_some(checkpoint))
@@ -61,21 +124,89 @@ impl CopyHolder {
         }
     }
 
-    /// A snapshot goes once both this node's calendar and the swarm's say that its time is up. So neither
-    /// a wrong clock here nor any number of lying peers can bring that forward.
+    /// Drops a copy that is not its snapshot's, or that five staying members before this one say they have.
+    async fn drop_surplus(
+        &self,
+        council: u16,
+        leader: PeerId,
+        headers: &BTreeMap<SnapshotId, Header>,
+        surplus: Vec<(Item, Vec<PeerId>)>,
+    ) {
+        let (directory, me) = (&self.context.directory, self.context.id());
+        let mut questions = BTreeMap::<PeerId, BTreeSet<Item>>::new();
+        for (item, others) in &surplus {
+            for &other in
+                others.iter().take(SNAPSHOT_COPIES).filter(|&&other| item.rank(other) < item.rank(me))
+            {
+                questions.entry(other).or_default().insert(*item);
+            }
+        }
+        let ask = async |(other, items)| {
+            let question = AskHeld { items, ..AskHeld::default() };
+            let held = directory.call(other, &question, CALL_TIME).await.ok()?;
+            let held =
+                (!held.is_leaving && directory.net.member_behind(other) == other).then_some(held.holdings)?;
+            Some(&question.items & &held.items.into_iter().collect())
+        };
+        let strays = surplus.iter().filter(|(_, others)| others.is_empty()).map(|&(item, _)| item).collect();
+        let (answers, standings) =
+            join(join_all(questions.into_iter().map(ask)), self.standings(council, leader, headers, strays))
+                .await;
+        let is_spare = |item: &Item| {
+            standings.get(item) == Some(&Standing::Stray)
+                || answers.iter().flatten().filter(|held| held.contains(item)).count() >= SNAPSHOT_COPIES
+        };
+        self.snapshots.remove(is_spare).await;
+    }
+
+    /// A snapshot goes once this node's calendar and the swarm's say that its time is up, and its council has let it go.
+    /// So neither a wrong clock here nor any number of lying peers can bring that forward.
     pub async fn keep_expiring_snapshots(self: Arc<Self>) {
-        let context = &self.context;
+        let (context, mut pause) = (&self.context, AUDIT_EVERY);
         let has_expired =
             |id, now_s| context.config.retention.expiry_s(id) <= now_s && !context.orders.lock().needs(id);
         loop {
-            self.world().sleep(AUDIT_EVERY).await;
+            self.world().sleep(pause).await;
             let own_s = own_date_s(self.world());
-            if self.snapshots.items().iter().any(|item| has_expired(item.id, own_s))
-                && let Some(swarm_s) = swarm_date_s(&context.directory).await
-            {
-                self.snapshots.remove(|id| has_expired(id, own_s.min(swarm_s))).await;
+            let expired = || self.snapshots.items().into_iter().filter(|item| has_expired(item.id, own_s));
+            let councils: BTreeSet<u16> =
+                expired().map(|item| context.layout.council_of(item.part)).collect();
+            for council in councils {
+                let Some(contents) = self.ask_contents(council).await else { continue };
+                let may_go = |item: &Item| {
+                    context.layout.council_of(item.part) == council
+                        && contents.iter().all(|one| one.is_done_with(item.id))
+                };
+                if expired().any(|item| may_go(&item))
+                    && let Some(swarm_s) = recent_date_s(&context.directory).await
+                {
+                    self.snapshots
+                        .remove(|item| may_go(item) && has_expired(item.id, own_s.min(swarm_s)))
+                        .await;
+                }
             }
+            let is_recent = |item: Item| !has_expired(item.id, own_s.saturating_sub(AUDIT_EVERY.as_secs()));
+            pause = if expired().any(is_recent) { EXPIRY_RETRY } else { AUDIT_EVERY };
         }
+    }
+
+    /// What two replicas have in their catalogs, or one that signs alone.
+    async fn ask_contents(&self, council: u16) -> Option<Vec<Contents>> {
+        let (directory, mut answers, mut asked) = (&self.context.directory, Vec::new(), Vec::new());
+        while answers.len() < 2 && !asked.iter().any(|&replica| directory.signs_alone(council, replica)) {
+            let mut replicas = directory.signers(council, &asked);
+            replicas.truncate(REPLICAS_ASKED_MAX);
+            let question = AskContents { council };
+            let answer =
+                directory.ask_any(replicas, 1, &question, |replica, reply| Some((replica, reply?))).await;
+            let Some((replica, contents)) = answer else {
+                directory.search(council, &[], true).await;
+                return None;
+            };
+            asked.push(replica);
+            answers.push(contents);
+        }
+        Some(answers)
     }
 
     /// Reads the files one after another, slowly, and rests after each pass over all of them.

@@ -11,7 +11,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use super::CopyHolder;
 use crate::checkpoint_store::ObsoleteCopy;
 use crate::limits::{CALL_TIME, HOLDERS_MAX};
-use crate::wire::{AskVersions, SaveStatus};
+use crate::wire::{AskHeld, SaveStatus};
 
 /// One more than the liars that a council may have.
 const WITNESSES: usize = 2;
@@ -32,15 +32,19 @@ impl CopyHolder {
     ) -> Vec<ObsoleteCopy> {
         let (directory, held) = (&self.context.directory, self.context.store.labels());
         let status_of = |part| statuses.iter().find(|status| status.part == part);
-        let is_here = |part| status_of(part).and_then(|one| one.saved).is_some_and(|saved| held.contains(&(part, saved)));
+        let is_here = |part| {
+            status_of(part).and_then(|one| one.saved).is_some_and(|saved| held.contains(&(part, saved)))
+        };
         let mut questions = BTreeMap::<PeerId, BTreeSet<PartId>>::new();
-        for &ObsoleteCopy { part, .. } in copies.iter().filter(|copy| !copy.is_forged && !is_here(copy.part)) {
+        for &ObsoleteCopy { part, .. } in copies.iter().filter(|copy| !copy.is_forged && !is_here(copy.part))
+        {
             for &holder in status_of(part).iter().flat_map(|status| status.holders.iter().take(HOLDERS_MAX)) {
                 questions.entry(holder).or_default().insert(part);
             }
         }
-        let ask = async |(holder, parts)| {
-            let versions = directory.call(holder, &AskVersions { parts }, CALL_TIME).await.ok();
+        let ask = async |(holder, saves_of)| {
+            let question = AskHeld { saves_of, ..AskHeld::default() };
+            let versions = directory.call(holder, &question, CALL_TIME).await.ok().map(|held| held.saves);
             // A member can make any number of keys for its pure clients.
             versions.filter(|_| directory.net.member_behind(holder) == holder)
         };

@@ -112,6 +112,7 @@ impl Member {
             clock_ms: context.uptime().as_millis() as u64,
             revision: membership.revision_from(rank).unwrap_or(0),
             running: self.owner.running(council),
+            has_unsaved: self.owner.unsaved_since().is_some(),
             leaving: self.wants_to_serve(council) == Some(false),
             writable: context.store.is_writable(),
             has_room: context.store.has_room(),

@@ -11,11 +11,11 @@ use crate::membership::{CouncilMembership, ReplicaNews};
 use crate::opinions::Opinion;
 use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{AskDate, List};
+use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskSaveStatus, AskVersions, Audit, Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot,
-    ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, FetchCheckpoint, FindLeader, GiveUp,
-    ListWaiting, RaftCall, RaftCallReply, Search, Survey,
+    AskConfiguration, AskHeld, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
+    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, FetchCheckpoint,
+    FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
 
 impl Member {
@@ -44,7 +44,16 @@ impl Member {
             member.holder.read_copy(part, digest).await
         });
         self.on(|member, _, challenge| async move { member.holder.answer_challenge(challenge).await });
-        self.on(|member, _, AskVersions { parts }| async move { member.holder.versions(&parts) });
+        self.on(|member, _, AskHeld { saves_of, items }| async move {
+            let is_leaving = items.iter().any(|item| {
+                member.wants_to_serve(member.context.layout.council_of(item.part)) == Some(false)
+            });
+            Held {
+                saves: member.holder.versions(&saves_of),
+                holdings: member.holder.snapshot_holdings(&items),
+                is_leaving,
+            }
+        });
         self.on(|member, from, search| async move { member.answer_search(from, search) });
         self.on(
             |member, from, request| async move { member.holder.keep_snapshot_items(from, request).await },
@@ -87,6 +96,20 @@ impl Member {
             };
             replica.check_saves(asked).await
         });
+        self.on(|member, from, asked: Second| async move {
+            let rules = (&member.context.config.retention, *member.context.orders.lock());
+            member.replica_in(asked.council, asked.generation)?.second(from, asked, rules).await
+        });
+        self.on(|member, _, asked: CheckItems| async move {
+            member.replica_in(asked.council, asked.generation)?.check_items(asked).await
+        });
+        self.on(|member, _, asked: CheckListing| async move {
+            let Some(replica) = member.replica_in(asked.council, asked.generation) else {
+                return Opinion::Abstains;
+            };
+            replica.check_listing(asked).await
+        });
+        self.on(|member, _, AskContents { council }| async move { member.replica(council)?.contents() });
     }
 
     /// A replica that doesn't lead answers `None` to these.

@@ -82,7 +82,7 @@ impl Replica {
         .await
     }
 
-    async fn opinion(&self, holds: impl Fn(&Configuration, &CouncilState) -> bool) -> Opinion {
+    pub(super) async fn opinion(&self, holds: impl Fn(&Configuration, &CouncilState) -> bool) -> Opinion {
         let agreed = self
             .wait_for(|configuration, council_state| {
                 holds(configuration, council_state).then_some(Opinion::Agrees)
@@ -131,11 +131,14 @@ impl Replica {
     }
 
     /// False for a pure client, of which a member can make any number. The peer must be connected.
-    fn is_member(&self, peer: PeerId) -> bool {
+    pub(super) fn is_member(&self, peer: PeerId) -> bool {
         self.directory.net.member_behind(peer) == peer
     }
 
-    async fn wait_for<T>(&self, find: impl Fn(&Configuration, &CouncilState) -> Option<T>) -> Option<T> {
+    pub(super) async fn wait_for<T>(
+        &self,
+        find: impl Fn(&Configuration, &CouncilState) -> Option<T>,
+    ) -> Option<T> {
         let deadline = self.world().now() + LAG_MAX;
         loop {
             let found = find_in(&self.state.lock(), &find)?;

@@ -13,6 +13,7 @@
 //! - **Votes are signed.** A follower accepts AppendEntries only from a leader that shows two of them, its leader
 //!   certificate.
 //! - **Commands are signed** by the member whom they concern, and followers verify them before they append.
+//! - **Snapshots of the model change** only with a second replica's signature (`seconding.rs`).
 //! - **InstallSnapshot is checked** against the other replicas' logs.
 //! - **Clients ask a second replica** before they act on what a leader says.
 //! - **A leader that is caught, or named as a suspect, is ignored,** so the election timeout replaces it.
@@ -29,6 +30,7 @@ mod cross_checks;
 mod leader;
 mod reconfiguration;
 mod requests;
+mod seconding;
 mod snapshot_check;
 mod snapshots;
 mod validation;

@@ -6,8 +6,10 @@ use std::time::Duration;
 use hivemesh_ids::PeerId;
 
 use super::Replica;
-use crate::consensus::{Comparison, RaftMessage};
+use crate::codec::encode;
+use crate::consensus::{Comparison, RaftMessage, StateDigest};
 use crate::opinions::Opinion;
+use crate::state_machine::CouncilState;
 use crate::wire::CompareSnapshot;
 
 /// How long to wait for absent replicas, if none of those present can judge. It is enough to look them up and call
@@ -15,7 +17,14 @@ use crate::wire::CompareSnapshot;
 const ABSENT_AWAITED: Duration = Duration::from_secs(15);
 
 impl Replica {
-    pub fn compare(&self, CompareSnapshot { at, digest, .. }: CompareSnapshot) -> Opinion {
+    pub fn compare(&self, CompareSnapshot { at, digest, is_partial, .. }: CompareSnapshot) -> Opinion {
+        if is_partial {
+            let raft = &self.state.lock().raft;
+            let is_it = |council_state: &CouncilState| partial_digest(council_state) == digest;
+            let agrees =
+                raft.state().is_some_and(|(_, applied)| is_it(applied)) || raft.replay().iter().any(is_it);
+            return if agrees { Opinion::Agrees } else { Opinion::Abstains };
+        }
         let comparison = self.state.lock().raft.compare(at, digest);
         match comparison {
             Comparison::Same => Opinion::Agrees,
@@ -34,9 +43,10 @@ impl Replica {
         };
         let Ok(mut since) = self.snapshot_check.try_lock() else { return false };
         let waited = self.world().since(*since.get_or_insert(self.world().now()));
-        let question = CompareSnapshot { council, generation: self.generation, at, digest };
-        let count =
-            directory.ask_all(directory.signers(council, &[leader, directory.net.id()]), &question).await;
+        let question =
+            CompareSnapshot { council, generation: self.generation, at, digest, is_partial: false };
+        let others = directory.signers(council, &[leader, directory.net.id()]);
+        let count = directory.ask_all(others.clone(), &question).await;
         // A majority has every committed entry, so it can't deny a true Raft snapshot.
         if count.agree == 0 && count.deny > self.layout.voters_wanted() / 2 {
             let (index, deny) = (at.index, count.deny);
@@ -47,10 +57,24 @@ impl Replica {
                 ),
             );
         }
-        // After a blackout no replica may be able to judge, and then the leader is believed.
-        let is_true =
-            count.is_carried() || (count.doubt == 0 && (count.absent == 0 || waited >= ABSENT_AWAITED));
+        let mut is_true = count.is_carried();
+        // After a blackout no replica may be able to judge, and a leader can also bring that about. It is then believed
+        // about the records, which a recovery and a rollback can mend, but not about the snapshots that those need.
+        if count.agree + count.doubt == 0
+            && (count.absent == 0 || waited >= ABSENT_AWAITED)
+            && let Some(sent) = message.snapshot_state::<CouncilState>()
+        {
+            let digest = partial_digest(&sent);
+            let question = CompareSnapshot { digest, is_partial: true, ..question };
+            is_true = self.compare(question) == Opinion::Agrees
+                || directory.ask_all(others, &question).await.is_carried();
+        }
         since.take_if(|_| is_true || count.doubt > 0);
         is_true
     }
+}
+
+/// The catalog, and who may change it. Both change seldom, so a replica that is a little ahead or behind has the same.
+fn partial_digest(council_state: &CouncilState) -> StateDigest {
+    blake3::hash(&encode(&(&council_state.authority, &council_state.catalog))).into()
 }

@@ -6,17 +6,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
+use hivemesh_ids::PeerId;
+use hivemesh_trust::{Endorsement, Statement};
 
 use super::{Replica, ReplicaState};
-use crate::CustodyConfig;
+use crate::limits::{AUDIT_EVERY, SAVE_RETRY};
 use crate::retrieve::transfer_time;
-use crate::snapshots::calendar::swarm_date_s;
-use crate::snapshots::wire::{Keep, List, Listed};
-use crate::snapshots::{Planner, SnapshotOrders, View};
+use crate::snapshots::calendar::recent_date_s;
+use crate::snapshots::wire::{Keep, List, Listed, Proposal, Second, Seconded};
+use crate::snapshots::{Change, Elsewhere, Planner, Rules, SnapshotOrders, View, statement};
 use crate::state_machine::{Command, CouncilState};
+use crate::{Archive, CustodyConfig};
 
-/// Between two readings the leader's own clock carries the date forward.
-const DATE_READ_EVERY: Duration = Duration::from_secs(60);
+/// The other councils are asked this often while a snapshot's time is up.
+const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
+/// A holder may know no replica but the leader's, so it is told how to reach these.
+const REPLICAS_NAMED: usize = 2;
 
 /// Part of the leader state.
 #[derive(Default)]
@@ -24,24 +29,19 @@ pub struct Snapshots {
     planner: Planner,
     /// As of the last plan.
     pub orders: SnapshotOrders,
-    /// The last proposal, which must be applied before the next is planned.
+    /// The last proposal to roll back, which must be applied before the next is planned.
     proposed: Option<oneshot::Receiver<()>>,
-    /// The swarm's date, and when it was read.
-    date: Option<(u64, Instant)>,
-    reading_date: bool,
+    /// These run while changes are seconded and committed, and while the other councils are asked.
+    changing: Option<oneshot::Receiver<()>>,
+    asking: Option<oneshot::Receiver<()>>,
+    /// What those last said, and when.
+    elsewhere: Option<(Elsewhere, Instant)>,
 }
 
-impl Snapshots {
-    fn view<'a>(
-        &self,
-        (council_state, time_as_leader): (&'a CouncilState, Duration),
-        config: &'a CustodyConfig,
-        orders: SnapshotOrders,
-        now: Instant,
-    ) -> Option<View<'a>> {
-        let now_s = self.date.map(|(date_s, read)| date_s.saturating_add((now - read).as_secs()))?;
-        Some(View { council_state, retention: &config.retention, orders, time_as_leader, now_s })
-    }
+/// Whether the task has ended, or there was none.
+fn is_idle(task: &mut Option<oneshot::Receiver<()>>) -> bool {
+    task.take_if(|task| task.try_recv() != Ok(None));
+    task.is_none()
 }
 
 impl Replica {
@@ -53,12 +53,14 @@ impl Replica {
         let Some((configuration, council_state)) = raft.state() else { return };
         let (snapshots, now) = (&mut leader_state.snapshots, self.world().now());
         snapshots.orders = orders;
-        if !snapshots.reading_date && snapshots.date.is_none_or(|(_, read)| now >= read + DATE_READ_EVERY) {
-            snapshots.reading_date = true;
-            self.world().spawn(self.clone().read_date());
+        if self.directory.calendar.is_due(self.world()) {
+            let directory = self.directory.clone();
+            self.world().spawn(async move { _ = recent_date_s(&directory).await });
         }
+        snapshots.elsewhere.take_if(|(_, said)| now >= *said + AUDIT_EVERY);
+        let view = self.view(council_state, leader_state.scheduler.time_as_leader(), config, orders);
         let view =
-            snapshots.view((council_state, leader_state.scheduler.time_as_leader()), config, orders, now);
+            view.map(|view| View { elsewhere: snapshots.elsewhere.as_ref().map(|(all, _)| all), ..view });
         let Some(view) = view.filter(|_| leader_state.scheduler.hears_a_majority(configuration)) else {
             return;
         };
@@ -68,7 +70,13 @@ impl Replica {
         for call in snapshots.planner.plan_calls(&view, |part| config.checkpoint_bytes_of(part)) {
             let items = &call.keep.items;
             let bytes = items.iter().map(|(item, _)| config.checkpoint_bytes_of(item.part)).sum();
-            let sources: BTreeSet<_> = items.iter().flat_map(|(_, sources)| sources).copied().collect();
+            let named = items.iter().chain(&call.keep.surplus).flat_map(|(_, peers)| peers);
+            let mut sources: BTreeSet<_> = named.copied().collect();
+            if !(items.is_empty() && call.keep.surplus.is_empty()) {
+                sources.extend(
+                    self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED),
+                );
+            }
             let keep =
                 Keep { council: self.council, contacts: self.directory.contacts(sources), ..call.keep };
             let (replica, term) = (self.clone(), raft.established_term());
@@ -87,12 +95,95 @@ impl Replica {
                 }
             });
         }
-        snapshots.proposed.take_if(|proposed| proposed.try_recv() != Ok(None));
-        if snapshots.proposed.is_none() {
+        let term = leader_state.leader_certificate.term;
+        let has_expired = council_state.catalog.snapshots.keys().any(|&id| view.has_expired(id));
+        if has_expired && view.councils > 1 && is_idle(&mut snapshots.asking) {
+            snapshots.asking = Some(self.start(self.clone().ask_elsewhere(term)));
+        }
+        if is_idle(&mut snapshots.changing) {
+            let proposals = snapshots.planner.plan_changes(&view);
+            snapshots.changing = (!proposals.is_empty())
+                .then(|| self.start(self.clone().change_catalog(term, view.now_s, proposals)));
+        }
+        if is_idle(&mut snapshots.proposed) {
             let commands: Vec<_> =
-                snapshots.planner.plan_changes(&view).into_iter().map(Command::Snapshots).collect();
+                snapshots.planner.plan_rollback(&view).into_iter().map(Command::Snapshots).collect();
             leader_state.snapshots.proposed = (!commands.is_empty()).then(|| leader_state.submit(commands));
         }
+    }
+
+    /// `None` until the date is known. If the peers stop answering, the last reading goes on serving.
+    fn view<'a>(
+        &self,
+        council_state: &'a CouncilState,
+        time_as_leader: Duration,
+        config: &'a CustodyConfig,
+        orders: SnapshotOrders,
+    ) -> Option<View<'a>> {
+        let now_s = self.directory.calendar.known_s(self.world(), Duration::MAX)?;
+        Some(View {
+            rules: Rules { council_state, retention: &config.retention, orders, now_s },
+            time_as_leader,
+            me: self.directory.net.id(),
+            councils: self.layout.councils(),
+            elsewhere: None,
+        })
+    }
+
+    fn start(&self, task: impl Future<Output = ()> + Send + 'static) -> oneshot::Receiver<()> {
+        let (running, ended) = oneshot::channel();
+        self.world().spawn(async move {
+            task.await;
+            drop(running);
+        });
+        ended
+    }
+
+    async fn ask_elsewhere(self: Arc<Self>, term: u64) {
+        let archive = Archive::through(self.directory.clone(), self.layout.parts, self.layout.councils());
+        if let Ok(elsewhere) = archive.snapshots_beyond(self.council).await {
+            let said = Some((elsewhere, self.world().now()));
+            self.with_leader_state(term, |leader_state| leader_state.snapshots.elsewhere = said);
+        }
+        self.world().sleep(ELSEWHERE_ASKED_EVERY).await;
+    }
+
+    /// Commits those of the proposals that another replica seconds.
+    async fn change_catalog(self: Arc<Self>, term: u64, now_s: u64, proposals: Vec<Proposal>) {
+        let Some((changes, second)) = self.find_second(now_s, proposals).await else {
+            return self.world().sleep(SAVE_RETRY).await;
+        };
+        let own = self.endorse(Statement::Command(&statement(now_s, &changes)));
+        let command =
+            Command::Seconded { now_s, changes, endorsements: [own].into_iter().chain(second).collect() };
+        if let Some(applied) = self.with_leader_state(term, |leader_state| leader_state.submit(vec![command]))
+        {
+            applied.await.unwrap_or_default();
+        }
+    }
+
+    async fn find_second(
+        &self,
+        now_s: u64,
+        proposals: Vec<Proposal>,
+    ) -> Option<(Vec<Change>, Option<Endorsement>)> {
+        let (directory, council, me) = (&self.directory, self.council, self.directory.net.id());
+        if directory.signs_alone(council, me) {
+            return Some((proposals.into_iter().map(|proposal| proposal.change).collect(), None));
+        }
+        let witnesses: BTreeSet<PeerId> = proposals.iter().filter_map(|one| Some(one.witness?.0)).collect();
+        let contacts = directory.contacts(witnesses);
+        let request = Second { council, generation: self.generation, now_s, proposals, contacts };
+        let accept = |signer, reply: Option<Seconded>| {
+            let Seconded { places, signature } = reply.filter(|reply| !reply.places.is_empty())?;
+            let change = |&place: &u16| Some(request.proposals.get(usize::from(place))?.change.clone());
+            let changes: Vec<Change> = places.iter().map(change).collect::<Option<_>>()?;
+            let second = Endorsement { signer, signature };
+            (places.is_sorted_by(|a, b| a < b)
+                && self.scope.verify(Statement::Command(&statement(now_s, &changes)), &second))
+            .then_some((changes, Some(second)))
+        };
+        directory.ask_any(directory.signers(council, &[me]), 1, &request, accept).await
     }
 
     pub async fn list_snapshots(
@@ -104,23 +195,11 @@ impl Replica {
         self.propose_and_answer(|_, _| Vec::new(), |_, _| ()).await?;
         let state = self.state.lock();
         let (leader_state, (_, council_state)) = (state.leader_state.as_ref()?, state.raft.state()?);
-        let view = leader_state.snapshots.view(
-            (council_state, leader_state.scheduler.time_as_leader()),
-            config,
-            orders,
-            self.world().now(),
-        )?;
+        let view = self.view(council_state, leader_state.scheduler.time_as_leader(), config, orders)?;
         let listed = leader_state.snapshots.planner.list(&view, list.locate)?;
         let copies = listed.located.iter().flat_map(|(_, copies)| copies);
-        let holders: BTreeSet<_> = copies.flat_map(|copies| &copies.holders).copied().collect();
+        let mut holders: BTreeSet<_> = copies.flat_map(|copies| &copies.holders).copied().collect();
+        holders.extend(self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED));
         Some(Listed { contacts: self.directory.contacts(holders), ..listed })
-    }
-
-    async fn read_date(self: Arc<Self>) {
-        let date = swarm_date_s(&self.directory).await.map(|date_s| (date_s, self.world().now()));
-        if let Some(leader_state) = &mut self.state.lock().leader_state {
-            leader_state.snapshots.date = date.or(leader_state.snapshots.date);
-            leader_state.snapshots.reading_date = false;
-        }
     }
 }

@@ -87,6 +87,8 @@ pub struct MemberReport {
     pub revision: u64,
     /// The parts that it runs, with their epochs.
     pub running: Vec<(PartId, u32)>,
+    /// Some part of its own has steps that are not saved.
+    pub has_unsaved: bool,
     pub leaving: bool,
     /// Whether its disk takes writes. `has_room` says whether it has space for copies too.
     pub writable: bool,

@@ -136,8 +136,8 @@ impl Scheduler {
 
     pub fn member_statuses(&self) -> BTreeMap<PeerId, MemberStatus> {
         let status = |peer| {
-            let &MemberReport { life, leaving, site, .. } = self.members.live(peer)?;
-            Some((peer, MemberStatus { life, leaving, site }))
+            let &MemberReport { life, leaving, site, has_unsaved, .. } = self.members.live(peer)?;
+            Some((peer, MemberStatus { life, leaving, site, has_unsaved }))
         };
         self.members.all.keys().copied().filter_map(status).collect()
     }

@@ -2,21 +2,42 @@
 //!
 //! Nothing is decided twice, so a change that is late or repeated does nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use hivemesh_ids::PartId;
 use serde::{Deserialize, Serialize};
 
-use super::{Header, Item, Retention, SNAPSHOT_COPIES, SNAPSHOTS_MAX, SnapshotId};
+use super::{Header, Item, Retention, SNAPSHOT_COPIES, SNAPSHOTS_MAX, SnapshotId, TAKING_S};
 use crate::checkpoint::Label;
+use crate::codec::encode;
 use crate::state_machine::{Copies, PartRecord};
+
+/// The places for each kind of snapshot. Those beyond [`SNAPSHOTS_MAX`] are for the run's last, and for any that is kept
+/// past its time or bears a wrong date.
+const PLACES: usize = SNAPSHOTS_MAX * 3 / 2;
+/// Ten days of hourly snapshots.
+const ENDED_MAX: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
-    /// When this generation of the council first knew the date. It takes no snapshot with an earlier id:
-    /// the generation before may have taken that one, and an id must never name other weights.
-    pub since_s: Option<u64>,
+    dates: Dates,
     pub snapshots: BTreeMap<SnapshotId, Manifest>,
+}
+
+/// The first two are what 1.0.0-rc.1 wrote, whose leaders changed the catalog on their own word. A log of that release
+/// is applied as it was meant, up to the first change that is seconded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Dates {
+    #[default]
+    Unopened,
+    Opened(u64),
+    Seconded {
+        since_s: Option<u64>,
+        /// Until when each snapshot that this generation began takes saves.
+        taking: BTreeMap<SnapshotId, u64>,
+        /// The last to expire. None is begun again, even if the date goes back.
+        ended: VecDeque<SnapshotId>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,11 +51,26 @@ pub struct Manifest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
-    Open { now_s: u64 },
-    Begin { header: Header, ordered: bool },
+    Open {
+        now_s: u64,
+    },
+    Begin {
+        header: Header,
+        ordered: bool,
+    },
     Enter(Item),
     Expire(SnapshotId),
-    RollBack { number: u64, snapshot: SnapshotId, part: PartId, to: Target },
+    RollBack {
+        number: u64,
+        snapshot: SnapshotId,
+        part: PartId,
+        to: Target,
+    },
+    /// Lists a snapshot that members hold. It takes no new saves.
+    Inherit {
+        header: Header,
+        ordered: bool,
+    },
 }
 
 /// What a rollback makes of one part.
@@ -55,6 +91,11 @@ impl Manifest {
         self.labels.iter().map(|(&part, &label)| Item { id: self.header.id, part, label })
     }
 
+    /// How many it has, whether or not their holders are running.
+    pub fn parts(&self) -> usize {
+        self.labels.len() + self.header.unsaved.len()
+    }
+
     pub fn is_unsaved(&self, part: PartId) -> bool {
         self.header.unsaved.binary_search(&part).is_ok()
     }
@@ -65,7 +106,7 @@ impl Manifest {
 }
 
 impl Change {
-    /// The date from which a leader may propose it. `None` if there is no such date.
+    /// The date from which a leader may propose it on its own word. `None` if there is no such date.
     pub fn due_s(&self, retention: &Retention) -> Option<u64> {
         match self {
             Self::Open { now_s } => Some(*now_s),
@@ -74,14 +115,59 @@ impl Change {
             }
             Self::Expire(id) => Some(retention.expiry_s(*id)),
             Self::Enter(_) | Self::RollBack { .. } => Some(0),
+            Self::Inherit { .. } => None,
         }
     }
 }
 
+/// What two replicas sign to change the catalog. No command begins like it.
+pub fn statement(now_s: u64, changes: &[Change]) -> Vec<u8> {
+    encode(&(u32::MAX, now_s, changes))
+}
+
 impl Catalog {
+    /// When this generation of the council first knew the date. It takes no snapshot with an earlier id:
+    /// the generation before may have taken that one, and an id must never name other weights.
+    pub fn since_s(&self) -> Option<u64> {
+        match self.dates {
+            Dates::Unopened => None,
+            Dates::Opened(since_s) => Some(since_s),
+            Dates::Seconded { since_s, .. } => since_s,
+        }
+    }
+
+    pub fn needs_seconding(&self) -> bool {
+        matches!(self.dates, Dates::Seconded { .. })
+    }
+
+    pub fn require_seconding(&mut self) {
+        if !self.needs_seconding() {
+            self.dates =
+                Dates::Seconded { since_s: self.since_s(), taking: BTreeMap::new(), ended: VecDeque::new() };
+        }
+    }
+
+    pub fn ended(&self) -> impl Iterator<Item = SnapshotId> {
+        let ended = if let Dates::Seconded { ended, .. } = &self.dates { Some(ended) } else { None };
+        ended.into_iter().flatten().copied()
+    }
+
+    /// Whether the snapshot still takes saves. Afterwards they would be of another time than its other parts.
+    pub fn is_taking(&self, id: SnapshotId, now_s: u64) -> bool {
+        matches!(&self.dates, Dates::Seconded { taking, .. } if taking.get(&id).is_some_and(|&until_s| now_s < until_s))
+    }
+
     /// Each kind has room of its own, so that no number of orders can stop the automatic ones.
-    pub fn has_room(&self, ordered: bool) -> bool {
-        self.snapshots.values().filter(|manifest| manifest.ordered == ordered).count() < SNAPSHOTS_MAX
+    pub fn has_place(&self, ordered: bool) -> bool {
+        let places = if self.needs_seconding() { PLACES } else { SNAPSHOTS_MAX };
+        self.snapshots.values().filter(|manifest| manifest.ordered == ordered).count() < places
+    }
+
+    pub fn may_begin(&self, id: SnapshotId, ordered: bool) -> bool {
+        self.since_s().is_some_and(|since_s| since_s <= id.0)
+            && !self.snapshots.contains_key(&id)
+            && !self.ended().any(|ended| ended == id)
+            && self.has_place(ordered)
     }
 
     /// Whether some snapshot has yet to take the part.
@@ -89,19 +175,52 @@ impl Catalog {
         self.snapshots.values().any(|manifest| manifest.lacks(part))
     }
 
+    /// A change that two replicas have signed, at this date.
+    pub fn apply_seconded(&mut self, change: Change, now_s: u64, records: &mut BTreeMap<PartId, PartRecord>) {
+        self.require_seconding();
+        if matches!(&change, Change::Begin { header, ordered } if !self.may_begin(header.id, *ordered)) {
+            return;
+        }
+        let Dates::Seconded { since_s, taking, ended } = &mut self.dates else { return };
+        match &change {
+            // The first date may have been wrong, and would then stop all snapshots until it came.
+            Change::Open { .. } => *since_s = Some(since_s.unwrap_or(now_s).min(now_s)),
+            Change::Begin { header, .. } => _ = taking.insert(header.id, now_s.saturating_add(TAKING_S)),
+            Change::Expire(id) if self.snapshots.contains_key(id) => {
+                taking.remove(id);
+                ended.retain(|other| other != id);
+                ended.push_back(*id);
+                ended.drain(..ended.len().saturating_sub(ENDED_MAX));
+            }
+            _ => {}
+        }
+        self.edit(change, records);
+    }
+
+    /// A change on the leader's word. Followers have checked a rollback against their own copy of the order.
     pub fn apply(&mut self, change: Change, records: &mut BTreeMap<PartId, PartRecord>) {
+        if !self.needs_seconding() || matches!(change, Change::RollBack { .. }) {
+            self.edit(change, records);
+        }
+    }
+
+    fn edit(&mut self, change: Change, records: &mut BTreeMap<PartId, PartRecord>) {
         match change {
-            Change::Open { now_s } => _ = self.since_s.get_or_insert(now_s),
-            Change::Begin { header, ordered } if self.has_room(ordered) => {
+            Change::Open { now_s } if self.dates == Dates::Unopened => self.dates = Dates::Opened(now_s),
+            Change::Begin { header, ordered } | Change::Inherit { header, ordered }
+                if self.has_place(ordered) =>
+            {
                 self.snapshots.entry(header.id).or_insert(Manifest {
                     header,
                     ordered,
                     labels: BTreeMap::new(),
                 });
             }
-            Change::Begin { .. } => {}
+            Change::Open { .. } | Change::Begin { .. } | Change::Inherit { .. } => {}
             Change::Enter(Item { id, part, label }) => {
-                if let Some(manifest) = self.snapshots.get_mut(&id).filter(|manifest| manifest.lacks(part)) {
+                let is_lacking =
+                    |manifest: &&mut Manifest| manifest.lacks(part) && records.contains_key(&part);
+                if let Some(manifest) = self.snapshots.get_mut(&id).filter(is_lacking) {
                     manifest.labels.insert(part, label);
                 }
             }

@@ -2,31 +2,39 @@
 //!
 //! A snapshot is one saved checkpoint of each part. A council's `catalog` says which, and is replicated.
 //! Where the copies are is not replicated: the leader's `planner` asks the members, and has them make missing copies.
-//! Each keeps its copies in a `store`, and drops them by the run file's `retention` and nothing else.
+//! Each keeps its copies in a `store` until the run file's `retention` and its council both let them go.
+//! No step rests on the leader's word: another replica checks it by the same `rules`.
 
 pub mod calendar;
 mod catalog;
 mod planner;
 mod retention;
+mod rules;
 mod store;
 pub mod wire;
 
 use std::fmt;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
-pub use catalog::{Catalog, Change, Target};
-pub use planner::{MemberStatus, Planner, View};
+pub use catalog::{Catalog, Change, Target, statement};
+pub use planner::{Elsewhere, MemberStatus, Planner, View};
 pub use retention::{Retention, RetentionError, Tier};
+pub use rules::Rules;
 pub use store::{SnapshotStore, is_snapshot_file, read_snapshot_file};
 
 use crate::checkpoint::Label;
+use crate::codec::encode;
 
 /// With only three copies, nearly half of the week-old snapshots of a full-size run would have a hole.
 pub const SNAPSHOT_COPIES: usize = 5;
 /// The most snapshots of each kind, automatic and ordered. Both together then take 700 KB of a council's state.
 pub const SNAPSHOTS_MAX: usize = 16;
+/// A snapshot takes saves for this long after it has begun. It outlasts several elections and the slowest save.
+const TAKING_S: u64 = 600;
+/// Keeps a proposal to a quarter of what one entry of the log may hold. The rest follow in the next.
+pub const CHANGES_MAX: usize = 512;
 
 /// When the snapshot was due, in Unix seconds by the swarm's calendar.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +51,8 @@ impl fmt::Display for SnapshotId {
 pub struct SnapshotOrders {
     /// The last snapshot that the organiser asked for.
     pub snapshot: Option<SnapshotId>,
+    /// The snapshot that follows the run's end. It waits for the last steps to be saved, and has a place of its own.
+    pub last: Option<SnapshotId>,
     pub rollback: Option<Rollback>,
     /// The factor on the learning rate, which a snapshot records.
     pub rate_scale: f32,
@@ -50,7 +60,7 @@ pub struct SnapshotOrders {
 
 impl Default for SnapshotOrders {
     fn default() -> Self {
-        Self { snapshot: None, rollback: None, rate_scale: 1.0 }
+        Self { snapshot: None, last: None, rollback: None, rate_scale: 1.0 }
     }
 }
 
@@ -77,7 +87,7 @@ pub struct Rollback {
 
 /// What a council knows of a snapshot beside its checkpoints. Every copy carries it, so that a council
 /// that is founded anew can rebuild its catalog from the members' disks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Header {
     pub id: SnapshotId,
     /// The `f32` as bits, so that headers can be compared for equality.
@@ -92,4 +102,11 @@ pub struct Item {
     pub id: SnapshotId,
     pub part: PartId,
     pub label: Label,
+}
+
+impl Item {
+    /// An order of its holders. One gives up a spare copy only for holders that come before it, so the first never do.
+    pub fn rank(&self, holder: PeerId) -> [u8; 32] {
+        blake3::hash(&encode(&(self, holder))).into()
+    }
 }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::wire::Holdings;
-use super::{Header, Item, SnapshotId};
+use super::{Header, Item};
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::CheckpointStore;
 use crate::codec::encode;
@@ -82,9 +82,13 @@ impl SnapshotStore {
     }
 
     pub fn holdings(&self, wanted: impl Fn(PartId) -> bool) -> Holdings {
+        self.holdings_of(|item| wanted(item.part))
+    }
+
+    pub fn holdings_of(&self, wanted: impl Fn(&Item) -> bool) -> Holdings {
         let mut holdings = Holdings::default();
         for (header, item) in self.files.lock().values().flat_map(|entry| &entry.holds) {
-            if wanted(item.part) {
+            if wanted(item) {
                 holdings.items.push(*item);
                 if !holdings.headers.contains(header) {
                     holdings.headers.push(header.clone());
@@ -135,9 +139,8 @@ impl SnapshotStore {
         Some((name, bytes))
     }
 
-    pub async fn remove(&self, has_expired: impl Fn(SnapshotId) -> bool) {
-        let is_due =
-            |entry: &FileEntry| entry.holds.as_ref().is_some_and(|(header, _)| has_expired(header.id));
+    pub async fn remove(&self, may_go: impl Fn(&Item) -> bool) {
+        let is_due = |entry: &FileEntry| entry.holds.as_ref().is_some_and(|(_, item)| may_go(item));
         let names: Vec<String> = self
             .files
             .lock()

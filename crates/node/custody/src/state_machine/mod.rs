@@ -22,7 +22,7 @@ pub use signed::SignedCommand;
 use crate::checkpoint::{Digest, Label};
 use crate::consensus::StateMachine;
 use crate::limits::{COPIES_MIN, HOLDERS_MAX};
-use crate::snapshots::{Catalog, Change, Header};
+use crate::snapshots::{Catalog, Change, SnapshotId};
 use crate::wire::{Discard, GiveUp, SaveStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -126,6 +126,12 @@ pub enum Command {
     Certify(SignersCertificate),
     /// The same, but it never replaces the chain's last certificate.
     CertifyAppended(SignersCertificate),
+    /// Changes of the catalog that two replicas have found right at this date.
+    Seconded {
+        now_s: u64,
+        changes: Vec<Change>,
+        endorsements: Vec<Endorsement>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -327,7 +333,8 @@ impl CouncilState {
         let is_possible = |Copies { label: Label { version, .. }, holders }: &Copies| {
             (version.generation, version.epoch) <= (generation, record.epoch) && holders.len() <= HOLDERS_MAX
         };
-        if !(record.needs_search() && record.may_resume(resumed, generation) && from.iter().all(is_possible)) {
+        if !(record.needs_search() && record.may_resume(resumed, generation) && from.iter().all(is_possible))
+        {
             return None;
         }
         let (lost, epoch) = (record.saved_version(), record.epoch.saturating_add(1));
@@ -337,8 +344,10 @@ impl CouncilState {
         let goes_back = resumed < lost || (record.in_census && record.given_up);
         let (rewound, has_lost) = (record.rewound || goes_back, record.has_lost || goes_back);
         let salvaged = rewound || from.is_some();
-        // Weights from before a rollback are still to be rolled back.
-        let rollback = from.as_ref().map_or(record.rollback, |copies| copies.label.rollback);
+        // Weights from before a rollback are still to be rolled back, unless they are the ones that it restored.
+        let is_other =
+            |copies: &&Copies| !record.rewound || record.saved_digest() != Some(copies.label.digest);
+        let rollback = from.as_ref().filter(is_other).map_or(record.rollback, |copies| copies.label.rollback);
         *record = PartRecord {
             epoch,
             saved: from,
@@ -370,11 +379,26 @@ impl StateMachine for CouncilState {
 impl CouncilState {
     /// Whether the parts that a snapshot's header calls unsaved really are. That can't be checked for an earlier
     /// generation's snapshot.
-    fn is_true(&self, header: &Header) -> bool {
-        let is_inherited = self.generation() > 0 && Some(header.id.0) < self.catalog.since_s;
+    fn is_true(&self, change: &Change) -> bool {
+        let (header, is_inherited) = match change {
+            Change::Begin { header, .. } => (header, self.is_inherited(header.id)),
+            Change::Inherit { header, .. } => (header, true),
+            _ => return true,
+        };
         let is_unsaved =
             |part| self.records.get(part).is_some_and(|record| is_inherited || record.saved.is_none());
         header.unsaved.is_sorted_by(|a, b| a < b) && header.unsaved.iter().all(is_unsaved)
+    }
+
+    /// Whether only an earlier generation can have taken it.
+    pub fn is_inherited(&self, id: SnapshotId) -> bool {
+        self.generation() > 0 && Some(id.0) < self.catalog.since_s()
+    }
+
+    /// Whether this member's word is enough for what such a snapshot holds. The organiser chose it to found the
+    /// council anew, and it may be the only survivor.
+    pub fn inherits_from(&self, member: PeerId, id: SnapshotId) -> bool {
+        self.is_inherited(id) && self.authority.chain.founder() == Some(member)
     }
 
     /// `grant` names the leader and the new owner, if there is to be one.
@@ -464,7 +488,16 @@ impl CouncilState {
                     }
                 }
             }
-            Command::Snapshots(Change::Begin { header, .. }) if !self.is_true(&header) => {}
+            Command::Seconded { now_s, changes, endorsements } => {
+                let is_signed = self.authority.has_enough_signers(&endorsements)
+                    || self.authority.chain.signers().are_met_by(&endorsements);
+                for change in changes.into_iter().filter(|_| is_signed) {
+                    if self.is_true(&change) && !matches!(change, Change::RollBack { .. }) {
+                        self.catalog.apply_seconded(change, now_s, &mut self.records);
+                    }
+                }
+            }
+            Command::Snapshots(change) if !self.is_true(&change) => {}
             Command::Snapshots(change) => self.catalog.apply(change, &mut self.records),
             Command::Resume { part, epoch, serial, from } => {
                 let generation = self.generation();

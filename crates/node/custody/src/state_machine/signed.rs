@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Command, Save};
 use crate::codec::encode;
-use crate::snapshots::{Change, Target};
+use crate::snapshots::{Change, Target, statement};
 use crate::{Retention, SnapshotOrders};
 
 /// A command as it is stored in the log.
@@ -64,6 +64,9 @@ impl Command {
 impl SignedCommand {
     /// Whether every signature in it is its signer's.
     pub fn is_genuine(&self, scope: Scope) -> bool {
+        if let Command::Seconded { now_s, changes, endorsements } = &self.command {
+            return scope.verify_all(Statement::Command(&statement(*now_s, changes)), endorsements);
+        }
         let Some(signer) = self.command.author() else { return true };
         let is_authors = |signature| {
             scope.verify(Statement::Command(&encode(&self.command)), &Endorsement { signer, signature })

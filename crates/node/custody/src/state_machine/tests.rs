@@ -128,3 +128,76 @@ fn a_leader_gives_itself_only_a_replicas_share_of_the_saved_parts() {
     };
     assert_eq!([leader, leader, BOB].map(&mut owned_after_grant), [4, 4, 16]);
 }
+
+#[test]
+fn no_record_takes_a_rollback_an_epoch_or_a_list_of_holders_that_is_made_up() {
+    let mut council_state = anns_state();
+    assert!(save(&mut council_state, ANN, (1, 5), 1, &[0, 1, 2]));
+    let saved = council_state.records[&PART].saved.clone().unwrap();
+    let label = Label { rollback: 1, ..saved.label };
+    let next = Save { part: PART, serial: 2, label, held_by: vec![0, 1, 2], origin: None };
+    assert_eq!(council_state.would_accept(ANN, &saved.holders, &next), None);
+    let resume = |from| Command::Resume { part: PART, epoch: 1, serial: 1, from: Some(from) };
+    let (scope, orders) = (council_state.authority.chain.scope, crate::SnapshotOrders::default());
+    assert!(!resume(Copies { label, ..saved.clone() }).is_ordered(scope, ANN.peer, orders));
+
+    council_state.records.entry(PART).and_modify(|record| record.given_up = true);
+    let at = |generation, epoch| Copies {
+        label: Label { version: Version { generation, epoch, step: 5 }, ..saved.label },
+        ..saved.clone()
+    };
+    let crowd = Copies { holders: vec![BOB.peer; HOLDERS_MAX + 1], ..saved.clone() };
+    for (from, is_taken) in [(at(0, 2), false), (at(1, 0), false), (crowd, false), (at(0, 1), true)] {
+        council_state.execute(resume(from), &mut Vec::new());
+        assert_eq!(council_state.records[&PART].epoch == 2, is_taken);
+    }
+}
+
+/// Applies a change on the leader's word, as the first release did.
+fn change(council_state: &mut CouncilState, change: Change) {
+    council_state.execute(Command::Snapshots(change), &mut Vec::new());
+}
+
+/// Ann's save is in the snapshot, in a catalog of the first release.
+fn with_snapshot(id: SnapshotId) -> (CouncilState, Copies) {
+    let mut council_state = anns_state();
+    assert!(save(&mut council_state, ANN, (1, 5), 1, &[0, 1, 2]));
+    let saved = council_state.records[&PART].saved.clone().unwrap();
+    let header = crate::snapshots::Header { id, rate_scale_bits: 0, unsaved: Vec::new() };
+    change(&mut council_state, Change::Open { now_s: 1 });
+    change(&mut council_state, Change::Begin { header, ordered: true });
+    change(&mut council_state, Change::Enter(crate::snapshots::Item { id, part: PART, label: saved.label }));
+    (council_state, saved)
+}
+
+#[test]
+fn a_catalog_of_the_first_release_is_kept_and_then_takes_only_what_is_seconded() {
+    let id = SnapshotId(7);
+    let (mut council_state, saved) = with_snapshot(id);
+    let endorsements = vec![Endorsement {
+        signer: ANN.peer,
+        signature: Identity::from_seed([1; 32]).sign("verified before it is applied", &[]),
+    }];
+    let changes = vec![Change::Open { now_s: 9 }];
+    council_state.execute(Command::Seconded { now_s: 9, changes, endorsements }, &mut Vec::new());
+    change(&mut council_state, Change::Expire(id));
+    assert_eq!(council_state.catalog.snapshots[&id].labels[&PART], saved.label);
+    assert_eq!(council_state.catalog.since_s(), Some(1));
+}
+
+#[test]
+fn a_part_that_has_gone_back_stays_there_though_the_holders_that_a_leader_named_lack_it() {
+    let snapshot = SnapshotId(7);
+    let (mut council_state, saved) = with_snapshot(snapshot);
+    assert!(save(&mut council_state, ANN, (1, 9), 2, &[0, 1, 2]));
+    let ruined = council_state.records[&PART].saved.clone();
+    let to = crate::snapshots::Target::Checkpoint(Copies { holders: vec![BOB.peer], ..saved.clone() });
+    change(&mut council_state, Change::RollBack { number: 1, snapshot, part: PART, to });
+    let lost = Command::ReportLostCopies { holder: BOB.peer, copies: vec![(PART, saved.label.digest)] };
+    let resume = |from| Command::Resume { part: PART, epoch: 2, serial: 0, from };
+    for command in [lost, resume(None), resume(ruined), resume(Some(saved.clone()))] {
+        council_state.execute(command, &mut Vec::new());
+        let record = &council_state.records[&PART];
+        assert_eq!((record.saved_digest(), record.rollback), (Some(saved.label.digest), 1));
+    }
+}

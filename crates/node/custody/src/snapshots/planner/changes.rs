@@ -1,78 +1,79 @@
 //! What a leader proposes to its council: to begin, fill and forget snapshots, and to roll parts back.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use hivemesh_ids::PartId;
 
+use super::inheriting::SURVIVORS_KNOWN_AFTER;
 use super::{Planner, View};
-use crate::snapshots::calendar::DATE_SLACK_S;
 use crate::snapshots::catalog::Target;
-use crate::snapshots::{Change, Header, Item, Rollback, SNAPSHOT_COPIES};
+use crate::snapshots::wire::Proposal;
+use crate::snapshots::{CHANGES_MAX, Change, Header, Item, Rollback, SNAPSHOT_COPIES, SnapshotId};
 use crate::state_machine::{Copies, PartRecord};
 
-/// Keeps a proposal to a quarter of what one entry of the log may hold. The rest follow in the next.
-const CHANGES_MAX: usize = 512;
+/// The run's last snapshot waits this long for steps that are not saved. An owner may claim to have some for ever.
+const LAST_SAVES_AWAITED_S: u64 = 24 * 3600;
 
 impl Planner {
-    pub fn plan_changes(&self, view: &View<'_>) -> Vec<Change> {
-        let catalog = &view.council_state.catalog;
-        let Some(since_s) = catalog.since_s else { return vec![Change::Open { now_s: view.now_s }] };
-        let expired = catalog.snapshots.keys().filter(|&&id| view.has_expired(id));
-        let is_lacking =
-            |item: &Item| catalog.snapshots.get(&item.id).is_some_and(|one| one.lacks(item.part));
-        let asked = self.asked.iter().map(|(&(id, part), &label)| Item { id, part, label });
-        let synced = asked.filter(|item| self.holders.contains_key(item));
-        let (headers, items) = self.inherited(view, since_s);
-        let mut changes: Vec<Change> = expired.map(|&id| Change::Expire(id)).collect();
-        let begin = |header: Header| Change::Begin { ordered: view.retention.is_ordered(header.id), header };
-        changes.extend(due(view, since_s).or(headers.into_iter().next()).map(begin));
-        changes.extend(synced.chain(items).filter(is_lacking).map(Change::Enter));
-        if let Some(rollback) = view.orders.rollback {
-            // A snapshot that is still being pieced together would seem to lack parts that it has.
-            let may_skip = rollback.partial && view.knows_members() && changes.is_empty();
-            changes.extend(view.council_state.records.iter().filter_map(|(&part, record)| {
-                let to = self.target(view, rollback, part, record);
-                let to = to.or((may_skip && record.rollback < rollback.number).then_some(Target::Unchanged));
-                Some(Change::RollBack {
-                    number: rollback.number,
-                    snapshot: rollback.snapshot,
-                    part,
-                    to: to.filter(|_| !record.in_census)?,
-                })
-            }));
+    /// The changes of the catalog that are due. Another replica must second them.
+    pub fn plan_changes(&self, view: &View<'_>) -> Vec<Proposal> {
+        let unwitnessed = |change| Proposal { change, witness: None };
+        let is_open = view.catalog().since_s().is_some_and(|since_s| !view.is_future(SnapshotId(since_s)));
+        if !(is_open && view.catalog().needs_seconding()) {
+            return vec![unwitnessed(Change::Open { now_s: view.now_s })];
         }
-        changes.truncate(CHANGES_MAX);
-        changes
+        let expired = self.expired(view).into_iter().map(Change::Expire);
+        let mut proposals: Vec<_> = expired.chain(self.begun(view)).map(unwitnessed).collect();
+        let asked = self.asked.iter().map(|(&(id, part), &label)| Item { id, part, label });
+        proposals.extend(asked.filter(|item| view.lacks(item)).filter_map(|item| self.entry(view, item)));
+        let is_asked = |one: &Proposal| matches!(one.change, Change::Enter(item) if self.asked.contains_key(&(item.id, item.part)));
+        proposals.extend(self.inherited(view).into_iter().filter(|one| !is_asked(one)));
+        proposals.truncate(CHANGES_MAX);
+        proposals
     }
 
-    /// What earlier generations of the council took, as the members' disks show it.
-    fn inherited(&self, view: &View<'_>, since_s: u64) -> (Vec<Header>, Vec<Item>) {
-        let (council_state, catalog) = (view.council_state, &view.council_state.catalog);
-        if council_state.generation() == 0 || !view.knows_members() {
-            return Default::default();
-        }
-        let is_inherited = |item: &Item| {
-            item.id.0 < since_s
-                && !view.has_expired(item.id)
-                && item.label.version.generation < council_state.generation()
-                && council_state.records.contains_key(&item.part)
+    pub fn plan_rollback(&self, view: &View<'_>) -> Vec<Change> {
+        let Some(rollback) = view.orders.rollback else { return Vec::new() };
+        let (number, snapshot, records) = (rollback.number, rollback.snapshot, &view.council_state.records);
+        // A snapshot that is still being pieced together would seem to lack parts that it has.
+        let is_about_it = |one: &Proposal| one.witness.is_some_and(|(_, item)| item.id == snapshot);
+        let may_skip = rollback.partial
+            && records.values().any(|record| record.rollback < number)
+            && view.knows_members()
+            && view.catalog().since_s().is_some()
+            && (view.council_state.generation() == 0 || view.time_as_leader >= SURVIVORS_KNOWN_AFTER)
+            && !self.plan_changes(view).iter().any(is_about_it);
+        let changes = records.iter().filter(|(_, record)| !record.in_census).filter_map(|(&part, record)| {
+            let to = self.target(view, rollback, part, record);
+            let to = to.or((may_skip && record.rollback < number).then_some(Target::Unchanged))?;
+            Some(Change::RollBack { number, snapshot, part, to })
+        });
+        changes.take(CHANGES_MAX).collect()
+    }
+
+    /// The snapshots to take next.
+    fn begun(&self, view: &View<'_>) -> Vec<Change> {
+        let records = &view.council_state.records;
+        // Before the first save, an automatic one would only fill the disks with initial weights.
+        let has_saved = records.values().any(|record| record.saved.is_some());
+        let awaits_saves = |id: SnapshotId| {
+            view.orders.last == Some(id)
+                && view.now_s < id.0.saturating_add(LAST_SAVES_AWAITED_S)
+                && (!view.knows_members() || self.members.values().any(|holder| holder.status.has_unsaved))
         };
-        // A leader that died while it took a snapshot may have left a stray copy, which nobody repaired.
-        let mut most_held = BTreeMap::<_, (usize, Item)>::new();
-        for (item, holders) in self.holders.iter().filter(|(item, _)| is_inherited(item)) {
-            let best = most_held.entry((item.id, item.part)).or_insert((0, *item));
-            *best = (*best).max((holders.len(), *item));
-        }
-        let ids: BTreeSet<_> = most_held.keys().map(|&(id, _)| id).collect();
-        let is_unknown = |header: &&Header| {
-            ids.contains(&header.id)
-                && !catalog.snapshots.contains_key(&header.id)
-                && catalog.has_room(view.retention.is_ordered(header.id))
-                && header.unsaved.is_sorted()
-                && header.unsaved.len() <= council_state.records.len()
+        // An owner may have learned something that it has yet to save, so it is asked for a save.
+        let is_unsaved =
+            |record: &PartRecord| record.saved.is_none() && record.owner.is_none() && !record.in_census;
+        let begin = |id| {
+            let ordered = view.retention.is_ordered(id);
+            let unsaved = records.iter().filter(|(_, record)| is_unsaved(record)).map(|(&part, _)| part);
+            let rate_scale_bits = view.orders.rate_scale.to_bits();
+            ((ordered || has_saved) && !awaits_saves(id) && !self.held_headers(view).contains_key(&id)).then(
+                || Change::Begin {
+                    header: Header { id, rate_scale_bits, unsaved: unsaved.collect() },
+                    ordered,
+                },
+            )
         };
-        let headers = self.members.values().flat_map(|holder| holder.headers()).filter(is_unknown);
-        (headers.cloned().collect(), most_held.into_values().map(|(_, item)| item).collect())
+        view.due().into_iter().filter_map(begin).collect()
     }
 
     /// Whether the part is about to be rolled back, and so holds what the organiser has thrown away.
@@ -106,26 +107,4 @@ impl Planner {
         (!holders.is_empty() && (is_due || record.saved.as_ref().is_some_and(is_stranded)))
             .then_some(Target::Checkpoint(Copies { label: item.label, holders }))
     }
-}
-
-/// The next snapshot to take, if one is due.
-fn due(view: &View<'_>, since_s: u64) -> Option<Header> {
-    let (records, catalog) = (&view.council_state.records, &view.council_state.catalog);
-    // Before the first save, an automatic one would only fill the disks with initial weights.
-    let has_saved = records.values().any(|record| record.saved.is_some());
-    let automatic = view.retention.due(view.now_s).filter(|_| has_saved);
-    let id = view.orders.snapshot.into_iter().chain(automatic).find(|&id| {
-        (since_s..=view.now_s.saturating_add(DATE_SLACK_S / 2)).contains(&id.0)
-            && !catalog.snapshots.contains_key(&id)
-            && view.now_s < view.retention.expiry_s(id)
-            && catalog.has_room(view.retention.is_ordered(id))
-    })?;
-    // An owner may have learned something that it has yet to save, so it is asked for a save.
-    let is_unsaved =
-        |record: &PartRecord| record.saved.is_none() && record.owner.is_none() && !record.in_census;
-    Some(Header {
-        id,
-        rate_scale_bits: view.orders.rate_scale.to_bits(),
-        unsaved: records.iter().filter(|(_, record)| is_unsaved(record)).map(|(&part, _)| part).collect(),
-    })
 }

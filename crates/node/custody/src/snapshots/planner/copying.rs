@@ -58,7 +58,10 @@ impl Planner {
     /// Each call must be answered with [`Planner::on_reply`]. `bytes_of` is the size of a part's checkpoint.
     pub fn plan_calls(&mut self, view: &View<'_>, bytes_of: impl Fn(PartId) -> usize) -> Vec<DueCall> {
         let catalog = &view.council_state.catalog;
-        if catalog.snapshots.is_empty() && view.council_state.generation() == 0 {
+        if catalog.snapshots.is_empty()
+            && catalog.ended().next().is_none()
+            && view.council_state.generation() == 0
+        {
             return Vec::new();
         }
         let mut plan = CallPlan::default();
@@ -73,22 +76,29 @@ impl Planner {
         if view.knows_members() {
             self.repair(view, &mut plan, bytes_of);
         }
+        let is_due = |holder: &SnapshotHolder| {
+            let every = if holder.holdings.is_some() { AUDIT_EVERY } else { SAVE_RETRY };
+            holder.answered.is_none_or(|answered| view.time_as_leader >= answered + every)
+        };
+        let full =
+            self.members.iter().filter(|(_, one)| !one.has_room && one.pending.is_none() && is_due(one));
+        let mut surplus: BTreeMap<_, _> =
+            full.map(|(&peer, one)| (peer, self.surplus(view, peer, one))).collect();
         let call = |(&peer, holder): (&PeerId, &mut SnapshotHolder)| {
             let items = plan.requests.remove(&peer).unwrap_or_default().items;
-            let every = if holder.holdings.is_some() { AUDIT_EVERY } else { SAVE_RETRY };
-            let is_due = holder.answered.is_none_or(|answered| view.time_as_leader >= answered + every);
-            if holder.pending.is_some() || (items.is_empty() && !is_due) {
+            let surplus = surplus.remove(&peer).unwrap_or_default();
+            if holder.pending.is_some() || (items.is_empty() && !is_due(holder)) {
                 return None;
             }
             holder.pending = Some(items.iter().map(|&(item, _)| item).collect());
-            let ids: BTreeSet<_> = items.iter().map(|(item, _)| item.id).collect();
+            let ids: BTreeSet<_> = items.iter().chain(&surplus).map(|(item, _)| item.id).collect();
             let headers =
                 ids.iter().filter_map(|id| Some(catalog.snapshots.get(id)?.header.clone())).collect();
             let known = holder.holdings.as_ref().map(|&(_, hash)| hash);
             Some(DueCall {
                 peer,
                 life: holder.status.life,
-                keep: Keep { headers, items, known, ..Keep::default() },
+                keep: Keep { headers, items, surplus, known, ..Keep::default() },
             })
         };
         self.members.iter_mut().filter_map(call).collect()
@@ -98,12 +108,14 @@ impl Planner {
     /// one, they are asked for that.
     fn take(&mut self, view: &View<'_>, plan: &mut CallPlan) {
         let (records, catalog) = (&view.council_state.records, &view.council_state.catalog);
-        self.asked.retain(|&(id, part), &mut label| {
+        let mut asked = std::mem::take(&mut self.asked);
+        asked.retain(|&(id, part), &mut label| {
             let item = Item { id, part, label };
-            catalog.snapshots.get(&id).is_some_and(|manifest| manifest.lacks(part))
-                && (self.holders.contains_key(&item) || plan.expected.contains_key(&item))
+            view.lacks(&item) && (self.entry(view, item).is_some() || plan.expected.contains_key(&item))
         });
-        for (&id, manifest) in catalog.snapshots.iter().filter(|(id, _)| Some(id.0) >= catalog.since_s) {
+        self.asked = asked;
+        for (&id, manifest) in catalog.snapshots.iter().filter(|(id, _)| catalog.is_taking(**id, view.now_s))
+        {
             for (&part, record) in records.iter().filter(|&(&part, _)| manifest.lacks(part)) {
                 // Only the founder has an import, and its uplink is needed for the owners' fetches. The part is taken
                 // once its first owner has saved it.
@@ -116,10 +128,18 @@ impl Planner {
                     |peer: &PeerId| self.members.get(peer).is_some_and(|one| plan.may_ask(*peer, one));
                 let mut holders: Vec<_> = saved.holders.iter().copied().filter(is_free).collect();
                 let mut sources = Vec::new();
-                // Its holders may have room for saves and none for snapshots.
-                if !saved.holders.iter().any(|peer| self.members.get(peer).is_some_and(|one| one.has_room)) {
+                // Its holders may have room for saves and none for snapshots, or may all be leaving the council.
+                let could_keep = |peer: &PeerId| {
+                    view.may_witness(*peer, id)
+                        && self.members.get(peer).is_some_and(|one| one.has_room && !one.status.leaving)
+                };
+                if !saved.holders.iter().any(could_keep) {
+                    let me = Vec::from_iter(Some(view.me).filter(|&me| !view.may_witness(me, id)));
                     sources.extend(saved.holders.iter().filter(|peer| self.members.contains_key(peer)));
-                    holders.extend(self.choose(view, plan, &item, &[]).filter(|_| !sources.is_empty()));
+                    holders.extend(self.choose(view, plan, &item, &me).filter(|_| !sources.is_empty()));
+                }
+                if !holders.iter().any(|&peer| view.may_witness(peer, id)) {
+                    continue;
                 }
                 for peer in holders.into_iter().take(SNAPSHOT_COPIES) {
                     plan.add(peer, item, sources.clone()).fetches += sources.len().min(1);
@@ -127,6 +147,23 @@ impl Planner {
                 }
             }
         }
+    }
+
+    /// The member's copies that no snapshot needs. A lying leader may have filled every disk with them.
+    fn surplus(&self, view: &View<'_>, peer: PeerId, holder: &SnapshotHolder) -> Vec<(Item, Vec<PeerId>)> {
+        let stays = |other: &PeerId| self.members.get(other).is_some_and(|one| !one.status.leaving);
+        let spare = |&item: &Item| {
+            if view.catalog().snapshots.get(&item.id)?.item(item.part)? != item {
+                return Some((item, Vec::new()));
+            }
+            let mut before: Vec<_> = self.holders_of(&item).filter(stays).collect();
+            before.sort_by_cached_key(|&other| item.rank(other));
+            before.truncate(SNAPSHOT_COPIES);
+            (before.len() == SNAPSHOT_COPIES
+                && before.iter().all(|&other| item.rank(other) < item.rank(peer)))
+            .then_some((item, before))
+        };
+        holder.items().iter().filter_map(spare).take(SAVE_BATCH_PARTS_MAX).collect()
     }
 
     /// Copies go from holder to holder, the scarcest first. The part's owner has no share in it.

@@ -32,7 +32,7 @@ impl Planner {
             *rolled_back.entry(record.rollback).or_default() += 1;
         }
         Some(Listed {
-            now_s: view.now_s.max(catalog.since_s?),
+            now_s: view.now_s.max(catalog.since_s().filter(|&since_s| !view.is_future(SnapshotId(since_s)))?),
             summaries,
             located,
             contacts: Vec::new(),

@@ -3,15 +3,20 @@
 
 mod changes;
 mod copying;
+mod expiry;
+mod inheriting;
 mod listing;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
 
-use super::wire::{Holdings, Kept};
-use super::{Header, Item, Retention, SnapshotId, SnapshotOrders};
+pub use expiry::Elsewhere;
+
+use super::wire::{Holdings, Kept, Proposal};
+use super::{Catalog, Change, Header, Item, Rules, SnapshotId};
 use crate::checkpoint::Label;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
 use crate::state_machine::CouncilState;
@@ -36,16 +41,25 @@ pub struct MemberStatus {
     pub life: u64,
     pub leaving: bool,
     pub site: u16,
+    pub has_unsaved: bool,
 }
 
 /// The inputs of a plan.
 pub struct View<'a> {
-    pub council_state: &'a CouncilState,
-    pub retention: &'a Retention,
-    pub orders: SnapshotOrders,
+    pub rules: Rules<'a>,
     pub time_as_leader: Duration,
-    /// By the swarm's calendar.
-    pub now_s: u64,
+    pub me: PeerId,
+    pub councils: u16,
+    /// `None` in a run of one council, and until the others have answered.
+    pub elsewhere: Option<&'a Elsewhere>,
+}
+
+impl<'a> Deref for View<'a> {
+    type Target = Rules<'a>;
+
+    fn deref(&self) -> &Rules<'a> {
+        &self.rules
+    }
 }
 
 impl View<'_> {
@@ -54,8 +68,27 @@ impl View<'_> {
         self.time_as_leader >= MEMBERS_KNOWN_AFTER
     }
 
-    fn has_expired(&self, id: SnapshotId) -> bool {
-        self.retention.expiry_s(id) <= self.now_s && !self.orders.needs(id)
+    fn catalog(&self) -> &Catalog {
+        &self.council_state.catalog
+    }
+
+    fn lacks(&self, item: &Item) -> bool {
+        self.council_state.records.contains_key(&item.part)
+            && self.catalog().snapshots.get(&item.id).is_some_and(|manifest| manifest.lacks(item.part))
+    }
+
+    /// Whether another replica would take this member's word that it has a copy. The leader's own would be no second.
+    fn may_witness(&self, peer: PeerId, id: SnapshotId) -> bool {
+        peer != self.me
+            || self.council_state.authority.chain.signers().sole.contains(&peer)
+            || self.council_state.inherits_from(peer, id)
+    }
+
+    /// Witnesses take turns, since one may say to a replica that it lacks what it told the leader it has.
+    fn turn(&self, witnesses: usize) -> usize {
+        // A hash, since the plans may come at a fixed interval.
+        let hash = blake3::hash(&self.time_as_leader.as_millis().to_le_bytes());
+        usize::from(hash.as_bytes()[0]) % witnesses.max(1)
     }
 }
 
@@ -135,6 +168,14 @@ impl Planner {
         let leaving =
             self.members.iter().filter(|(_, holder)| holder.status.leaving && holder.holdings.is_some());
         leaving.filter(|(_, holder)| !holder.items().iter().any(is_short)).map(|(&peer, _)| peer).collect()
+    }
+
+    /// The proposal to enter the item, if it has a holder that another replica would believe.
+    fn entry(&self, view: &View<'_>, item: Item) -> Option<Proposal> {
+        let witnesses: Vec<_> =
+            self.holders_of(&item).filter(|&peer| view.may_witness(peer, item.id)).collect();
+        let &witness = witnesses.get(view.turn(witnesses.len()))?;
+        Some(Proposal { change: Change::Enter(item), witness: Some((witness, item)) })
     }
 
     fn holders_of(&self, item: &Item) -> impl Iterator<Item = PeerId> {

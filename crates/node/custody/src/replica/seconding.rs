@@ -1,0 +1,172 @@
+//! What any replica says about snapshots to those who won't take the leader's word alone: holders and readers. And its
+//! signature on a change of the catalog, without which the state machine makes none.
+//!
+//! A follower can't check such a change when it appends it, because what is true of a date or of a member's disk today
+//! is false when the next follower catches up. A signature stays valid.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use hivemesh_ids::PeerId;
+use hivemesh_trust::Statement;
+
+use super::Replica;
+use crate::limits::{MEMBERS_MAX, SAVE_BATCH_PARTS_MAX};
+use crate::opinions::Opinion;
+use crate::snapshots::calendar::{DATE_SLACK_S, date_s_within, recent_date_s};
+use crate::snapshots::wire::{
+    CheckItems, CheckListing, Contents, Holdings, Proposal, Second, Seconded, Standing,
+};
+use crate::snapshots::{CHANGES_MAX, Change, Item, Rules, statement};
+use crate::state_machine::CouncilState;
+use crate::wire::AskHeld;
+use crate::{Retention, SnapshotOrders};
+
+/// It leaves time to answer the leader's call.
+const WITNESS_AWAITED: Duration = Duration::from_secs(3);
+/// A date that differs from the leader's is read again, but no more often than this.
+const DATE_DOUBTED_EVERY: Duration = Duration::from_secs(5);
+
+impl Replica {
+    /// Signs those of the leader's proposals that this replica finds right.
+    pub async fn second(
+        &self,
+        leader: PeerId,
+        Second { now_s, proposals, contacts, .. }: Second,
+        (retention, orders): (&Retention, SnapshotOrders),
+    ) -> Option<Seconded> {
+        let is_leader = self.state.lock().leader.is_some_and(|(_, known)| known == leader);
+        if !is_leader || proposals.len() > CHANGES_MAX {
+            return None;
+        }
+        contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = self.directory.net.learn(contact));
+        let (is_the_date, holdings) = join(self.is_the_date(now_s), self.ask_witnesses(&proposals)).await;
+        is_the_date.then_some(())?;
+        let state = self.state.lock();
+        let (_, council_state) = state.raft.state()?;
+        let rules = Rules { council_state, retention, orders, now_s };
+        // With one liar, either the leader or the witness is honest. An honest member holds only what was truly taken.
+        let has = |witness: Option<(PeerId, Item)>, header| {
+            witness.is_some_and(|(peer, item)| {
+                (peer != leader || council_state.inherits_from(peer, item.id))
+                    && holdings.get(&peer).is_some_and(|held| held.has(header, item))
+            })
+        };
+        let is_right = |place: &usize| {
+            let Proposal { change, witness } = &proposals[*place];
+            match change {
+                Change::Open { now_s: opened_s } => *opened_s == now_s,
+                Change::Begin { header, ordered } => rules.may_begin(header, *ordered),
+                Change::Inherit { header, ordered } => {
+                    *ordered == retention.is_ordered(header.id) && has(*witness, header)
+                }
+                Change::Enter(item) => {
+                    let manifest = council_state.catalog.snapshots.get(&item.id);
+                    witness.is_some_and(|(_, held)| held == *item)
+                        && manifest.is_some_and(|manifest| has(*witness, &manifest.header))
+                }
+                Change::Expire(id) => rules.has_expired(*id) && !rules.is_newest_full(*id),
+                Change::RollBack { .. } => false,
+            }
+        };
+        let places: Vec<usize> = (0..proposals.len()).filter(is_right).collect();
+        let changes: Vec<Change> = places.iter().map(|&place| proposals[place].change.clone()).collect();
+        Some(Seconded {
+            signature: self.endorse(Statement::Command(&statement(now_s, &changes))).signature,
+            places: places.into_iter().map(|place| place as u16).collect(),
+        })
+    }
+
+    /// Whether this replica's own reading of the swarm's date is about the same.
+    async fn is_the_date(&self, leaders_s: u64) -> bool {
+        let is_near = |own_s: u64| own_s.abs_diff(leaders_s) <= DATE_SLACK_S;
+        recent_date_s(&self.directory).await.is_some_and(is_near)
+            || date_s_within(&self.directory, DATE_DOUBTED_EVERY).await.is_some_and(is_near)
+    }
+
+    async fn ask_witnesses(&self, proposals: &[Proposal]) -> BTreeMap<PeerId, Holdings> {
+        let mut questions = BTreeMap::<PeerId, BTreeSet<Item>>::new();
+        for (peer, item) in proposals.iter().filter_map(|proposal| proposal.witness) {
+            questions.entry(peer).or_default().insert(item);
+        }
+        let ask = async |(peer, items)| {
+            let held = self
+                .directory
+                .call(peer, &AskHeld { items, ..AskHeld::default() }, WITNESS_AWAITED)
+                .await
+                .ok()?;
+            self.is_member(peer).then_some((peer, held.holdings))
+        };
+        join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// How each item stands, for a holder that has been asked to keep or to drop it.
+    pub async fn check_items(&self, CheckItems { headers, items, .. }: CheckItems) -> Option<Vec<Standing>> {
+        (items.len() <= SAVE_BATCH_PARTS_MAX).then_some(())?;
+        let standings = parking_lot::Mutex::new(vec![None; items.len()]);
+        // It looks before it waits for the date, since the saves move on meanwhile. `None` if this replica is behind.
+        let standing = |council_state: &CouncilState, item: Item| {
+            let manifest = council_state.catalog.snapshots.get(&item.id)?;
+            let record = council_state.records.get(&item.part)?;
+            let is_recent = [record.saved_digest(), record.previous].contains(&Some(item.label.digest));
+            match manifest.item(item.part) {
+                _ if !headers.contains(&manifest.header) => Some(Standing::Unknown),
+                Some(entered) if entered == item => Some(Standing::Entered),
+                Some(_) => Some(Standing::Stray),
+                None if manifest.lacks(item.part) && is_recent => Some(Standing::Wanted),
+                None => (record.saved_version() > Some(item.label.version)).then_some(Standing::Unknown),
+            }
+        };
+        let look = self.wait_for(|_, council_state| {
+            let standings = &mut *standings.lock();
+            for (known, &item) in standings.iter_mut().zip(&items) {
+                *known = known.or_else(|| standing(council_state, item));
+            }
+            standings.iter().all(Option::is_some).then_some(())
+        });
+        let (_, now_s) = join(look, recent_date_s(&self.directory)).await;
+        let state = self.state.lock();
+        let catalog = &state.raft.state()?.1.catalog;
+        let in_time = |(standing, item): (Option<Standing>, &Item)| {
+            let is_late = now_s.is_none_or(|now_s| !catalog.is_taking(item.id, now_s));
+            standing.filter(|&one| !(one == Standing::Wanted && is_late)).unwrap_or(Standing::Unknown)
+        };
+        Some(standings.into_inner().into_iter().zip(&items).map(in_time).collect())
+    }
+
+    pub fn contents(&self) -> Option<Contents> {
+        let state = self.state.lock();
+        let CouncilState { catalog, records, .. } = state.raft.state()?.1;
+        Some(Contents {
+            is_full: catalog.snapshots.iter().map(|(&id, one)| (id, one.parts() >= records.len())).collect(),
+            ended: catalog.ended().collect(),
+        })
+    }
+
+    /// Whether the leader has told a reader of the snapshots that there are, and of no more than is in them.
+    pub async fn check_listing(&self, asked: CheckListing) -> Opinion {
+        let CheckListing { summaries, locate, located, rolled_back, .. } = asked;
+        self.opinion(|_, CouncilState { catalog, records, .. }| {
+            let manifest = locate.and_then(|id| catalog.snapshots.get(&id));
+            let is_in_it = |&(part, label): &_| {
+                manifest.is_some_and(|one| !one.lacks(part) && one.labels.get(&part).copied() == label)
+            };
+            let has_gone_back = |&(number, _): &(u64, u32)| {
+                let claimed = rolled_back.iter().filter(|one| one.0 >= number).map(|one| u64::from(one.1));
+                let back = records.values().filter(|record| !record.salvaged && record.rollback >= number);
+                number == 0 || claimed.sum::<u64>() <= back.count() as u64
+            };
+            summaries.len() == catalog.snapshots.len()
+                && summaries.iter().zip(catalog.snapshots.values()).all(|(summary, manifest)| {
+                    (summary.id, summary.rate_scale.to_bits())
+                        == (manifest.header.id, manifest.header.rate_scale_bits)
+                        && summary.parts as usize <= manifest.parts()
+                })
+                && located.iter().all(is_in_it)
+                && rolled_back.len() <= records.len()
+                && rolled_back.iter().all(has_gone_back)
+        })
+        .await
+    }
+}

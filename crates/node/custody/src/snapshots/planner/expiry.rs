@@ -1,0 +1,63 @@
+//! Which snapshots a leader proposes to forget. One whose time is up stays for as long as nothing can take its place.
+
+use std::collections::BTreeSet;
+
+use hivemesh_ids::PartId;
+
+use super::{Planner, View};
+use crate::snapshots::SnapshotId;
+use crate::snapshots::catalog::Manifest;
+
+/// What the run's other councils have said of their shares.
+#[derive(Clone, Default)]
+pub struct Elsewhere {
+    /// The snapshots of which each of them has entered every part.
+    pub full: BTreeSet<SnapshotId>,
+    /// Those of which two running members hold each of those parts.
+    pub complete: BTreeSet<SnapshotId>,
+}
+
+impl Planner {
+    pub(super) fn expired(&self, view: &View<'_>) -> Vec<SnapshotId> {
+        let (records, catalog) = (&view.council_state.records, &view.council_state.catalog);
+        if view.councils > 1 && view.elsewhere.is_none() {
+            return Vec::new();
+        }
+        let has = |manifest: &Manifest, part: PartId| {
+            manifest.is_unsaved(part)
+                || manifest.item(part).is_some_and(|item| self.holders.contains_key(&item))
+        };
+        let is_full = |manifest: &Manifest| {
+            view.is_full(manifest) && view.elsewhere.is_none_or(|all| all.full.contains(&manifest.header.id))
+        };
+        let is_complete = |manifest: &Manifest| {
+            records.keys().all(|&part| has(manifest, part))
+                && view.elsewhere.is_none_or(|all| all.complete.contains(&manifest.header.id))
+        };
+        // A lone holder may be lying.
+        let is_successor = |manifest: &Manifest| {
+            is_complete(manifest) && manifest.items().all(|item| self.holders_of(&item).count() >= 2)
+        };
+        let is_out_of_reach = |part: &PartId| {
+            let mut holders =
+                records.get(part).into_iter().flat_map(|one| &one.saved).flat_map(|one| &one.holders);
+            !holders.any(|holder| self.members.contains_key(holder))
+        };
+        let may_go = |&(&id, manifest): &(&SnapshotId, &Manifest)| {
+            let has_last_copies = || {
+                let mut waiting = manifest.labels.keys().filter(|part| is_out_of_reach(part));
+                waiting.any(|&part| has(manifest, part) && !view.later(id).any(|later| has(later, part)))
+            };
+            // The newest that is full may be complete again as soon as a holder returns.
+            let is_needed = || {
+                is_complete(manifest)
+                    || (is_full(manifest) && !view.later(id).any(is_full))
+                    || view.is_newest_full(id)
+                    || has_last_copies()
+            };
+            view.has_expired(id)
+                && (view.later(id).any(is_successor) || (view.knows_members() && !is_needed()))
+        };
+        catalog.snapshots.iter().filter(may_go).map(|(&id, _)| id).collect()
+    }
+}

@@ -1,0 +1,79 @@
+//! When a snapshot may begin, and when it may go. A leader plans by these rules, and another replica checks them
+//! against its own state, its own orders and its own reading of the date.
+
+use super::calendar::DATE_SLACK_S;
+use super::catalog::Manifest;
+use super::{Header, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, TAKING_S};
+use crate::state_machine::CouncilState;
+
+/// What one replica knows.
+#[derive(Clone, Copy)]
+pub struct Rules<'a> {
+    pub council_state: &'a CouncilState,
+    pub retention: &'a Retention,
+    pub orders: SnapshotOrders,
+    /// By the swarm's calendar.
+    pub now_s: u64,
+}
+
+impl Rules<'_> {
+    /// Whether it bears a date that is yet to come. It was then taken while most calendars were wrong, or they are now.
+    pub fn is_future(&self, id: SnapshotId) -> bool {
+        id.0 > self.now_s.saturating_add(DATE_SLACK_S)
+    }
+
+    pub fn has_expired(&self, id: SnapshotId) -> bool {
+        self.retention.expiry_s(id) <= self.now_s && !self.orders.needs(id)
+    }
+
+    /// The snapshots that came after this one.
+    pub fn later(&self, id: SnapshotId) -> impl Iterator<Item = &Manifest> {
+        let all = self.council_state.catalog.snapshots.values();
+        all.filter(move |manifest| manifest.header.id > id && !self.is_future(manifest.header.id))
+    }
+
+    /// Whether every part of the council has been entered.
+    pub fn is_full(&self, manifest: &Manifest) -> bool {
+        manifest.parts() >= self.council_state.records.len()
+    }
+
+    pub fn is_newest_full(&self, id: SnapshotId) -> bool {
+        self.council_state.catalog.snapshots.get(&id).is_some_and(|manifest| self.is_full(manifest))
+            && !self.later(id).any(|manifest| self.is_full(manifest))
+    }
+
+    /// The snapshots that are due and may begin, oldest first.
+    ///
+    /// One that was missed while the council was down is taken late, since nothing was saved meanwhile. A later
+    /// snapshot shows that the council was not down. The run's last one may wait for its saves.
+    pub fn due(&self) -> Vec<SnapshotId> {
+        let (catalog, orders) = (&self.council_state.catalog, self.orders);
+        let has_room = |id| {
+            let counts = |&&other: &&SnapshotId| {
+                self.retention.is_ordered(other) == self.retention.is_ordered(id)
+                    && !self.has_expired(other)
+                    && !self.is_future(other)
+            };
+            catalog.snapshots.keys().filter(counts).count() < SNAPSHOTS_MAX
+        };
+        let is_missed =
+            |id: SnapshotId| self.later(SnapshotId(id.0.saturating_add(TAKING_S))).next().is_some();
+        let mut ids: Vec<_> = orders.snapshot.into_iter().chain(self.retention.due(self.now_s)).collect();
+        ids.retain(|&id| has_room(id) && !is_missed(id));
+        ids.extend(orders.last);
+        ids.retain(|&id| {
+            catalog.may_begin(id, self.retention.is_ordered(id))
+                && id.0 <= self.now_s.saturating_add(DATE_SLACK_S / 2)
+                && self.now_s < self.retention.expiry_s(id)
+        });
+        ids.sort_unstable();
+        ids.dedup();
+        ids
+    }
+
+    pub fn may_begin(&self, header: &Header, ordered: bool) -> bool {
+        header.rate_scale_bits == self.orders.rate_scale.to_bits()
+            && ordered == self.retention.is_ordered(header.id)
+            && self.due().contains(&header.id)
+    }
+}

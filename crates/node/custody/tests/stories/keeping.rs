@@ -1,0 +1,161 @@
+//! A snapshot's id gives the same bytes for ever, of about its own time, and the newest complete one stays.
+
+use hivemesh_custody::{Retention, SNAPSHOTS_MAX, Tier, council_of};
+use hivemesh_testbed::run;
+
+use crate::swarm::Swarm;
+
+const YEAR_S: f64 = 365.0 * 86_400.0;
+
+impl Swarm {
+    fn set_clocks(&self, nodes: impl IntoIterator<Item = usize>, ahead_s: f64) {
+        nodes.into_iter().for_each(|node| self.machine(node).set_clock(ahead_s, 0.0));
+    }
+
+    fn set_disk_limits(&self, bytes: Option<u64>) {
+        self.up().into_iter().for_each(|node| self.life(node).custody.set_disk_limit(bytes));
+    }
+
+    /// As each node does when the run has ended.
+    async fn order_last_snapshot(&mut self) -> hivemesh_custody::SnapshotId {
+        let id = self.config.retention.ordered_id(self.snapshots().await.now_s);
+        self.orders.last = Some(id);
+        self.spread_orders();
+        id
+    }
+}
+
+#[test]
+fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_the_others() {
+    run(410, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let (id, states) = swarm.take_snapshot().await;
+        swarm.set_clocks(0..4, YEAR_S);
+        swarm.wait(200).await;
+        assert_eq!(swarm.snapshots().await.get(id), None);
+        swarm.set_clocks(0..4, 0.0);
+        swarm.wait(200).await;
+        // Parts of which only one copy is left stay out, and none is taken anew.
+        let node = swarm.up()[0];
+        let reader =
+            swarm.machine(node).run(swarm.life(node).archive.open_snapshot(id)).await.unwrap().unwrap();
+        for (&part, state) in &states {
+            let fetched = swarm.machine(node).run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
+            assert_eq!(fetched.as_ref(), (swarm.snapshot_holders(id, part).len() >= 2).then_some(state));
+        }
+        swarm.take_snapshot().await;
+    });
+}
+
+#[test]
+fn an_id_whose_copies_have_all_expired_is_not_taken_again_when_the_date_goes_back() {
+    run(411, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let (id, _) = swarm.take_snapshot().await;
+        swarm.set_clocks(0..7, YEAR_S);
+        swarm.wait(150).await;
+        swarm.set_clocks(0..7, 0.0);
+        swarm.wait(150).await;
+        assert_eq!(swarm.snapshots().await.get(id), None);
+        swarm.take_snapshot().await;
+    });
+}
+
+#[test]
+fn every_council_keeps_its_share_of_the_last_complete_snapshot_while_one_has_a_part_that_waits() {
+    run(412, async |bed| {
+        let mut swarm = Swarm::new(bed, 26);
+        swarm.config.councils = 2;
+        swarm.config.retention =
+            Retention { tiers: vec![Tier { every_s: 120, keep_s: 120 }], ..Default::default() };
+        let mut swarm = swarm.trained_by(24).await;
+        swarm.rest().await;
+        swarm.wait(130 - swarm.snapshots().await.now_s % 120).await;
+        let id = swarm.snapshots().await.snapshots.last().unwrap().id;
+        swarm.fill_snapshot(id, 30).await;
+        let states = swarm.read_snapshot(id).await;
+        let leaders = swarm.leaders();
+        let seats = |&part: &_| {
+            let holders: Vec<_> = swarm.holders(part).iter().map(|&one| swarm.life(one).net.id()).collect();
+            let seats = leaders
+                .iter()
+                .map(|(_, one)| holders.iter().filter(|peer| one.voters.contains(peer)).count());
+            seats.max()
+        };
+        let part = swarm.parts().take(24).filter(|&part| council_of(part, 2) == 1).min_by_key(seats).unwrap();
+        let away = swarm.holders(part);
+        swarm.kill(&away);
+        swarm.wait(500).await;
+        let kept = swarm.snapshots().await.snapshots;
+        assert!(kept.len() <= 4 && kept[0].id == id && !kept[1].is_complete(), "{kept:?}");
+        assert_eq!(swarm.read_snapshot(id).await, states);
+
+        swarm.restart(away[0]).await;
+        swarm.wait(200).await;
+        assert_eq!(swarm.snapshots().await.get(id), None);
+        assert!(
+            swarm
+                .parts()
+                .all(|part| swarm.snapshot_holders(id, part).iter().all(|one| away[1..].contains(one)))
+        );
+    });
+}
+
+#[test]
+fn the_last_snapshot_waits_for_the_last_steps_to_be_saved() {
+    run(413, async |bed| {
+        let mut swarm = Swarm::training(bed, 8, 10).await;
+        swarm.set_disk_limits(Some(0));
+        swarm.wait(20).await;
+        swarm.train(false);
+        swarm.wait(2).await;
+        let (served, id) = (swarm.served(), swarm.order_last_snapshot().await);
+        swarm.wait(700).await;
+        swarm.set_disk_limits(None);
+        swarm.fill_snapshot(id, 90).await;
+        for (part, state) in swarm.read_snapshot(id).await {
+            assert_eq!(state.version.step, served[&part].0.step);
+        }
+    });
+}
+
+#[test]
+fn the_last_snapshot_is_taken_after_sixteen_ordered_ones() {
+    run(414, async |bed| {
+        let mut swarm = Swarm::training(bed, 6, 6).await;
+        swarm.rest().await;
+        for _ in 0..SNAPSHOTS_MAX {
+            swarm.take_snapshot().await;
+        }
+        let refused = swarm.order_snapshot().await;
+        swarm.wait(20).await;
+        let id = swarm.order_last_snapshot().await;
+        swarm.fill_snapshot(id, 30).await;
+        assert_eq!(swarm.snapshots().await.get(refused), None);
+    });
+}
+
+#[test]
+fn snapshots_are_taken_of_fast_saves_on_slow_links_with_wrong_clocks_and_nobody_is_accused() {
+    run(415, async |bed| {
+        let mut swarm = Swarm::invited(bed, 14, 16).await;
+        swarm.up().into_iter().for_each(|node| swarm.machine(node).set_mbps(1.0, 2.0));
+        let voters = swarm.voters();
+        swarm.set_clocks(voters[..2].to_vec(), YEAR_S);
+        swarm.set_clocks(voters[2..4].to_vec(), -YEAR_S);
+        swarm.machine(voters[4]).pause(true);
+        swarm.isolate(&voters[5..6]);
+        let id = swarm.order_snapshot().await;
+        swarm.fill_snapshot(id, 60).await;
+        swarm.machine(voters[4]).resume();
+        swarm.bed.heal();
+        let snapshot = (id, swarm.read_snapshot(id).await);
+        swarm.save_all(60).await;
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm
+            .until("all go back", 60, |swarm| swarm.parts().all(|part| swarm.history(part).rollbacks == 1))
+            .await;
+        assert!(swarm.up().into_iter().all(|node| swarm.life(node).net.world().take_suspicions().is_empty()));
+    });
+}
