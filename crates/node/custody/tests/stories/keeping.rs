@@ -68,7 +68,10 @@ fn every_council_keeps_its_share_of_the_last_complete_snapshot_while_one_has_a_p
         swarm.config.councils = 2;
         swarm.config.retention =
             Retention { tiers: vec![Tier { every_s: 120, keep_s: 120 }], ..Default::default() };
-        let mut swarm = swarm.trained_by(24).await;
+        swarm.grow(24).await;
+        swarm.serve_all(60).await;
+        swarm.train(true);
+        swarm.wait(60).await;
         swarm.rest().await;
         swarm.wait(130 - swarm.snapshots().await.now_s % 120).await;
         let id = swarm.snapshots().await.snapshots.last().unwrap().id;
