@@ -165,3 +165,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [After `order recover`, a part stayed dead with no warning](bug-dead-part-after-recovery.md)
 - [Four ways for a council never to elect or commit again](bug-councils-that-never-elect.md)
 - [A recovered council did not believe the founder's import](bug-import-after-recovery.md)
+- [One member put a part beyond a rollback](bug-beyond-a-rollback.md)
+- [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md)
+- [A leader forged snapshots, and used up their room](bug-forged-snapshots.md)
+- [Snapshots expired, changed or lacked parts, with honest members](bug-snapshots-and-dates.md)

@@ -1,12 +1,17 @@
 //! What a leader tells a reader about its snapshots.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use super::inheriting::SURVIVORS_KNOWN_AFTER;
 use super::{Planner, View};
 use crate::snapshots::catalog::Manifest;
 use crate::snapshots::wire::{Listed, Summary};
 use crate::snapshots::{SNAPSHOT_COPIES, SnapshotId};
 use crate::state_machine::Copies;
+
+/// The time to enter what the survivors hold.
+const LISTED_AFTER: Duration = Duration::from_secs(5);
 
 impl Planner {
     /// `None` while a new leader is still finding out, since "incomplete" would then be a wrong answer.
@@ -15,7 +20,9 @@ impl Planner {
         let summaries: Vec<_> = catalog.snapshots.values().map(|manifest| self.summary(manifest)).collect();
         let is_whole = view.council_state.generation() == 0
             && summaries.iter().all(|summary| summary.parts as usize == records.len());
-        let is_known = view.knows_members() && records.values().all(|record| !record.in_census);
+        // One member can keep a part in the census, and must not thereby keep the organiser from rolling back.
+        let is_known = view.time_as_leader >= SURVIVORS_KNOWN_AFTER + LISTED_AFTER
+            || (view.knows_members() && records.values().all(|record| !record.in_census));
         if !(is_whole || is_known) {
             return None;
         }

@@ -1,0 +1,26 @@
+# One member put a part beyond a rollback
+
+**How it showed.** An owner saved sound weights whose label bore rollback number 2^64 - 1. After any `Resume` that was in
+the record, no heir started and no order outranked it: not a rollback, a give-up or a recovery. And a leader that obeyed a
+rollback with an empty list of holders could then resume the part from nothing; 21 of 28 parts began from random weights.
+
+**Cause.** The state machine stored what one member supplied. We went through every field of every command.
+
+| field | rule now |
+| --- | --- |
+| a save's rollback number | At most the record's. Holders check it too, so no honest disk has a false one for a census to find. |
+| `Resume`'s rollback number | Followers want it within the order that they have. A leader that finds a higher one waits, and passes over it after `give-up`. |
+| `Resume`'s generation and epoch | No later than the record's, or no heir could save. |
+| `Resume`'s and `RollBack`'s holders | At most nine, and one to five. They were unbounded, and so was the state. |
+| what a part that has gone back resumes from | The same checkpoint, unless it is given up. A leader can name holders who truthfully lack it. |
+| a serial at its maximum | No rule. It stops only the liar's own epoch. |
+| epochs, terms and the chain, run up one at a time | No rule. By arithmetic 2^32 epochs take 30 GB of log, and `order recover` begins them all anew. |
+
+Listing snapshots no longer waits for the last part of a census, since one member could block `order rollback` that way.
+
+**Tests.** The three that first showed it pass: `a_voter_can_put_no_part_beyond_a_rollback`,
+`an_owner_without_a_vote_can_put_no_part_beyond_a_recovery_and_a_rollback` and
+`a_leader_cannot_turn_a_rollback_into_a_return_to_the_initial_weights`. The siblings are in `state_machine/tests.rs`, and in
+`one_member_can_give_a_council_that_is_founded_anew_no_false_snapshot_and_no_false_rollback`.
+
+**Cost.** A part that has gone back, and whose copies are then all lost, waits for `order give-up`.
