@@ -15,6 +15,10 @@ pub(crate) struct Bitfield {
     bits: Vec<u8>,
     /// The peer reads the organiser's folder. It may leave at any time, so its pieces don't count as copies.
     is_organiser: bool,
+    /// The peer is handing over, so its pieces don't count either.
+    pub is_leaving: bool,
+    /// It could take a piece without giving up another.
+    pub has_room: bool,
     /// For how long the peer has been running.
     uptime_s: u32,
 }
@@ -26,14 +30,19 @@ impl Bitfield {
             bits.resize(bits.len().max(piece / 8 + 1), 0);
             bits[piece / 8] |= 1 << (piece % 8);
         }
-        Self { bits, is_organiser, uptime_s: uptime.as_secs().try_into().unwrap_or(u32::MAX) }
+        let uptime_s = uptime.as_secs().try_into().unwrap_or(u32::MAX);
+        Self { bits, is_organiser, is_leaving: false, has_room: false, uptime_s }
+    }
+
+    pub fn is_replica(&self) -> bool {
+        !self.is_organiser && !self.is_leaving
     }
 
     fn len(&self) -> u32 {
         self.bits.iter().map(|byte| byte.count_ones()).sum()
     }
 
-    fn holds(&self, piece: usize) -> bool {
+    pub fn holds(&self, piece: usize) -> bool {
         self.bits.get(piece / 8).is_some_and(|byte| byte >> (piece % 8) & 1 == 1)
     }
 }
@@ -49,9 +58,13 @@ impl Availability {
         self.0.insert(peer, (now, bitfield));
     }
 
-    /// The number of peers in the sample, without the organiser.
+    /// The number of peers in the sample, without the organiser and those that are leaving.
     pub fn len(&self) -> usize {
-        self.0.values().filter(|(_, bitfield)| !bitfield.is_organiser).count()
+        self.0.values().filter(|(_, bitfield)| bitfield.is_replica()).count()
+    }
+
+    pub fn leavers(&self) -> usize {
+        self.0.values().filter(|(_, bitfield)| bitfield.is_leaving).count()
     }
 
     pub fn forget(&mut self, peer: PeerId) {
@@ -97,9 +110,9 @@ impl Availability {
         self.0.iter().filter(move |(_, (_, bitfield))| bitfield.holds(piece)).map(|(&peer, _)| peer)
     }
 
-    /// The holders other than the organiser.
+    /// The holders other than the organiser and those that are leaving.
     pub fn replicas(&self, piece: usize) -> impl Iterator<Item = PeerId> {
-        self.holders(piece).filter(|holder| !self.0[holder].1.is_organiser)
+        self.holders(piece).filter(|holder| self.0[holder].1.is_replica())
     }
 
     pub fn is_seen(&self, piece: usize) -> bool {
@@ -110,6 +123,6 @@ impl Availability {
     /// organiser.
     pub fn sources(&self, piece: usize) -> impl Iterator<Item = PeerId> {
         let has_replica = self.replicas(piece).next().is_some();
-        self.holders(piece).filter(move |holder| !(has_replica && self.0[holder].1.is_organiser))
+        self.holders(piece).filter(move |holder| !has_replica || self.0[holder].1.is_replica())
     }
 }

@@ -43,6 +43,12 @@ impl Cache {
         }
     }
 
+    /// The pieces that are on the disk, whether or not they have been checked. `None` if it can't be listed.
+    pub async fn on_disk(&self) -> Option<BTreeSet<Digest>> {
+        let names = self.world.disk().list(self.prefix).await.ok()?;
+        Some(names.iter().filter_map(|name| Digest::from_name(name, self.prefix)).collect())
+    }
+
     pub fn holds(&self, digest: Digest) -> bool {
         self.held.lock().contains(&digest)
     }

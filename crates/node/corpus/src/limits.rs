@@ -19,6 +19,8 @@ pub const PIECES_MAX: usize = 32_000;
 /// In a swarm of thousands, three copies of some piece would all be lost every few days. The organiser's copy
 /// does not count.
 pub const COPIES_WANTED: usize = 4;
+/// A volunteer has handed a piece over once this many other members have it, as with a save.
+pub const COPIES_TO_LEAVE: usize = 3;
 /// The peers whose bitfields a node remembers. It is a guess; larger samples only save some copying.
 pub const SAMPLE_PEERS_MAX: usize = 24;
 pub const SURVEY_ASKS_AT_ONCE: usize = 4;

@@ -34,7 +34,20 @@ impl Rpc for AskBitfield {
     const CLASS: Class = Class::Call;
     const PURPOSE: Purpose = Purpose::Saves;
     const BYTES_MAX: usize = 32;
-    const REPLY_BYTES_MAX: usize = PIECES_MAX / 8 + 16;
+    const REPLY_BYTES_MAX: usize = PIECES_MAX / 8 + 64;
+}
+
+/// The same from a peer that is leaving. It says what it holds, so that its rare pieces are copied at once.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskToTakeOver(pub Digest, pub Bitfield);
+
+impl Rpc for AskToTakeOver {
+    type Reply = Option<Bitfield>;
+    const METHOD: u8 = 132;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 32 + AskBitfield::REPLY_BYTES_MAX;
+    const REPLY_BYTES_MAX: usize = AskBitfield::REPLY_BYTES_MAX;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,6 +138,7 @@ pub async fn fetch_piece(net: &Net, dht: &Dht, mirror: Option<&dyn Mirror>, dige
 #[test]
 fn golden() {
     hivemesh_testbed::golden::call::<AskBitfield>();
+    hivemesh_testbed::golden::call::<AskToTakeOver>();
     hivemesh_testbed::golden::call::<AskPiece>();
     hivemesh_testbed::golden::call::<AskMirroredChunk>();
 }

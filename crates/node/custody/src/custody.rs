@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
@@ -13,13 +12,10 @@ use crate::checkpoint_store::CheckpointStore;
 use crate::context::Context;
 use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, LEASE, MEMBER_TICK};
-use crate::member::Member;
+use crate::member::{LeftBehind, Member};
 use crate::scheduler::Notices;
 use crate::snapshots::SnapshotStore;
 use crate::{AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, SnapshotOrders};
-
-/// A node that leaves goes after this long, whatever is left.
-const LEAVE_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -100,16 +96,15 @@ impl Custody {
         Ok(Self(member))
     }
 
-    /// Saves this node's parts and hands them over, with its copies and its replicas. Returns false if
-    /// that was not done in a minute; going anyway is no worse than a crash.
+    /// Saves this node's parts and hands them over, with its copies and its replicas. It takes about a minute at most;
+    /// going with something left behind is no worse than a crash, so long as the folder is kept.
+    pub async fn hand_over(&self) -> LeftBehind {
+        self.0.leave().await
+    }
+
+    /// The same. Returns whether nothing was left behind.
     pub async fn leave(&self) -> bool {
-        self.0.preferences.lock().is_leaving = true;
-        let done = async {
-            while self.0.memberships.iter().any(|membership| self.0.is_needed(membership)) {
-                self.0.world().sleep(MEMBER_TICK).await;
-            }
-        };
-        self.0.world().within(LEAVE_TIME, done).await.is_some()
+        self.hand_over().await == LeftBehind::default()
     }
 
     pub fn set_disk_limit(&self, bytes: Option<u64>) {

@@ -53,6 +53,7 @@ pub use gathering::{Gathering, ROOM_SLACK};
 pub use host::{InstallError, PartHost, PartState, Training};
 pub use import::{IMPORTED, Import};
 pub use limits::COPIES;
+pub use member::LeftBehind;
 pub use offline::{FoundOnDisk, OfflineArchive};
 pub use outage::Outage;
 pub use snapshots::calendar::DATE_SLACK_S;

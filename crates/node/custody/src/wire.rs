@@ -1,6 +1,6 @@
 //! Custody's calls.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hivemesh_ids::{PartId, PeerId, Version};
@@ -15,7 +15,7 @@ use crate::limits::CHECKPOINT_BYTES_MAX;
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
-use crate::snapshots::Item;
+use crate::snapshots::{Item, SnapshotId};
 use crate::snapshots::wire::{
     AskContents, AskDate, CheckItems, CheckListing, Contents, Holdings, Keep, Kept, List, Listed, Second,
     Seconded, Standing,
@@ -72,6 +72,8 @@ calls! {
     56: AskSaveStatus [LIST] => Option<Vec<SaveStatus>> [LIST], Control, Custody;
     57: CheckReplica [SMALL] => Opinion [SMALL], Control, Custody;
     60: CheckSaves [LIST] => Opinion [SMALL], Control, Custody;
+    130: AskRecorded [LIST] => Option<Recorded> [8 * LIST], Call, Custody;
+    131: AskToVouch [LIST] => Option<HeldCopies> [2 * LIST], Call, Custody;
     150: AskHeld [LIST] => Held [LIST], Call, Custody;
     151: Second [LIST] => Option<Seconded> [2 * SMALL], Call, Custody;
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
@@ -345,6 +347,35 @@ pub struct SaveStatus {
     pub holders: Vec<PeerId>,
     /// The number of the last rollback that the part has been through.
     pub rollback: u64,
+}
+
+/// A member that is leaving, to a replica: what is on record of these parts, and who is thought to have it?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskRecorded {
+    pub council: u16,
+    pub generation: u32,
+    pub parts: BTreeSet<PartId>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Recorded {
+    pub saves: BTreeMap<PartId, (Copies, Lineage)>,
+    /// The snapshots' checkpoints. Only a leader can name their holders.
+    pub items: BTreeMap<(SnapshotId, PartId), (Label, Vec<PeerId>)>,
+    pub contacts: Vec<Contact>,
+}
+
+/// A member that is leaving, to a holder: what have you of these parts? One that is leaving too doesn't say.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskToVouch {
+    pub parts: BTreeSet<PartId>,
+}
+
+/// What a member has synced.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HeldCopies {
+    pub saves: Vec<(PartId, Label)>,
+    pub items: Vec<Item>,
 }
 
 /// Leader to member, in a census or a search for a lost part: what is on your disk?

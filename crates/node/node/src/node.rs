@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_corpus::{Batches, CorpusStatus, CorpusStore, CorpusStoreConfig};
-use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, PartHost, SnapshotId};
+use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, LeftBehind, PartHost, SnapshotId};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
 use hivemesh_ids::{PartId, PeerId};
@@ -296,10 +296,15 @@ impl Node {
 
     /// Saves, hands over this node's parts and replicas, and says goodbye. Returns whether all was handed over.
     pub async fn leave(&self) -> bool {
+        self.hand_over().await == LeftBehind::default()
+    }
+
+    /// The same, but it says what was not. The text has a handover of its own, which should come first.
+    pub async fn hand_over(&self) -> LeftBehind {
         self.set_training(false);
-        let handed_over = self.0.custody.leave().await;
+        let left_behind = self.0.custody.hand_over().await;
         self.0.net.close();
-        handed_over
+        left_behind
     }
 
     pub fn status(&self) -> NodeStatus {

@@ -47,6 +47,10 @@ pub enum Rest {
     Duplicate(Option<SocketAddr>),
 }
 
+/// What a volunteer is told whose node has stopped without handing over.
+pub const KEEP_FOLDER: &str = "Others did not take over everything, so keep its folder: it may hold the only copy of \
+                               some of the model or the text.";
+
 /// One word for scripts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -124,6 +128,9 @@ impl Status {
             (Phase::Joining { .. } | Phase::Running, _) => (State::Joining, "Looking for the swarm.".into()),
             (Phase::HandingOver(_), _) | (Phase::Resting(Rest::Leaving), _) => {
                 (State::HandingOver, format!("Saving and handing over: {} still here.", plural(parts, "part")))
+            }
+            (Phase::Resting(Rest::Paused), _) if self.folder_needed => {
+                (State::Paused, format!("Paused. {KEEP_FOLDER} `hivemesh resume` starts it again."))
             }
             (Phase::Resting(Rest::Paused), _) => {
                 (State::Paused, "Paused. `hivemesh resume` starts it again.".into())

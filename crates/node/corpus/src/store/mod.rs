@@ -5,6 +5,7 @@
 //! the mirrored ones. The feeder brings random chunks into memory as fast as the trainer uses them.
 
 mod feeder;
+mod leave;
 mod read_ahead;
 mod replicate;
 mod survey;
@@ -32,7 +33,7 @@ use crate::losses::Losses;
 use crate::originals::Originals;
 use crate::piece::FILE_PREFIX;
 use crate::seeding::Seeding;
-use crate::transfer::{self, AskBitfield, AskMirroredChunk, AskPiece};
+use crate::transfer::{self, AskBitfield, AskMirroredChunk, AskPiece, AskToTakeOver};
 use crate::{Attachment, Batches, Digest, Manifest, Mirror, Token};
 use feeder::Mixture;
 use read_ahead::ReadAhead;
@@ -86,6 +87,7 @@ struct StoreInner {
     mirror: Option<Arc<dyn Mirror>>,
     /// There is a mirror, and it gave what it was last asked for.
     mirror_works: AtomicBool,
+    is_leaving: AtomicBool,
     originals: Option<Originals>,
     cache: Cache,
     read_ahead: ReadAhead,
@@ -118,6 +120,7 @@ impl CorpusStore {
             dht,
             mirror_works: config.mirror.is_some().into(),
             mirror: config.mirror,
+            is_leaving: false.into(),
             originals: config.originals.map(Originals::new),
             cache: Cache::new(world.clone(), FILE_PREFIX),
             read_ahead: ReadAhead::new(world.clone()),
@@ -130,6 +133,10 @@ impl CorpusStore {
         let weak = Arc::downgrade(&inner);
         net.serve::<AskBitfield, _, _>(move |_, AskBitfield(manifest)| {
             std::future::ready(weak.upgrade().and_then(|inner| inner.bitfield(manifest)))
+        });
+        let weak = Arc::downgrade(&inner);
+        net.serve::<AskToTakeOver, _, _>(move |from, request| {
+            std::future::ready(weak.upgrade().and_then(|inner| inner.hear_of_leaving(from, request)))
         });
         let weak = Arc::downgrade(&inner);
         net.serve::<AskPiece, _, _>(move |_, AskPiece(digest)| {
@@ -158,6 +165,12 @@ impl CorpusStore {
         let corpus = self.inner.corpus()?;
         self.inner.survey(&corpus).await;
         self.inner.replication(&corpus)
+    }
+
+    /// Has others copy this node's rare pieces, and stops counting as a holder of any. Returns whether each is now on
+    /// three other members that stay. With `waits_for_all`, it goes on for as long as copies are being made.
+    pub async fn hand_over(&self, waits_for_all: bool) -> bool {
+        self.inner.hand_over(waits_for_all).await
     }
 
     /// `None` until the manifest has come. Then it waits for the pieces, so give it a deadline.

@@ -45,7 +45,7 @@ impl StoreInner {
     async fn copy_one(&self, corpus: &Corpus) -> Option<()> {
         let (has_room, pieces) = (self.has_room(corpus), &corpus.manifest.pieces);
         // Evictions are made one at a time, so that two can't count on the same spare piece.
-        if !has_room && !corpus.in_flight.lock().is_empty() {
+        if self.is_leaving() || !has_room && !corpus.in_flight.lock().is_empty() {
             return None;
         }
         let (piece, source) = self.most_wanted(corpus, has_room)?;

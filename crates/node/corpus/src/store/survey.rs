@@ -102,10 +102,13 @@ impl StoreInner {
     /// Pieces are of no use without their manifest, so a node that couldn't save it vouches for none.
     pub(super) fn bitfield(&self, manifest: Digest) -> Option<Bitfield> {
         let corpus = self.corpus().filter(|corpus| corpus.digest == manifest && self.holds(manifest))?;
-        Some(Bitfield::new(
-            self.held(&corpus.manifest),
-            self.originals.is_some(),
-            self.net.world().since(self.began),
-        ))
+        Some(self.own_bitfield(&corpus))
+    }
+
+    pub(super) fn own_bitfield(&self, corpus: &Corpus) -> Bitfield {
+        let uptime = self.net.world().since(self.began);
+        let mut bitfield = Bitfield::new(self.held(&corpus.manifest), self.originals.is_some(), uptime);
+        (bitfield.is_leaving, bitfield.has_room) = (self.is_leaving(), self.has_room(corpus));
+        bitfield
     }
 }

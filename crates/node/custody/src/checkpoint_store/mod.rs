@@ -128,6 +128,10 @@ impl CheckpointStore {
         self.state.lock().index.labels().collect()
     }
 
+    pub fn holds_any(&self, is_wanted: impl Fn(PartId) -> bool) -> bool {
+        self.state.lock().index.labels().any(|(part, _)| is_wanted(part))
+    }
+
     pub fn mark(&self) -> StoreMark {
         self.state.lock().index.mark()
     }

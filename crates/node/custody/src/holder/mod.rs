@@ -19,7 +19,7 @@ use crate::checkpoint::{Digest, hashing};
 use crate::context::Context;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::snapshots::SnapshotStore;
-use crate::wire::{Challenge, DiskInventory};
+use crate::wire::{Challenge, DiskInventory, HeldCopies};
 use audit::AuditState;
 
 pub struct CopyHolder {
@@ -44,7 +44,20 @@ impl CopyHolder {
     }
 
     pub fn holds_copies(&self, council: u16) -> bool {
-        self.context.store.labels().iter().any(|&(part, _)| self.context.layout.council_of(part) == council)
+        self.context.store.holds_any(|part| self.context.layout.council_of(part) == council)
+    }
+
+    /// Whether this node has a save of one of the council's parts, or a snapshot's copy of one.
+    pub fn holds_anything(&self, council: u16) -> bool {
+        self.holds_copies(council)
+            || self.snapshots.holds_any(|part| self.context.layout.council_of(part) == council)
+    }
+
+    pub fn copies(&self, is_wanted: impl Fn(PartId) -> bool) -> HeldCopies {
+        HeldCopies {
+            saves: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
+            items: self.snapshots.items().into_iter().filter(|item| is_wanted(item.part)).collect(),
+        }
     }
 
     /// A checkpoint from this node's disk, whether it is there as a save or as a part of a snapshot.

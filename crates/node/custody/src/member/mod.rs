@@ -4,6 +4,8 @@
 //! Only two things drive them: the calls in [`serve`], of which a leader's [poll](polls) matters most, and
 //! [`Member::tick`].
 
+mod leave;
+mod other_copies;
 mod polls;
 mod room;
 mod serve;
@@ -14,6 +16,8 @@ use std::time::Duration;
 use hivemesh_ids::PeerId;
 use hivemesh_world::World;
 use parking_lot::Mutex;
+
+pub use leave::LeftBehind;
 
 use crate::context::Context;
 use crate::holder::CopyHolder;
@@ -118,17 +122,19 @@ impl Member {
     pub fn is_needed(&self, membership: &CouncilMembership) -> bool {
         match membership.last_poll() {
             Some(_) => membership.is_active(),
-            None => membership.has_replica() || self.holder.holds_copies(membership.council),
+            None => membership.has_replica() || self.holder.holds_anything(membership.council),
         }
     }
 
     /// How long ago a leader last polled this node, if one should be doing so.
+    ///
+    /// A node stays in touch with every council of which it has a copy, even one that it served only while the swarm
+    /// was small. That copy may come to be the last, and a leader can ask only the members that it knows.
     pub fn leaderless_for(&self, membership: &CouncilMembership) -> Option<Duration> {
-        let is_leaving = self.preferences.lock().is_leaving;
         let expects_polls = self.wants_to_serve(membership.council) == Some(true)
             || membership.is_active()
             || membership.has_replica()
-            || (is_leaving && self.is_needed(membership));
+            || self.holder.holds_anything(membership.council);
         expects_polls.then(|| membership.silence())
     }
 

@@ -116,6 +116,7 @@ impl Member {
             leaving: self.wants_to_serve(council) == Some(false),
             writable: context.store.is_writable(),
             has_room: context.store.has_room(),
+            has_copies: self.holder.holds_anything(council),
             open: net.reachability() == Reachability::Open,
             site: u16::from_le_bytes([site.as_bytes()[0], site.as_bytes()[1]]),
             councils_served: councils.unwrap_or(0),

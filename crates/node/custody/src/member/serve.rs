@@ -13,7 +13,7 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskHeld, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
+    AskConfiguration, AskHeld, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
     CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, FetchCheckpoint,
     FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
@@ -54,6 +54,7 @@ impl Member {
                 is_leaving,
             }
         });
+        self.on(|member, _, asked| async move { member.vouch(asked) });
         self.on(|member, from, search| async move { member.answer_search(from, search) });
         self.on(
             |member, from, request| async move { member.holder.keep_snapshot_items(from, request).await },
@@ -83,6 +84,9 @@ impl Member {
         });
         self.on(|member, from, asked: AskSaveStatus| async move {
             member.replica_in(asked.council, asked.generation)?.save_statuses(from, asked)
+        });
+        self.on(|member, _, asked: AskRecorded| async move {
+            member.replica_in(asked.council, asked.generation)?.recorded(&asked.parts)
         });
         self.on(|member, from, asked: CheckReplica| async move {
             let Some(replica) = member.replica_in(asked.council, asked.generation) else {

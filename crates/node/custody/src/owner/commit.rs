@@ -34,6 +34,9 @@ impl PartOwner {
     ) -> CommitOutcome {
         let (directory, generation) =
             (&self.context.directory, jobs.first().map_or(0, |job| job.epoch_start.generation));
+        for draft in drafts {
+            self.with_part(draft.part(), draft.version(), |owned| owned.submitted = Some(draft.version()));
+        }
         let (mut refusals, mut complaint) = (0, IgnoredSave::default());
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation

@@ -49,6 +49,8 @@ struct CouncilParts {
     parts: BTreeMap<PartId, OwnedPart>,
     /// The last epoch of each part that this life has begun.
     begun: BTreeMap<PartId, Version>,
+    /// How often a part was taken away with steps that no save has.
+    dropped_unsaved: usize,
     /// When the council first gave this node a part.
     first_given: Option<Instant>,
     lease: Lease,
@@ -99,6 +101,24 @@ impl PartOwner {
             council.lock().parts.values().filter_map(|owned| owned.unsaved_since).min()
         };
         self.councils.iter().filter_map(oldest).min()
+    }
+
+    /// How many of this node's parts have steps that are not saved.
+    pub fn unsaved_parts(&self) -> usize {
+        let of_council = |council: &Mutex<CouncilParts>| {
+            council.lock().parts.iter().filter(|&(&part, owned)| self.would_lose_steps(part, owned)).count()
+        };
+        self.councils.iter().map(of_council).sum()
+    }
+
+    /// How often, in this life, a part was taken away with such steps.
+    pub fn dropped_unsaved(&self) -> usize {
+        self.councils.iter().map(|council| council.lock().dropped_unsaved).sum()
+    }
+
+    fn would_lose_steps(&self, part: PartId, owned: &OwnedPart) -> bool {
+        let version = self.context.host.version(part).filter(|_| owned.has_loaded());
+        version.is_some_and(|version| owned.is_unsaved(version))
     }
 
     /// Why the council's parts can't be saved, in words for a person.

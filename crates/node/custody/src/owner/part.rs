@@ -31,6 +31,8 @@ pub struct OwnedPart {
     /// Attempts to save are numbered from 1 in each epoch. These are the last one committed, and the last one made.
     pub saved_serial: u32,
     pub last_serial: u32,
+    /// The last version that reached three disks, and that the council has been asked to record.
+    pub submitted: Option<Version>,
     /// What the last save in this epoch cost.
     pub cost: Option<SaveCost>,
     /// When it first stepped after its last save.
@@ -90,6 +92,7 @@ impl OwnedPart {
             saved_taken: None,
             saved_serial: 0,
             last_serial: 0,
+            submitted: None,
             cost: None,
             unsaved_since: None,
             is_due: false,

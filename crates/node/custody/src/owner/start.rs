@@ -39,9 +39,15 @@ impl PartOwner {
                 parts.insert(part, OwnedPart::new(epoch, rollback, task, phase));
             }
         }
+        // The commit of a handover's last save also ends the epoch, and this news may come before its answer.
+        let loses_steps = |&(&part, owned): &(&PartId, &OwnedPart)| {
+            self.would_lose_steps(part, owned) && self.context.host.version(part) != owned.submitted
+        };
+        let dropped = old.iter().filter(loses_steps).count();
         old.into_keys().for_each(|part| self.context.host.evict(part));
         let state = &mut *self.council(council);
         state.first_given = state.first_given.or((!parts.is_empty()).then(|| self.world().now()));
+        state.dropped_unsaved += dropped;
         state.parts = parts;
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{Endorsement, Statement};
 
 use super::{Replica, ReplicaState};
@@ -14,9 +14,10 @@ use crate::limits::{AUDIT_EVERY, SAVE_RETRY};
 use crate::retrieve::transfer_time;
 use crate::snapshots::calendar::recent_date_s;
 use crate::snapshots::wire::{Keep, List, Listed, Proposal, Second, Seconded};
-use crate::snapshots::{Change, Elsewhere, Planner, Rules, SnapshotOrders, View, statement};
+use crate::snapshots::{Change, Elsewhere, Planner, Rules, SNAPSHOT_COPIES, SnapshotOrders, View, statement};
 use crate::state_machine::{Command, CouncilState};
 use crate::{Archive, CustodyConfig};
+use crate::wire::Recorded;
 
 /// The other councils are asked this often while a snapshot's time is up.
 const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
@@ -201,5 +202,20 @@ impl Replica {
         let mut holders: BTreeSet<_> = copies.flat_map(|copies| &copies.holders).copied().collect();
         holders.extend(self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED));
         Some(Listed { contacts: self.directory.contacts(holders), ..listed })
+    }
+
+    /// The last saves of these parts and their checkpoints in snapshots, as this replica has them.
+    pub fn recorded(&self, parts: &BTreeSet<PartId>) -> Option<Recorded> {
+        let state = self.state.lock();
+        let (council_state, mut recorded) = (state.raft.state()?.1, Recorded::default());
+        for (&part, record) in council_state.records.iter().filter(|(part, _)| parts.contains(part)) {
+            recorded.saves.extend(record.saved.clone().map(|saved| (part, (saved, record.lineage.clone()))));
+            for item in council_state.catalog.snapshots.values().filter_map(|manifest| manifest.item(part)) {
+                let holders = state.leader_state.iter().flat_map(|led| led.snapshots.planner.stayers(&item));
+                recorded.items.insert((item.id, part), (item.label, holders.take(SNAPSHOT_COPIES).collect()));
+            }
+        }
+        let holders: BTreeSet<_> = recorded.holders().map(|(_, holder)| holder).collect();
+        Some(Recorded { contacts: self.directory.contacts(holders), ..recorded })
     }
 }

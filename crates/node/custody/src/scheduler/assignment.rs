@@ -27,7 +27,8 @@ pub struct Assignment {
     pub configuration_revision: u64,
     /// How many councils each node should serve, at the swarm's present size.
     pub councils_each: Option<u16>,
-    /// The member wants to go, and nothing depends on it any more.
+    /// The member wants to go, and the council has taken over all that its other members can. Whether that is all, the
+    /// member finds out for itself.
     pub released: bool,
     pub notices: Notices,
 }
@@ -93,6 +94,8 @@ pub struct MemberReport {
     /// Whether its disk takes writes. `has_room` says whether it has space for copies too.
     pub writable: bool,
     pub has_room: bool,
+    /// Whether its disk has a save of one of this council's parts, or a snapshot's copy of one.
+    pub has_copies: bool,
     /// Whether strangers can reach it without a relay.
     pub open: bool,
     /// The same for nodes at one IP address, which are likely to fail together.

@@ -133,13 +133,16 @@ impl MemberTable {
         }
     }
 
-    /// Forgets the members that are gone and not `needed`.
+    /// Forgets the members that are gone and not `needed`. One that has been released is still polled while it has
+    /// copies, so that it is asked if they come to be the last.
     pub fn keep(&mut self, needed: &BTreeSet<PeerId>) {
         needed.iter().for_each(|&peer| self.expect(peer));
         let now = self.now;
         self.all.retain(|peer, member| {
             let told = member.report.as_ref().is_some_and(|report| report.revision == member.revision);
-            let released = told && member.assignment.as_ref().is_some_and(|assignment| assignment.released);
+            let is_empty = member.report.as_ref().is_some_and(|report| !report.has_copies);
+            let released =
+                told && is_empty && member.assignment.as_ref().is_some_and(|assignment| assignment.released);
             needed.contains(peer)
                 || member.polled.is_none()
                 || (now - member.heard < MEMBER_UNPOLLED && !released)

@@ -307,13 +307,17 @@ impl Scheduler {
         let ring = Ring::of(&self.members);
         let mut tasks = BTreeMap::<Owner, Vec<PartTask>>::new();
         let mut relied_on = BTreeSet::<PeerId>::new();
-        if !council_state.catalog.snapshots.is_empty() && ring.len() >= COPIES_MIN {
+        // A new leader has yet to learn which holders are dead, and how many members have room.
+        let takers = if self.time_as_leader() >= MEMBER_AWAITED { ring.len() } else { COPIES_MIN };
+        let is_searching = council_state.records.values().any(PartRecord::needs_search);
+        if !council_state.catalog.snapshots.is_empty() && takers >= COPIES_MIN {
             relied_on.extend(self.members.all.keys().filter(|peer| !self.dispensable.contains(peer)));
         }
         for (&part, record) in &council_state.records {
             let holders = record.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
             let copies = holders.iter().filter(|&&holder| self.members.stays(holder)).count();
-            if copies < COPIES_MIN.min(ring.len()) {
+            let is_there = |&&holder: &&PeerId| self.members.live(holder).is_some_and(|one| !one.leaving);
+            if holders.iter().filter(is_there).count() < COPIES_MIN.min(takers) {
                 relied_on.extend(holders);
             }
             let Some(owner) = record.owner else { continue };
@@ -346,13 +350,14 @@ impl Scheduler {
             let Some(report) = &member.report else { continue };
             let tasks = tasks.remove(&Owner { peer, life: report.life }).unwrap_or_default();
             let replica = configuration.replica_of(peer);
-            // The last voter has nobody to hand over to, so it may just go.
-            let last = ring.len() == 0 && voters.iter().all(|&voter| voter == peer);
+            // The last voter has nobody to hand over to, and with fewer than two others nothing can be saved.
+            let last = takers == 0 && voters.iter().all(|&voter| voter == peer);
+            let is_needed =
+                !tasks.is_empty() || relied_on.contains(&peer) || (is_searching && report.has_copies);
+            let is_done = replica.is_none() && (!is_needed || takers < COPIES_MIN - 1);
             let assignment = Assignment {
                 life: report.life,
-                released: report.leaving
-                    && !self.members.distrusted.contains(&peer)
-                    && (last || (tasks.is_empty() && replica.is_none() && !relied_on.contains(&peer))),
+                released: report.leaving && !self.members.distrusted.contains(&peer) && (last || is_done),
                 tasks,
                 partners: ring.partners(peer, report.site, member.began_ms),
                 voters: voters.clone(),

@@ -373,8 +373,11 @@ fn copies(record: &PartRecord, members: &MemberTable) -> Option<usize> {
     Some(record.saved.as_ref()?.holders.iter().filter(|&&holder| !members.is_dead(holder)).count())
 }
 
+/// Whether the part must be saved again, which only an owner can do: it is short of copies, or it has gone back and
+/// its readers wait for the next save.
 fn needs_repair(record: &PartRecord, members: &MemberTable) -> bool {
-    copies(record, members).is_some_and(|copies| (1..COPIES_MIN).contains(&copies))
+    let copies = copies(record, members);
+    copies != Some(0) && (record.salvaged || copies.is_some_and(|copies| copies < COPIES_MIN))
 }
 
 impl Grants {

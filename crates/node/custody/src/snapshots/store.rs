@@ -81,6 +81,10 @@ impl SnapshotStore {
         self.files.lock().values().filter_map(|entry| Some(entry.holds.as_ref()?.1)).collect()
     }
 
+    pub fn holds_any(&self, is_wanted: impl Fn(PartId) -> bool) -> bool {
+        self.files.lock().values().flat_map(|entry| &entry.holds).any(|(_, item)| is_wanted(item.part))
+    }
+
     pub fn holdings(&self, wanted: impl Fn(PartId) -> bool) -> Holdings {
         self.holdings_of(|item| wanted(item.part))
     }

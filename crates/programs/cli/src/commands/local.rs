@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::control::Control;
 use crate::home::Home;
 use crate::limits::TICK;
-use crate::status::{State, Status};
+use crate::status::{self, State, Status};
 use crate::volunteer::{LimitFlags, SwarmView};
 use crate::{compatibility, suspects, words};
 
@@ -83,8 +83,8 @@ pub fn leave(args: Args) -> Result<()> {
         sleep(TICK);
     }
     let needed = args.home.settings()?.folder_needed;
-    let caveat = if needed { ", but others did not take over everything, so keep its folder" } else { "" };
-    let words = format!("The node has left{caveat}. `hivemesh join` brings it back.");
+    let caveat = if needed { format!(" {}", status::KEEP_FOLDER) } else { String::new() };
+    let words = format!("The node has left.{caveat} `hivemesh join` brings it back.");
     args.print(&json!({ "state": "left", "handed_over": !needed }), &words)
 }
 

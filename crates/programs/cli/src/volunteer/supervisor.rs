@@ -5,7 +5,8 @@ use std::num::NonZeroU16;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use hivemesh_corpus::limits::COPIES_WANTED;
+use hivemesh_corpus::limits::{COPIES_TO_LEAVE, COPIES_WANTED};
+use hivemesh_custody::LeftBehind;
 use hivemesh_node::{JoinError, Node, NodeConfig};
 use hivemesh_run::Invite;
 use hivemesh_world::{Readings, Socket};
@@ -19,7 +20,7 @@ use crate::limits::TICK;
 use crate::organiser_folder::OrganiserFolder;
 use crate::portmap::Router;
 use crate::status::{Phase, Rest};
-use crate::{address, mirror};
+use crate::{address, mirror, words};
 
 /// How often a node that has found nobody yet looks up its invite's host names again.
 const RESOLVE_EVERY: Duration = Duration::from_secs(30);
@@ -186,25 +187,44 @@ async fn notice_refusals(volunteer: &Volunteer, life: &Life, node: &Node) -> ! {
 /// Returns whether others have taken over everything.
 async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -> bool {
     node.set_training(false);
-    let keeps_text = has_originals && !hand_over_text(life, &node, reason).await;
-    if keeps_text {
+    let keeps_originals = has_originals && !hand_over_originals(life, &node, reason).await;
+    if keeps_originals {
         eprintln!(
             "Not all of the corpus is on {COPIES_WANTED} other disks. Keep its folder, and join again."
         );
     }
-    let leave = life::within(&life.world, async move { node.leave().await });
-    let is_released = timeout(HAND_OVER_TIMEOUT, leave).await == Ok(Some(true));
-    if !is_released {
+    let keeps_text = keeps_originals || !hand_over_text(life, &node, reason).await;
+    if keeps_text && !keeps_originals {
+        eprintln!("Some of the text in this node's folder is on fewer than {COPIES_TO_LEAVE} other members.");
+    }
+    let leave = life::within(&life.world, async move { node.hand_over().await });
+    let LeftBehind { needs_folder, unsaved_parts } = (timeout(HAND_OVER_TIMEOUT, leave).await.ok().flatten())
+        .unwrap_or(LeftBehind { needs_folder: true, unsaved_parts: 0 });
+    if needs_folder {
         eprintln!("Others could not take over everything. What was saved is still in this node's folder.");
+    }
+    if unsaved_parts > 0 {
+        let parts = words::plural(unsaved_parts, "part");
+        eprintln!("The last steps of {parts} could not be saved, so the run goes on from the saves before.");
     }
     // Let the last packets, which close the connections, get out.
     sleep(TICK).await;
-    is_released && !keeps_text
+    !(needs_folder || keeps_text || unsaved_parts > 0)
+}
+
+/// Returns whether the text in the node's own folder is on enough other members.
+async fn hand_over_text(life: &Life, node: &Node, reason: Rest) -> bool {
+    let node = node.clone();
+    let hand_over = async move {
+        let Some(corpus) = node.corpus() else { return true };
+        corpus.hand_over(reason == Rest::Leaving).await
+    };
+    life::within(&life.world, hand_over).await == Some(true)
 }
 
 /// Waits for the organiser's text to be copied, and returns whether it is safe. One who leaves waits for as
 /// long as copies are being made; one who only rests has other uses for the machine, and will be back.
-async fn hand_over_text(life: &Life, node: &Node, reason: Rest) -> bool {
+async fn hand_over_originals(life: &Life, node: &Node, reason: Rest) -> bool {
     let (mut fewest, mut since) = (usize::MAX, Instant::now());
     loop {
         let node = node.clone();

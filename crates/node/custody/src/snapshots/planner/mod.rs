@@ -157,7 +157,7 @@ impl Planner {
         }
     }
 
-    /// Members that want to leave, and are known to hold nothing that is not on three others.
+    /// Members that want to leave, and are known to hold nothing that is not on three others, or on all that have room.
     pub fn dispensable(&self, council_state: &CouncilState) -> BTreeSet<PeerId> {
         let able = self.members.values().filter(|holder| !holder.status.leaving && holder.has_room).count();
         let is_short = |item: &Item| {
@@ -182,9 +182,14 @@ impl Planner {
         self.holders.get(item).into_iter().flatten().copied()
     }
 
-    fn staying_copies(&self, item: &Item) -> usize {
+    /// The holders that are not leaving.
+    pub fn stayers(&self, item: &Item) -> impl Iterator<Item = PeerId> {
         let stays = |peer: &PeerId| self.members.get(peer).is_some_and(|holder| !holder.status.leaving);
-        self.holders_of(item).filter(stays).count()
+        self.holders_of(item).filter(stays)
+    }
+
+    fn staying_copies(&self, item: &Item) -> usize {
+        self.stayers(item).count()
     }
 
     fn replace_holdings(&mut self, peer: PeerId, holdings: Holdings) {

@@ -4,7 +4,7 @@ import { ask } from "./ask.js";
 import { find, make } from "./words.js";
 
 const NEEDED =
-  "Other volunteers did not take over everything, so this folder may hold the only copy of some of the model. " +
+  "Other volunteers did not take over everything, so this folder may hold the only copy of some of the model or the text. " +
   "If you can, keep it, and start Hivemesh again later.";
 
 // `words` replace the page, since nothing is left to ask.
@@ -16,7 +16,7 @@ function farewell(words) {
 
 export async function stop() {
   await ask("leave", {});
-  farewell("It exits as soon as its work is handed over. Your settings and your credit are kept. Start the program again to come back.");
+  farewell("It exits once it has handed over what it can. Its folder is kept, with your settings and your credit. Start the program again to come back.");
 }
 
 // Asks first if the run still needs the folder.

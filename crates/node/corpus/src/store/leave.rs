@@ -1,0 +1,109 @@
+//! Leaving: the node asks its peers afresh whether they have its pieces, and waits while they copy the rare ones.
+//!
+//! A peer that is leaving too counts for nothing, so no two can each leave a piece to the other.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hivemesh_ids::PeerId;
+
+use super::{Corpus, StoreInner};
+use crate::availability::Bitfield;
+use crate::limits::{ASK_TIMEOUT, COPIES_TO_LEAVE, SAMPLE_PEERS_MAX, SURVEY_EVERY, SURVEY_EVERY_URGENT};
+use crate::transfer::AskToTakeOver;
+
+/// How long it waits for one more copy, if a peer has room for it.
+const COPY_WAIT: Duration = Duration::from_secs(60);
+/// The same if none has. A full cache may still give up a common piece for a rare one.
+const SWAP_WAIT: Duration = SURVEY_EVERY;
+/// Of the peers that are asked, this many are waited for at once.
+const ASKS_AT_ONCE: usize = 16;
+
+/// What one round of questions has found.
+struct Shortage {
+    copies_missing: usize,
+    /// How long one more copy may take. It is zero if nobody could make one.
+    patience: Duration,
+}
+
+impl StoreInner {
+    pub(super) fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Ordering::Relaxed)
+    }
+
+    pub(super) async fn hand_over(&self, waits_for_all: bool) -> bool {
+        self.is_leaving.store(true, Ordering::Relaxed);
+        let world = self.net.world();
+        let (mut fewest, mut since) = (usize::MAX, world.now());
+        loop {
+            let Shortage { copies_missing, patience } = self.find_shortage().await;
+            if copies_missing < fewest && waits_for_all {
+                (fewest, since) = (copies_missing, world.now());
+            }
+            if copies_missing == 0 || world.since(since) >= patience {
+                return copies_missing == 0;
+            }
+            world.sleep(SURVEY_EVERY_URGENT).await;
+        }
+    }
+
+    async fn find_shortage(&self) -> Shortage {
+        let unknown = Shortage { copies_missing: usize::MAX, patience: SWAP_WAIT };
+        let Some(on_disk) = self.cache.on_disk().await else { return unknown };
+        let ordered = *self.ordered.lock();
+        let is_newest_here = |corpus: &Arc<Corpus>| corpus.digest == ordered || !on_disk.contains(&ordered);
+        let Some(corpus) = self.corpus().filter(is_newest_here) else {
+            // Until it has opened its newest manifest, it can't tell which of its pieces the run needs.
+            return if on_disk.is_empty() { Shortage { copies_missing: 0, ..unknown } } else { unknown };
+        };
+        let (pieces, mut replies) = (&corpus.manifest.pieces, Vec::new());
+        let own = (0..pieces.len()).filter(|&piece| on_disk.contains(&pieces[piece]));
+        // `None` is the manifest, which all who answer have.
+        let mut short: Vec<_> = own.map(Some).chain([None]).map(|piece| (piece, COPIES_TO_LEAVE)).collect();
+        let has = |peer: &Bitfield, piece: Option<usize>| piece.is_none_or(|piece| peer.holds(piece));
+
+        let mut peers = self.dht.peers();
+        peers.sort_by_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
+        let mut asks = peers.iter().map(|&peer| self.ask_to_take_over(&corpus, peer));
+        let mut asked: FuturesUnordered<_> = asks.by_ref().take(ASKS_AT_ONCE).collect();
+        let mut unanswered = 0;
+        while !short.is_empty()
+            && let Some(reply) = asked.next().await
+        {
+            asked.extend(asks.next());
+            unanswered += usize::from(reply.is_none());
+            let Some(peer) = reply.filter(|peer| !peer.is_leaving) else { continue };
+            short.iter_mut().for_each(|(piece, missing)| *missing -= usize::from(has(&peer, *piece)));
+            short.retain(|&(_, missing)| missing > 0);
+            replies.push(peer);
+        }
+        let lacks_one = |peer: &&Bitfield| short.iter().any(|&(piece, _)| !has(peer, piece));
+        let patience = match replies.iter().filter(lacks_one).map(|peer| peer.has_room).max() {
+            Some(true) => COPY_WAIT,
+            // A peer that has just started may answer the next time.
+            None if replies.len() + unanswered < COPIES_TO_LEAVE => Duration::ZERO,
+            _ => SWAP_WAIT,
+        };
+        Shortage { copies_missing: short.iter().map(|&(_, missing)| missing).sum(), patience }
+    }
+
+    async fn ask_to_take_over(&self, corpus: &Corpus, peer: PeerId) -> Option<Bitfield> {
+        let request = AskToTakeOver(corpus.digest, self.own_bitfield(corpus));
+        self.net.call(peer, &request, self.net.world().now() + ASK_TIMEOUT).await.ok()?
+    }
+
+    pub(super) fn hear_of_leaving(&self, from: PeerId, request: AskToTakeOver) -> Option<Bitfield> {
+        let AskToTakeOver(manifest, mut bitfield) = request;
+        let (corpus, reply) = (self.corpus()?, self.bitfield(manifest)?);
+        let availability = &mut *corpus.availability.lock();
+        // It comes unasked, so it may never count as a copy, nor crowd out those that do.
+        bitfield.is_leaving = true;
+        if availability.asked_at(from).is_some() || availability.leavers() < SAMPLE_PEERS_MAX / 4 {
+            availability.note(from, bitfield, self.net.world().now());
+        }
+        Some(reply)
+    }
+}

@@ -1,0 +1,145 @@
+//! Leaving. A node that says it has handed over may have its folder deleted, so it takes no leader's word for that. It
+//! goes through its own disk, and asks the other holders themselves.
+//!
+//! A member that is leaving vouches for nothing. So of several that leave at once, none counts on another, and one that
+//! leaves later must pass on whatever was left with it.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use hivemesh_ids::{PartId, PeerId};
+
+use super::Member;
+use super::other_copies::OtherCopies;
+use crate::limits::{CALL_TIME, COPIES_MIN, MEMBER_TICK, MEMBERS_MAX};
+use crate::membership::CouncilMembership;
+use crate::snapshots::calendar::own_date_s;
+use crate::wire::{AskToVouch, AskRecorded, HeldCopies, Recorded};
+
+/// A node that leaves goes after this long, whatever is left.
+const LEAVE_TIME: Duration = Duration::from_secs(60);
+/// Once its leaders have let it go, it looks for the other copies for this long. A leader needs less to notice that a
+/// holder has died, and to take its word back.
+const CONFIRM_TIME: Duration = Duration::from_secs(12);
+const CONFIRM_EVERY: Duration = Duration::from_secs(1);
+
+/// Why a node that has left can't say that it has handed over.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LeftBehind {
+    /// The run may need this node's folder, for a copy or for a council's log.
+    pub needs_folder: bool,
+    /// The parts whose last steps were not saved. They go on from their last saves.
+    pub unsaved_parts: usize,
+}
+
+impl Member {
+    pub async fn leave(&self) -> LeftBehind {
+        self.preferences.lock().is_leaving = true;
+        let dropped_before = self.owner.dropped_unsaved();
+        let is_confirmed = match self.world().within(LEAVE_TIME, self.hand_over()).await {
+            Some(is_confirmed) => is_confirmed,
+            // Its leaders may be keeping it for the sake of a part of which it has nothing.
+            None => self.is_all_elsewhere().await,
+        };
+        LeftBehind {
+            needs_folder: !is_confirmed,
+            unsaved_parts: self.owner.dropped_unsaved() - dropped_before + self.owner.unsaved_parts(),
+        }
+    }
+
+    /// Returns true once all is confirmed, and false once waiting can't help.
+    async fn hand_over(&self) -> bool {
+        let mut released = None;
+        loop {
+            if self.memberships.iter().any(|membership| self.is_needed(membership)) {
+                released = None;
+                self.world().sleep(MEMBER_TICK).await;
+                continue;
+            }
+            let since = *released.get_or_insert(self.world().now());
+            if self.is_all_elsewhere().await {
+                return true;
+            }
+            let has_no_takers = self.memberships.iter().any(|membership| {
+                self.holder.holds_anything(membership.council) && membership.partners().len() < COPIES_MIN
+            });
+            if self.world().since(since) >= if has_no_takers { CONFIRM_TIME / 4 } else { CONFIRM_TIME } {
+                return false;
+            }
+            self.world().sleep(CONFIRM_EVERY).await;
+        }
+    }
+
+    /// Whether, just now, the run needs nothing that is on this node's disk.
+    async fn is_all_elsewhere(&self) -> bool {
+        let has_duties = |membership: &CouncilMembership| {
+            membership.has_replica() || !self.owner.parts(membership.council).is_empty()
+        };
+        if self.memberships.iter().any(|membership| has_duties(membership)) {
+            return false;
+        }
+        let councils = || 0..self.context.layout.councils();
+        let found = join_all(councils().map(|council| self.find_other_copies(council))).await;
+        // The disk is looked at again, since an owner that has yet to hear of the leaving may have sent more.
+        councils().zip(found).all(|(council, others)| self.are_enough(&others, council))
+    }
+
+    fn are_enough(&self, others: &OtherCopies, council: u16) -> bool {
+        let today_s = own_date_s(self.world());
+        others.cover(&self.own_copies(council), |id| self.context.config.retention.expiry_s(id) <= today_s)
+    }
+
+    fn own_copies(&self, council: u16) -> HeldCopies {
+        self.holder.copies(|part| self.context.layout.council_of(part) == council)
+    }
+
+    async fn find_other_copies(&self, council: u16) -> OtherCopies {
+        let (directory, parts) = (&self.context.directory, self.own_copies(council).parts());
+        let records = if parts.is_empty() { None } else { self.ask_what_is_recorded(council, &parts).await };
+        let Some(mut records) = records else { return OtherCopies::default() };
+        for contact in records.iter_mut().flat_map(|recorded| recorded.contacts.drain(..).take(MEMBERS_MAX)) {
+            directory.net.learn(contact);
+        }
+        let mut others = OtherCopies::of(records);
+        let suspects = self.suspects.lock().clone();
+        let may_vouch = |(peer, _): &(PeerId, _)| *peer != self.context.id() && !suspects.contains(peer);
+        let ask = async |(peer, parts)| (peer, directory.call(peer, &AskToVouch { parts }, CALL_TIME).await);
+        let named = others.named_holders().into_iter().filter(may_vouch).take(MEMBERS_MAX);
+        let mut replies: FuturesUnordered<_> = named.map(ask).collect();
+        // Holders that have died are not waited for, if the others are enough.
+        while !self.are_enough(&others, council)
+            && let Some((peer, reply)) = replies.next().await
+        {
+            if let Ok(Some(copies)) = reply
+                && directory.net.member_behind(peer) == peer
+            {
+                others.add(peer, copies);
+            }
+        }
+        others
+    }
+
+    /// The word of the leader, which alone knows where the snapshots are, and that of another replica.
+    async fn ask_what_is_recorded(&self, council: u16, parts: &BTreeSet<PartId>) -> Option<Vec<Recorded>> {
+        let directory = &self.context.directory;
+        let leader = directory.leader(council)?;
+        let question =
+            AskRecorded { council, generation: directory.generation(council), parts: parts.clone() };
+        let ask = |replicas| directory.ask_any(replicas, 1, &question, |_, recorded| recorded);
+        if directory.signs_alone(council, leader) {
+            return Some(vec![ask(vec![leader]).await?]);
+        }
+        let others = directory.signers(council, &[leader, self.context.id()]);
+        let (first, second) = join(ask(vec![leader]), ask(others)).await;
+        Some(vec![first?, second?])
+    }
+
+    /// `None` if this node is leaving too.
+    pub(super) fn vouch(&self, AskToVouch { parts }: AskToVouch) -> Option<HeldCopies> {
+        let stays = !self.preferences.lock().is_leaving;
+        stays.then(|| self.holder.copies(|part| parts.contains(&part)))
+    }
+}
