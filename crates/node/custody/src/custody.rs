@@ -11,7 +11,7 @@ use hivemesh_trust::FoundingKey;
 use crate::checkpoint_store::CheckpointStore;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::limits::{CHECKPOINT_BYTES_MAX, LEASE, MEMBER_TICK};
+use crate::limits::{CHECKPOINT_BYTES_MAX, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
 use crate::scheduler::Notices;
 use crate::snapshots::SnapshotStore;
@@ -205,7 +205,13 @@ impl Custody {
         troubles.extend(memberships.iter().find_map(|one| owner.save_trouble(one.council)));
         for membership in memberships.iter() {
             let council = membership.council;
-            if self.0.leaderless_for(membership).is_some_and(|silence| silence >= LEASE) {
+            let is_unpolled = self.0.leaderless_for(membership).is_some_and(|silence| silence >= LEASE);
+            if is_unpolled && membership.is_turned_away() {
+                troubles.push(format!(
+                    "council {council} has all the {MEMBERS_MAX} members that it can take, so this node hosts none of its \
+                     parts until a place is free; it can still train"
+                ));
+            } else if is_unpolled {
                 let unexplained = || {
                     format!(
                         "council {council} does not answer, so its parts are not being saved: none of its voters can be heard \
@@ -241,6 +247,13 @@ impl Custody {
                 "no member has room for {} of the parts in this node's councils, so they wait on disk and training goes \
                  on without them; more volunteers, or higher limits on memory and disk, bring them back",
                 status.unplaced
+            ));
+        }
+        if let names @ [example, ..] = &store.read_failures.names("")[..] {
+            troubles.push(format!(
+                "the system fails to read {} files in this node's store, such as {example}; they are being tried \
+                 again, so keep them, and check the disk and the limit on open files",
+                names.len()
             ));
         }
         if let Some((example, _)) = status.unreadable.first() {

@@ -36,7 +36,11 @@ pub struct OfflineArchive {
     councils: u16,
     /// For each intact copy, a disk and the file on it.
     copies: BTreeMap<PartId, BTreeMap<Label, (usize, Arc<str>)>>,
+    /// The newest copy of each part that is there as a save, and not only in a snapshot.
+    newest_saves: BTreeMap<PartId, Label>,
     logs: BTreeMap<u16, ReplayedLog>,
+    /// The last save of each part, by the latest generation whose log has one.
+    newest_recorded: BTreeMap<PartId, Version>,
 }
 
 /// The most advanced of a council's logs, replayed.
@@ -49,7 +53,8 @@ struct ReplayedLog {
 impl OfflineArchive {
     /// Reads every file once, and keeps only where each copy is.
     pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
-        let mut archive = Self { disks, councils, copies: BTreeMap::new(), logs: BTreeMap::new() };
+        let (copies, newest_saves, logs, newest_recorded) = Default::default();
+        let mut archive = Self { disks, councils, copies, newest_saves, logs, newest_recorded };
         for (number, disk) in archive.disks.iter().enumerate() {
             for name in disk
                 .list("")
@@ -60,6 +65,10 @@ impl OfflineArchive {
                 let name = Arc::<str>::from(name);
                 for Checkpoint { part, label, .. } in read_file(&**disk, &name).await {
                     archive.copies.entry(part).or_default().insert(label, (number, name.clone()));
+                    if is_checkpoint_file(&name) {
+                        let newest = archive.newest_saves.entry(part).or_insert(label);
+                        *newest = label.max(*newest);
+                    }
                 }
             }
         }
@@ -68,14 +77,27 @@ impl OfflineArchive {
             for disk in &archive.disks {
                 images.extend(replica::peek(&**disk, council).await?);
             }
-            archive.logs.extend(ReplayedLog::best_of(images).map(|log| (council, log)));
+            images.sort_by_key(|image| image.generation);
+            while let Some(generation) = images.first().map(|image| image.generation) {
+                let of_generation = images.extract_if(.., |image| image.generation == generation).collect();
+                let log = ReplayedLog::best_of(of_generation);
+                for (&part, record) in log.iter().flat_map(|log| &log.council_state.records) {
+                    archive.newest_recorded.extend(record.saved_version().map(|saved| (part, saved)));
+                }
+                archive.logs.remove(&council);
+                archive.logs.extend(log.map(|log| (council, log)));
+            }
         }
         Ok(archive)
     }
 
-    /// The councils of which too few voters' disks were given to be sure which saves were the last.
+    /// The councils of which too few voters' disks were given to be sure which saves were the last, and those that
+    /// had been founded anew and had yet to find out.
     pub fn unconfirmed_councils(&self) -> Vec<u16> {
-        let is_confirmed = |council: &u16| self.logs.get(council).is_some_and(|log| log.is_complete);
+        let is_sure = |log: &ReplayedLog| {
+            log.is_complete && log.council_state.records.values().all(|record| !record.in_census)
+        };
+        let is_confirmed = |council: &u16| self.logs.get(council).is_some_and(is_sure);
         (0..self.councils).filter(|council| !is_confirmed(council)).collect()
     }
 
@@ -111,7 +133,19 @@ impl OfflineArchive {
         });
         match known {
             Some((record, generation, is_complete)) => choose(&held, record, generation, is_complete),
-            None => choose(&held, &PartRecord::default(), 0, false),
+            None => {
+                // With no record to say otherwise, a snapshot's copy is only an older one.
+                let is_last = |label: &&Label| {
+                    held.last() == Some(label) && Some(&label.version) >= self.newest_recorded.get(&part)
+                };
+                match self.newest_saves.get(&part).filter(is_last) {
+                    Some(&label) => (FoundOnDisk::Saved(label.version), Some(label)),
+                    None => {
+                        let older = held.last().copied();
+                        (FoundOnDisk::Missing { older: older.map(|label| label.version) }, older)
+                    }
+                }
+            }
         }
     }
 }

@@ -74,6 +74,7 @@ calls! {
     60: CheckSaves [LIST] => Opinion [SMALL], Control, Custody;
     130: AskRecorded [LIST] => Option<Recorded> [8 * LIST], Call, Custody;
     131: AskToVouch [LIST] => Option<HeldCopies> [2 * LIST], Call, Custody;
+    133: Enrol [SMALL] => Option<Enrolment> [SMALL], Control, Custody;
     150: AskHeld [LIST] => Held [LIST], Call, Custody;
     151: Second [LIST] => Option<Seconded> [2 * SMALL], Call, Custody;
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
@@ -176,6 +177,20 @@ pub struct FindLeader {
     pub council: u16,
     pub enrol: bool,
     pub known: Option<Bookmark>,
+}
+
+/// Member to leader, when it has asked to be enrolled and no poll has come.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Enrol {
+    pub council: u16,
+    /// Such a member is taken even when the list is full, since it may have the last copy of something.
+    pub has_copies: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Enrolment {
+    Enrolled,
+    ListIsFull,
 }
 
 /// Leader to member, every few seconds and whenever the member's assignment changes.

@@ -98,9 +98,33 @@ impl Home {
         verdict.map_err(|why| files::unreadable(&self.dir, why))
     }
 
+    /// A node marks its folder before it writes anything else there, so these would be somebody's own files.
+    fn check_for_others_files(&self) -> Result<()> {
+        let is_taken = |name: &str| {
+            let path = self.dir.join(name);
+            path.symlink_metadata().is_ok_and(|file| match name {
+                // The lock comes just before the mark, and stays empty. The next two may be from a backup.
+                "lock" => file.len() > 0,
+                "node.key" => files::read_json::<NodeKeyFile>(&path).is_err(),
+                "settings.json" => files::read_json::<Settings>(&path).is_err(),
+                _ => true,
+            })
+        };
+        // The mark is looked for last, since another node may be starting here.
+        match FILES.into_iter().find(|name| is_taken(name)).filter(|_| !is_taken(MARK)) {
+            Some(name) => anyhow::bail!(
+                "{} has a {name} that no node wrote, and that this one would overwrite or remove; \
+                 move it away, or give the node a folder of its own with --dir",
+                self.dir.display()
+            ),
+            None => Ok(()),
+        }
+    }
+
     /// Makes the folder if need be, and keeps every other node out of it until the lock is dropped.
     pub fn lock(&self) -> Result<File> {
         self.check_format()?;
+        self.check_for_others_files()?;
         std::fs::create_dir_all(&self.dir).map_err(|error| files::unwritable(&self.dir, error))?;
         let try_lock = || files::try_lock(&self.dir.join("lock"));
         let mut lock = try_lock()?;

@@ -25,6 +25,7 @@ pub(crate) struct DiskState {
     files: BTreeMap<String, File>,
     pub fsync: Duration,
     pub read_time: Option<Duration>,
+    pub fails_reads: bool,
     full: bool,
     rng: Rng,
 }
@@ -119,6 +120,7 @@ impl SimDisk {
             files: BTreeMap::new(),
             fsync: FSYNC,
             read_time: None,
+            fails_reads: false,
             full: false,
             rng,
         })))
@@ -146,6 +148,11 @@ impl SimDisk {
 
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// The machine's own reads fail, as when its process is out of file handles.
+    pub fn set_failing_reads(&self, fails: bool) {
+        self.0.lock().fails_reads = fails;
     }
 
     /// As if every file were large. By default a read comes from the cache.

@@ -124,7 +124,11 @@ impl Recorder for Life {
 #[async_trait]
 impl Disk for Life {
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
-        self.on_disk(Speed::Read, name, |disk, name| Ok(disk.read(name))).await
+        let read = |disk: &mut DiskState, name: &str| match disk.fails_reads {
+            true => Err(io::Error::other("too many open files")),
+            false => Ok(disk.read(name)),
+        };
+        self.on_disk(Speed::Read, name, read).await
     }
 
     async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {

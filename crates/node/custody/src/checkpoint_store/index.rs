@@ -129,10 +129,21 @@ impl CopyIndex {
         for copies in self.copies.values_mut() {
             copies.retain(|held| &*held.file != name || intact(held.label));
         }
+        self.note_tried(name, now);
+        self.len() < before
+    }
+
+    /// Sends the file to the back of the scrubber's queue.
+    pub fn note_tried(&mut self, name: &str, now: Instant) {
         if let Some(file) = self.files.get_mut(name) {
             file.verified = now;
         }
-        self.len() < before
+    }
+
+    /// Forgets a file that is to stay on the disk, with its copies. Returns whether it was known.
+    pub fn forget_file(&mut self, name: &str) -> bool {
+        self.copies.values_mut().for_each(|copies| copies.retain(|held| &*held.file != name));
+        self.files.remove(name).is_some()
     }
 
     pub fn note_unreadable(&mut self, name: &str, bytes: u64) {

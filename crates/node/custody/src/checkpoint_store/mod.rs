@@ -2,6 +2,7 @@
 
 mod bundle;
 mod index;
+mod read_failures;
 mod tombstones;
 mod unreadable;
 
@@ -27,6 +28,7 @@ use crate::receipt::Voucher;
 use crate::wire::{PartCopy, SaveStatus};
 use index::CopyIndex;
 pub use index::{ObsoleteCopy, StoreMark};
+pub use read_failures::{READ_RETRY, ReadFailures};
 
 /// A sender's copies of one part, with those of abandoned branches, which only the organiser can have dropped.
 const COPIES_OF_ALL_BRANCHES_MAX: usize = 8 * COPIES_PER_SENDER_AND_PART_MAX;
@@ -42,6 +44,8 @@ pub struct CheckpointStore {
     world: World,
     checkpoint_bytes_max: u64,
     state: Mutex<StoreState>,
+    /// Those of the snapshots' files too.
+    pub read_failures: ReadFailures,
 }
 
 struct StoreState {
@@ -76,12 +80,11 @@ impl CheckpointStore {
             corruptions: 0,
             rng,
         });
-        let store = Self { world, checkpoint_bytes_max: checkpoint_bytes_max as u64, state };
-        for name in store.world.disk().list(bundle::PREFIX).await? {
-            if let (Some(bundle), bytes) = store.read(&name).await {
-                store.state.lock().index.add(&name, &bundle, bytes, store.world.now());
-            }
-        }
+        let (checkpoint_bytes_max, read_failures) = (checkpoint_bytes_max as u64, ReadFailures::default());
+        let store = Self { world, checkpoint_bytes_max, state, read_failures };
+        let (world, opened) = (&store.world, &store);
+        let read = |name: String| async move { opened.verify(&name).await };
+        store.read_failures.read_all(world, bundle::PREFIX, read).await?;
         Ok(store)
     }
 
@@ -243,11 +246,35 @@ impl CheckpointStore {
         }
     }
 
-    /// Reads a file again. A copy that is no longer intact is forgotten, and the next audit has it replaced.
+    pub async fn retry_failed_reads(&self) {
+        for name in self.read_failures.names(bundle::PREFIX) {
+            self.verify(&name).await;
+        }
+    }
+
+    /// Reads a file. A copy that is no longer intact is forgotten, and the next audit has it replaced.
     async fn verify(&self, name: &str) -> Option<Bundle> {
-        let bundle = self.read(name).await.0;
+        let (read, now) = (self.read(name).await, self.world.now());
         let state = &mut *self.state.lock();
-        if state.index.verify(name, bundle.as_ref(), self.world.now()) {
+        let bundle = match read {
+            Ok((bundle, bytes)) => {
+                if let (true, Some(bundle)) = (self.read_failures.clear(name), &bundle) {
+                    state.index.add(name, bundle, bytes, now);
+                    return Some(bundle.clone());
+                }
+                bundle
+            }
+            Err(_) if self.read_failures.note(name, now) => {
+                state.corruptions += u64::from(state.index.forget_file(name));
+                return None;
+            }
+            Err(error) => {
+                tracing::info!(%error, name, "can't read a checkpoint just now");
+                state.index.note_tried(name, now);
+                return None;
+            }
+        };
+        if state.index.verify(name, bundle.as_ref(), now) {
             tracing::warn!(name, "a checkpoint on this disk is corrupt, and will be replaced");
             state.corruptions += 1;
         }
@@ -255,15 +282,14 @@ impl CheckpointStore {
     }
 
     /// What is intact in a file, and the file's size. A file with anything else in it is kept for good.
-    async fn read(&self, name: &str) -> (Option<Bundle>, u64) {
-        let Some(file) = self.world.disk().read(name).await.transpose() else { return (None, 0) };
-        let file = file.unwrap_or_default();
+    async fn read(&self, name: &str) -> io::Result<(Option<Bundle>, u64)> {
+        let Some(file) = self.world.disk().read(name).await? else { return Ok((None, 0)) };
         let bytes = file.len() as u64;
         let (bundle, is_whole) = hashing(&self.world, file.len(), move || Bundle::read(&file)).await;
         if !is_whole {
             self.state.lock().index.note_unreadable(name, bytes);
         }
-        (bundle, bytes)
+        Ok((bundle, bytes))
     }
 
     /// If a file can't be removed, it is found again at the next start.

@@ -16,6 +16,7 @@ use hivemesh_world::World;
 use parking_lot::Mutex;
 
 use crate::checkpoint::{Digest, hashing};
+use crate::checkpoint_store::READ_RETRY;
 use crate::context::Context;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::snapshots::SnapshotStore;
@@ -65,6 +66,14 @@ impl CopyHolder {
         match self.context.store.fetch(part, digest).await {
             Some(bytes) => Some(bytes),
             None => self.snapshots.fetch(part, digest).await,
+        }
+    }
+
+    pub async fn keep_retrying_reads(self: Arc<Self>) {
+        loop {
+            self.world().sleep(READ_RETRY).await;
+            self.context.store.retry_failed_reads().await;
+            self.snapshots.retry_failed_reads().await;
         }
     }
 

@@ -78,7 +78,8 @@ impl Member {
         let has_duties = |membership: &CouncilMembership| {
             membership.has_replica() || !self.owner.parts(membership.council).is_empty()
         };
-        if self.memberships.iter().any(|membership| has_duties(membership)) {
+        let has_unknown_files = !self.context.store.read_failures.uncounted().is_empty();
+        if has_unknown_files || self.memberships.iter().any(|membership| has_duties(membership)) {
             return false;
         }
         let councils = || 0..self.context.layout.councils();
@@ -137,9 +138,10 @@ impl Member {
         Some(vec![first?, second?])
     }
 
-    /// `None` if this node is leaving too.
+    /// `None` if this node is leaving too, or its disk is failing to read.
     pub(super) fn vouch(&self, AskToVouch { parts }: AskToVouch) -> Option<HeldCopies> {
-        let stays = !self.preferences.lock().is_leaving;
-        stays.then(|| self.holder.copies(|part| parts.contains(&part)))
+        let may_vouch =
+            !self.preferences.lock().is_leaving && !self.context.store.read_failures.is_in_doubt();
+        may_vouch.then(|| self.holder.copies(|part| parts.contains(&part)))
     }
 }

@@ -82,6 +82,7 @@ impl Member {
         world.spawn(self.clone().keep_planning_snapshots());
         world.spawn(self.holder.clone().keep_expiring_snapshots());
         world.spawn(self.holder.clone().keep_scrubbing_snapshots());
+        world.spawn(self.holder.clone().keep_retrying_reads());
         #[cfg(any(test, feature = "hostile"))]
         world.spawn(crate::replica::attack::await_coup(self.clone()));
     }
@@ -101,7 +102,11 @@ impl Member {
         membership.replica().inspect(|replica| replica.distrust(&self.suspects.lock().clone()));
         self.owner.tick(council, is_leaving);
         self.holder.tick(council);
-        membership.watch_leader(self.leaderless_for(membership), || self.owner.awaits_lease(council));
+        membership.watch_leader(
+            self.leaderless_for(membership),
+            || self.owner.awaits_lease(council),
+            || self.holder.holds_anything(council),
+        );
         if is_start_ordered {
             membership.replica().inspect(|replica| replica.order_start());
         }

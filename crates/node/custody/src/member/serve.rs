@@ -14,7 +14,7 @@ use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
     AskConfiguration, AskHeld, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
-    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, FetchCheckpoint,
+    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, Enrol, FetchCheckpoint,
     FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
 
@@ -120,6 +120,9 @@ impl Member {
     fn serve_as_leader(self: &Arc<Self>) {
         self.on(|member, from, commit: Commit| async move {
             member.replica(commit.council)?.commit(from, commit).await
+        });
+        self.on(|member, from, Enrol { council, has_copies }| async move {
+            member.replica(council)?.answer_enrol(from, has_copies)
         });
         self.on(|member, from, audit: Audit| async move {
             member.replica(audit.council)?.audit(from, audit).await

@@ -5,13 +5,21 @@ use std::time::Duration;
 
 use super::CouncilMembership;
 use crate::Outage;
-use crate::limits::{LEADER_MISSED, SEEK_EVERY_MIN, VOTER_HEARD_WITHIN};
+use crate::limits::{CALL_TIME, LEADER_MISSED, LEASE, SEEK_EVERY_MIN, VOTER_HEARD_WITHIN};
+use crate::wire::{Enrol, Enrolment};
 
 const SEEK_EVERY_MAX: Duration = Duration::from_secs(6);
+/// By then a leader that had a place for this node has usually polled it.
+const INSIST_AFTER: Duration = Duration::from_secs(10);
 
 impl CouncilMembership {
     /// `silence` is `None` if no leader need poll this node. `awaits_lease` says whether it has woken with parts.
-    pub fn watch_leader(self: &Arc<Self>, silence: Option<Duration>, awaits_lease: impl FnOnce() -> bool) {
+    pub fn watch_leader(
+        self: &Arc<Self>,
+        silence: Option<Duration>,
+        awaits_lease: impl FnOnce() -> bool,
+        has_copies: impl FnOnce() -> bool,
+    ) {
         let is_outage = silence.is_some_and(|silence| silence >= VOTER_HEARD_WITHIN);
         if !is_outage {
             let leader = &mut *self.leader.lock();
@@ -23,10 +31,14 @@ impl CouncilMembership {
         let Some(silence) = silence else { return };
         // If its clock slept too, an owner has noticed no silence, though its leader may have given its parts away.
         let has_woken = awaits_lease();
+        let insists = (silence >= INSIST_AFTER).then(has_copies);
         let leader = &mut *self.leader.lock();
         if (silence >= LEADER_MISSED || leader.polled.is_none() || has_woken) && !leader.is_searching {
             leader.is_searching = true;
             self.world().spawn(self.clone().find_leader());
+            if let Some(has_copies) = insists {
+                self.world().spawn(self.clone().insist(has_copies));
+            }
             if is_outage {
                 self.world().spawn(self.clone().explain_outage());
             }
@@ -57,6 +69,20 @@ impl CouncilMembership {
         }
         pause.await;
         self.leader.lock().is_searching = false;
+    }
+
+    /// A leader that is well, and doesn't poll a member that has asked it to, may have no place for it.
+    async fn insist(self: Arc<Self>, has_copies: bool) {
+        let (directory, council) = (&self.context.directory, self.council);
+        let Some(leader) = directory.leader(council) else { return };
+        if let Ok(Some(answer)) = directory.call(leader, &Enrol { council, has_copies }, CALL_TIME).await {
+            self.leader.lock().turned_away = (answer == Enrolment::ListIsFull).then(|| self.world().now());
+        }
+    }
+
+    /// Whether a leader has lately said that it has as many members as it can take.
+    pub fn is_turned_away(&self) -> bool {
+        self.leader.lock().turned_away.is_some_and(|when| self.world().since(when) < LEASE)
     }
 
     /// A voter puts its own account of the outage in the DHT, and every member reads the best account from there.

@@ -44,6 +44,8 @@ struct LeaderView {
     revision: u64,
     polled: Option<Instant>,
     is_searching: bool,
+    /// When a leader last said that its list of members is full.
+    turned_away: Option<Instant>,
     /// Why there is no leader, as far as this node has heard.
     outage: Option<Outage>,
     announces_outage: bool,

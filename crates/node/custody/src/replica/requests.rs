@@ -12,7 +12,7 @@ use crate::limits::{COPIES_MIN, SLOW_CALL_TIME};
 use crate::scheduler::Scheduler;
 use crate::state_machine::{Command, CouncilState, PartRecord, SignedCommand};
 use crate::wire::{
-    Audit, ConfirmOwner, Confirmed, Discard, GiveUp, PartLocation, SaveStatus, Survey, Surveyed,
+    Audit, ConfirmOwner, Confirmed, Discard, Enrolment, GiveUp, PartLocation, SaveStatus, Survey, Surveyed,
 };
 
 impl Replica {
@@ -20,6 +20,12 @@ impl Replica {
         if let Some(leader_state) = &mut self.state.lock().leader_state {
             leader_state.scheduler.enrol(peer);
         }
+    }
+
+    /// `None` unless this replica leads.
+    pub fn answer_enrol(&self, peer: PeerId, has_copies: bool) -> Option<Enrolment> {
+        let is_listed = self.state.lock().leader_state.as_mut()?.scheduler.enrol_if_room(peer, has_copies);
+        Some(if is_listed { Enrolment::Enrolled } else { Enrolment::ListIsFull })
     }
 
     /// Takes the named suspects. At most a quarter of the voters are barred from leading, so that liars who accuse

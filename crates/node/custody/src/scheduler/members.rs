@@ -86,6 +86,15 @@ impl MemberTable {
         }
     }
 
+    /// Places beyond the usual limit are kept for those that have copies. Returns whether the peer is on the list.
+    pub fn enrol_if_room(&mut self, peer: PeerId, has_copies: bool) -> bool {
+        if has_copies && self.all.len() < 2 * MEMBERS_MAX {
+            self.expect(peer);
+        }
+        self.enrol(peer);
+        self.all.contains_key(&peer)
+    }
+
     /// Distrusts at most a quarter of the members, so that liars who accuse everybody can't leave the council without
     /// holders.
     pub fn distrust(&mut self, suspects: &[PeerId]) {

@@ -105,6 +105,10 @@ impl Scheduler {
         self.members.enrol(peer);
     }
 
+    pub fn enrol_if_room(&mut self, peer: PeerId, has_copies: bool) -> bool {
+        self.members.enrol_if_room(peer, has_copies)
+    }
+
     /// These peers have lied to this replica, so they are removed from the configuration.
     pub fn exclude_liars(&mut self, liars: &BTreeSet<PeerId>) {
         self.voter_planner.liars.clone_from(liars);

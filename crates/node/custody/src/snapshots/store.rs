@@ -69,11 +69,9 @@ impl SnapshotStore {
     /// Reads every file, so that nothing is offered that is not intact.
     pub async fn open(world: World, store: Arc<CheckpointStore>) -> io::Result<Self> {
         let store = Self { world, store, files: Mutex::default() };
-        for name in store.world.disk().list(PREFIX).await? {
-            if let Some((file, bytes)) = store.verify(&name).await {
-                store.enter(name, Some(FileEntry { bytes, holds: Some(file.summary()) }));
-            }
-        }
+        let (world, opened) = (&store.world, &store);
+        let read = |name: String| async move { opened.verify(&name).await };
+        store.store.read_failures.read_all(world, PREFIX, read).await?;
         Ok(store)
     }
 
@@ -128,7 +126,7 @@ impl SnapshotStore {
 
     /// The checkpoint's bytes, checked just now.
     pub async fn fetch(&self, part: PartId, digest: Digest) -> Option<Bytes> {
-        Some(self.verify(&self.name_of(part, digest)?).await?.0.checkpoint.bytes)
+        Some(self.verify(&self.name_of(part, digest)?).await?.checkpoint.bytes)
     }
 
     /// Checks the file that follows `last`, going round for ever. Returns its name and its size.
@@ -175,21 +173,35 @@ impl SnapshotStore {
         self.files.lock().iter().find(|(_, entry)| holds_it(entry)).map(|(name, _)| name.clone())
     }
 
-    /// A file that can't be read is set aside, and the council has another copy made.
-    async fn verify(&self, name: &str) -> Option<(SnapshotFile, u64)> {
+    pub async fn retry_failed_reads(&self) {
+        for name in self.store.read_failures.names(PREFIX) {
+            self.verify(&name).await;
+        }
+    }
+
+    /// A file that is corrupt is set aside, and the council has another copy made.
+    async fn verify(&self, name: &str) -> Option<SnapshotFile> {
         let (disk, owned_name) = (self.world.disk(), name.to_owned());
-        let content = disk.read(name).await.ok().flatten().unwrap_or_default();
+        let Ok(content) = disk.read(name).await.map(Option::unwrap_or_default) else {
+            if self.store.read_failures.note(name, self.world.now()) {
+                self.enter(name.into(), None);
+            }
+            return None;
+        };
         let checked = content.clone();
         let file =
             hashing(&self.world, content.len(), move || SnapshotFile::read(&owned_name, &checked)).await;
-        if file.is_none() {
+        if let (true, Some(file)) = (self.store.read_failures.clear(name), &file) {
+            let entry = FileEntry { bytes: content.len() as u64, holds: Some(file.summary()) };
+            self.enter(name.into(), Some(entry));
+        } else if file.is_none() {
             self.enter(name.into(), None);
             if disk.set_aside(name, &content).await.is_ok() {
                 tracing::warn!(name, "a part of a snapshot on this disk is corrupt, and will be replaced");
                 self.store.count_unreadable().await;
             }
         }
-        Some((file?, content.len() as u64))
+        file
     }
 }
 

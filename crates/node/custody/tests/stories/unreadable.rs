@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Testbed, run};
 use hivemesh_world::Disk;
 
 use crate::swarm::Swarm;
@@ -68,5 +68,53 @@ fn a_bundle_with_one_flipped_bit_outlasts_the_saves_that_replace_it() {
         swarm.settle(90).await;
         swarm.wait(70).await;
         assert!(contents(&disk, "").await.is_superset(&spoilt), "a file was deleted");
+    });
+}
+
+/// A holder of copies and of snapshots that has no replica, in a swarm that is at rest.
+async fn with_a_plain_holder(bed: Testbed) -> (Swarm, usize) {
+    let mut swarm = Swarm::training(bed, 16, 32).await;
+    swarm.take_snapshot().await;
+    swarm.rest().await;
+    swarm.wait(70).await;
+    let is_plain = |&node: &usize| {
+        let has = |prefix| !swarm.machine(node).disk().names(prefix).is_empty();
+        swarm.life(node).custody.status().replicas.is_empty() && has("copies-") && has("snapshot-")
+    };
+    let node = swarm.up().into_iter().find(is_plain).unwrap();
+    (swarm, node)
+}
+
+#[test]
+fn files_that_fail_to_be_read_for_a_while_are_not_taken_for_corrupt() {
+    run(73, async |bed| {
+        let (swarm, node) = with_a_plain_holder(bed).await;
+        let disk = swarm.machine(node).disk();
+        let snapshots = disk.names("snapshot-");
+        disk.set_failing_reads(true);
+        swarm.wait(120).await;
+        assert_eq!(
+            (disk.names("snapshot-"), swarm.life(node).custody.status().unreadable),
+            (snapshots, vec![])
+        );
+        assert!(swarm.has_trouble(node, "fails to read"));
+        disk.set_failing_reads(false);
+        swarm.until("it stops warning", 20, |swarm| !swarm.has_trouble(node, "read")).await;
+    });
+}
+
+#[test]
+fn files_that_fail_for_long_are_replaced_and_kept_and_count_again_once_they_can_be_read() {
+    run(74, async |bed| {
+        let (swarm, node) = with_a_plain_holder(bed).await;
+        let (disk, status) = (swarm.machine(node).disk(), || swarm.life(node).custody.status());
+        let (files, held) = (disk.names("snapshot-"), status().copies_held);
+        disk.set_failing_reads(true);
+        swarm.until("it gives its copies up", 900, |_| status().copies_held < held).await;
+        swarm.wait(120).await;
+        assert!(files.iter().all(|name| disk.names("snapshot-").contains(name)));
+        let held = status().copies_held;
+        disk.set_failing_reads(false);
+        swarm.until("it counts them again", 20, |_| status().copies_held > held).await;
     });
 }

@@ -104,3 +104,17 @@ fn only_a_member_is_banned_unless_the_organiser_insists() {
     workspace.refuses(&format!("order --key run ban {}", "7".repeat(64)), "no member");
     workspace.run(&format!("order --key run ban --force {}", "7".repeat(64)));
 }
+
+#[test]
+fn a_node_refuses_a_folder_in_which_it_would_overwrite_somebodys_files() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("");
+    for name in ["control.json", "ledger.json", "node.log", "lock"] {
+        let folder = workspace.path(&format!("with-{name}"));
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join(name), "mine").unwrap();
+        workspace.refuses(&format!("join {invite} --port 0 --dir with-{name}"), "that no node wrote");
+        assert_eq!(fs::read_to_string(folder.join(name)).unwrap(), "mine");
+        assert_eq!(fs::read_dir(folder).unwrap().count(), 1);
+    }
+}
