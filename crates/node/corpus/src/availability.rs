@@ -1,12 +1,13 @@
 //! Which replicated pieces a sample of other peers hold.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{BITFIELD_LIFETIME, SAMPLE_PEERS_MAX};
+use crate::limits::{BITFIELD_LIFETIME, COPIES_WANTED, SAMPLE_PEERS_MAX};
 
 /// The pieces that a peer has synced to its disk, like BitTorrent's bitfield.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub(crate) struct Bitfield {
     pub is_leaving: bool,
     /// It could take a piece without giving up another.
     pub has_room: bool,
+    /// The same for peers that share a computer.
+    pub machine: Option<u64>,
     /// For how long the peer has been running.
     uptime_s: u32,
 }
@@ -31,10 +34,10 @@ impl Bitfield {
             bits[piece / 8] |= 1 << (piece % 8);
         }
         let uptime_s = uptime.as_secs().try_into().unwrap_or(u32::MAX);
-        Self { bits, is_organiser, is_leaving: false, has_room: false, uptime_s }
+        Self { bits, is_organiser, is_leaving: false, has_room: false, machine: None, uptime_s }
     }
 
-    pub fn is_replica(&self) -> bool {
+    fn stays(&self) -> bool {
         !self.is_organiser && !self.is_leaving
     }
 
@@ -50,69 +53,141 @@ impl Bitfield {
 /// Machines that start within this time of each other may well stop together. Custody assumes the same.
 const SAME_COHORT: Duration = Duration::from_secs(30);
 
-#[derive(Default)]
-pub(crate) struct Availability(BTreeMap<PeerId, (Instant, Bitfield)>);
+/// The computer that a node runs on.
+#[derive(Clone, Copy)]
+pub struct Machine {
+    pub id: u64,
+    /// The run's invite leads nowhere else, so there is no other computer for the text to be safe on.
+    pub is_trial: bool,
+}
+
+pub(crate) struct Availability {
+    peers: BTreeMap<PeerId, Sampled>,
+    machine: Option<u64>,
+    /// Whether other nodes on that machine count. They don't for an organiser who wants to switch it off.
+    counts_own_machine: bool,
+}
+
+struct Sampled {
+    asked: Instant,
+    bitfield: Bitfield,
+    /// Its pieces count as copies.
+    is_replica: bool,
+}
 
 impl Availability {
-    pub fn note(&mut self, peer: PeerId, bitfield: Bitfield, now: Instant) {
-        self.0.insert(peer, (now, bitfield));
+    pub fn seen_from(machine: Option<Machine>, is_organiser: bool) -> Self {
+        let counts_own_machine = !is_organiser || machine.is_none_or(|machine| machine.is_trial);
+        Self { peers: BTreeMap::new(), machine: machine.map(|machine| machine.id), counts_own_machine }
     }
 
-    /// The number of peers in the sample, without the organiser and those that are leaving.
+    pub fn note(&mut self, peer: PeerId, bitfield: Bitfield, now: Instant) {
+        self.peers.insert(peer, Sampled { asked: now, bitfield, is_replica: false });
+        self.find_replicas();
+    }
+
+    /// Nodes on one computer have one disk between them, so only the fullest counts, and none beside the organiser.
+    fn find_replicas(&mut self) {
+        let mut peers = Vec::from_iter(self.peers.values_mut());
+        peers.sort_by_cached_key(|peer| (!peer.bitfield.is_organiser, Reverse(peer.bitfield.len())));
+        let mut counted = BTreeSet::new();
+        for Sampled { bitfield, is_replica, .. } in peers {
+            let is_apart = |machine: u64| match self.machine == Some(machine) {
+                true => self.counts_own_machine,
+                false => counted.insert(machine),
+            };
+            let may_count = bitfield.stays() || bitfield.is_organiser;
+            *is_replica = may_count && bitfield.machine.is_none_or(is_apart) && bitfield.stays();
+        }
+    }
+
+    fn retain(&mut self, keeps: impl Fn(&PeerId, &Sampled) -> bool) {
+        self.peers.retain(|peer, sampled| keeps(peer, sampled));
+        self.find_replicas();
+    }
+
+    /// The number of peers in the sample whose pieces count as copies.
     pub fn len(&self) -> usize {
-        self.0.values().filter(|(_, bitfield)| bitfield.is_replica()).count()
+        self.peers.values().filter(|peer| peer.is_replica).count()
+    }
+
+    /// The number of those that stay, but share a computer with another.
+    pub fn sharing_a_machine(&self) -> usize {
+        self.peers.values().filter(|peer| peer.bitfield.stays() && !peer.is_replica).count()
+    }
+
+    /// Whether any that count are on this node's own computer.
+    pub fn relies_on_own_machine(&self) -> bool {
+        let is_here = |peer: &Sampled| peer.is_replica && peer.bitfield.machine == self.machine;
+        self.machine.is_some() && self.peers.values().any(is_here)
     }
 
     pub fn leavers(&self) -> usize {
-        self.0.values().filter(|(_, bitfield)| bitfield.is_leaving).count()
+        self.peers.values().filter(|peer| peer.bitfield.is_leaving).count()
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.keys().copied()
+    }
+
+    pub fn organiser(&self) -> Option<PeerId> {
+        self.peers.iter().find(|(_, peer)| peer.bitfield.is_organiser).map(|(&peer, _)| peer)
     }
 
     pub fn forget(&mut self, peer: PeerId) {
-        self.0.remove(&peer);
+        self.retain(|&other, _| other != peer);
     }
 
     pub fn keep_only(&mut self, peers: &[PeerId]) {
-        self.0.retain(|peer, _| peers.contains(peer));
+        self.retain(|peer, _| peers.contains(peer));
     }
 
-    /// Keeps the peers that were asked last, so the sample keeps changing.
-    pub fn keep_newest(&mut self, now: Instant) {
-        self.0.retain(|_, (asked, _)| now < *asked + BITFIELD_LIFETIME);
-        self.keep_best(SAMPLE_PEERS_MAX, |asked, _| asked);
+    /// Keeps the `pinned` peers and those that were asked last, so the sample keeps changing.
+    pub fn keep_newest(&mut self, now: Instant, pinned: &[PeerId]) {
+        self.retain(|_, peer| now < peer.asked + BITFIELD_LIFETIME);
+        let mut others = Vec::from_iter(self.peers().filter(|peer| !pinned.contains(peer)));
+        others.sort_by_key(|&peer| self.asked_at(peer));
+        others.truncate(others.len().saturating_sub(SAMPLE_PEERS_MAX));
+        self.retain(|peer, _| !others.contains(peer));
     }
 
-    /// Keeps the peers that hold the most pieces.
-    pub fn keep_fullest(&mut self, count: usize) {
-        self.keep_best(count, |_, bitfield| bitfield.len());
-    }
-
-    fn keep_best<K: Ord>(&mut self, count: usize, rank: impl Fn(Instant, &Bitfield) -> K) {
-        let mut peers = Vec::from_iter(std::mem::take(&mut self.0));
-        peers.sort_by_cached_key(|(_, (asked, bitfield))| rank(*asked, bitfield));
-        self.0.extend(peers.into_iter().rev().take(count));
+    /// Keeps the `count` peers that hold the most pieces, and of the rest, up to `count_max` in all, those without
+    /// which some of the `pieces` would have too few copies.
+    pub fn keep_fullest(&mut self, count: usize, count_max: usize, pieces: usize) {
+        let mut peers = Vec::from_iter(std::mem::take(&mut self.peers));
+        peers.sort_by_cached_key(|(_, peer)| (peer.is_replica, peer.bitfield.len()));
+        let mut copies = vec![0; pieces];
+        for (peer, sampled) in peers.into_iter().rev() {
+            let held = Vec::from_iter((0..pieces).filter(|&piece| sampled.has_copy(piece)));
+            let is_needed = held.iter().any(|&piece| copies[piece] < COPIES_WANTED);
+            if self.peers.len() < if is_needed { count_max } else { count } {
+                held.into_iter().for_each(|piece| copies[piece] += 1);
+                self.peers.insert(peer, sampled);
+            }
+        }
     }
 
     pub fn asked_at(&self, peer: PeerId) -> Option<Instant> {
-        self.0.get(&peer).map(|&(asked, _)| asked)
+        self.peers.get(&peer).map(|peer| peer.asked)
     }
 
     /// The peers that are known to have started well before `began`.
     pub fn older_than(&self, began: Instant) -> BTreeSet<PeerId> {
-        let is_older = |(asked, bitfield): &(Instant, Bitfield)| {
+        let is_older = |Sampled { asked, bitfield, .. }: &Sampled| {
             Duration::from_secs(bitfield.uptime_s.into())
                 > asked.saturating_duration_since(began) + SAME_COHORT
         };
-        self.0.iter().filter(|(_, entry)| is_older(entry)).map(|(&peer, _)| peer).collect()
+        self.peers.iter().filter(|(_, entry)| is_older(entry)).map(|(&peer, _)| peer).collect()
     }
 
     /// All the peers that could serve the piece.
     pub fn holders(&self, piece: usize) -> impl Iterator<Item = PeerId> {
-        self.0.iter().filter(move |(_, (_, bitfield))| bitfield.holds(piece)).map(|(&peer, _)| peer)
+        self.peers.iter().filter(move |(_, peer)| peer.bitfield.holds(piece)).map(|(&peer, _)| peer)
     }
 
-    /// The holders other than the organiser and those that are leaving.
+    /// The holders whose copies count.
     pub fn replicas(&self, piece: usize) -> impl Iterator<Item = PeerId> {
-        self.holders(piece).filter(|holder| self.0[holder].1.is_replica())
+        self.peers.iter().filter(move |(_, peer)| peer.has_copy(piece)).map(|(&peer, _)| peer)
     }
 
     pub fn is_seen(&self, piece: usize) -> bool {
@@ -123,6 +198,12 @@ impl Availability {
     /// organiser.
     pub fn sources(&self, piece: usize) -> impl Iterator<Item = PeerId> {
         let has_replica = self.replicas(piece).next().is_some();
-        self.holders(piece).filter(move |holder| !has_replica || self.0[holder].1.is_replica())
+        self.holders(piece).filter(move |holder| !has_replica || self.peers[holder].is_replica)
+    }
+}
+
+impl Sampled {
+    fn has_copy(&self, piece: usize) -> bool {
+        self.is_replica && self.bitfield.holds(piece)
     }
 }

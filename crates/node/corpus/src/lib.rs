@@ -15,6 +15,7 @@ mod tokens;
 mod transfer;
 mod working_set;
 
+pub use availability::Machine;
 pub use batches::{Batches, FileBatches};
 pub use manifest::{Attachment, Manifest, Source, TooLarge, VolumeStorage};
 pub use piece::{Digest, Piece};

@@ -47,6 +47,11 @@ impl Digest {
         std::array::from_fn(|index| self.0[index] ^ peer.0[index])
     }
 
+    /// The point in the DHT's space at which the piece lies.
+    pub(crate) fn place(&self) -> PeerId {
+        PeerId(self.0)
+    }
+
     pub(crate) fn from_name(name: &str, prefix: &str) -> Option<Self> {
         hex::FromHex::from_hex(name.strip_prefix(prefix)?).ok().map(Self)
     }

@@ -37,7 +37,7 @@ impl Rpc for AskBitfield {
     const REPLY_BYTES_MAX: usize = PIECES_MAX / 8 + 64;
 }
 
-/// The same from a peer that is leaving. It says what it holds, so that its rare pieces are copied at once.
+/// The same from a peer that wants to be rid of pieces. It says what it holds, so that the rare ones are copied at once.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskToTakeOver(pub Digest, pub Bitfield);
 

@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub held_out: Option<Arc<[Token]>>,
     /// The organiser's folder of corpus files, on the machine that has it.
     pub corpus_originals: Option<Arc<dyn Disk>>,
+    /// The same for all nodes on one computer, whose copies of the text count as one.
+    pub machine: Option<u64>,
     /// The organiser's folder of the weights that the run starts from. Only founding reads it.
     pub import: Option<Arc<dyn Disk>>,
     /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
@@ -54,6 +56,7 @@ impl NodeConfig {
             batches: None,
             held_out: None,
             corpus_originals: None,
+            machine: None,
             import: None,
             mirror: None,
             allowance: Allowance::default(),

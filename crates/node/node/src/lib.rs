@@ -27,6 +27,7 @@ pub use credit::{Account, Credit, CreditCounter};
 pub use guest::{Guest, connect};
 pub use import::ImportList;
 pub use node::{Node, NodeStatus};
+pub use order_gossip::stored_manifests;
 pub use profile::{CURVE_POINTS_MAX, LossPoint, Profile};
 pub use progress::{Point, Progress, Rise};
 pub use rollback::SnapshotError;

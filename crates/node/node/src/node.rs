@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_client::Client;
-use hivemesh_corpus::{Batches, CorpusStatus, CorpusStore, CorpusStoreConfig};
+use hivemesh_corpus::{Batches, CorpusStatus, CorpusStore, CorpusStoreConfig, Machine};
 use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, LeftBehind, PartHost, SnapshotId};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
@@ -213,6 +213,7 @@ impl Node {
             self.0.custody.order_start();
         }
         if let (Some(corpus), Some(manifest)) = (&self.0.corpus, self.0.orders.read(OrderSet::manifest)) {
+            corpus.set_earlier_manifest(self.0.orders.read(OrderSet::earlier_manifest));
             corpus.set_manifest(manifest);
         }
         if let Some(trainer) = &self.0.trainer {
@@ -418,7 +419,11 @@ fn start_corpus_store(net: &Net, dht: &Dht, run: &RunFile, config: &NodeConfig) 
         mirror: config.mirror.filter(|_| !data.urls.is_empty()).map(|mirror| mirror(&data.urls)),
         disk_bytes_max: config.allowance.corpus_disk_bytes(),
     };
-    Some(Arc::new(CorpusStore::start(net.clone(), dht.clone(), corpus)))
+    let store = CorpusStore::start(net.clone(), dht.clone(), corpus);
+    let addresses = config.invite.addresses();
+    let is_trial = !addresses.is_empty() && addresses.iter().all(|address| address.ip().is_loopback());
+    config.machine.into_iter().for_each(|id| store.set_machine(Machine { id, is_trial }));
+    Some(Arc::new(store))
 }
 
 fn custody_config(

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
+use hivemesh_corpus::Digest;
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
-use hivemesh_run::{OrderSet, RunFile, SignedOrder};
+use hivemesh_run::{Order, OrderSet, RunFile, SignedOrder};
+use hivemesh_world::Disk;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,16 @@ const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
 pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 
 const FILE: StateFile<Vec<SignedOrder>> = StateFile::new("orders", 1);
+
+/// The manifests that a stopped node's orders name. Their signatures are not checked again.
+pub async fn stored_manifests(disk: &dyn Disk) -> Vec<Digest> {
+    let file = disk.read(FILE.name).await.ok().flatten().unwrap_or_default();
+    let named = |signed: SignedOrder| match signed.order() {
+        Order::AddData(manifest) | Order::KeepData(manifest) => Some(manifest),
+        _ => None,
+    };
+    FILE.format.decode(&file).unwrap_or_default().into_iter().filter_map(named).collect()
+}
 
 /// The caller's digest. The reply is the peer's whole set, if it differs.
 #[derive(Serialize, Deserialize)]

@@ -49,6 +49,8 @@ pub enum Order {
     Admit(PeerId),
     /// Only the run file's recovery key can give this order.
     ReplaceKey(Replacement),
+    /// Names the manifest that the last `AddData` adds to. Nodes keep to that one until the new one has reached them.
+    KeepData(Digest),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -74,6 +76,7 @@ enum Subject {
     Length,
     Start,
     Peer(PeerId),
+    EarlierData,
 }
 
 impl Order {
@@ -86,6 +89,7 @@ impl Order {
             Self::Snapshot(_) => Subject::Snapshot,
             Self::Rollback { .. } => Subject::Rollback,
             Self::AddData(_) => Subject::Data,
+            Self::KeepData(_) => Subject::EarlierData,
             Self::Extend(_) => Subject::Length,
             Self::Start => Subject::Start,
         }
@@ -211,7 +215,7 @@ impl OrderSet {
     pub fn carried_over(&self, issuers: &[PeerId], keep_bans: bool) -> Vec<(Order, u64)> {
         let admitted = issuers.iter().filter(|&&issuer| !(keep_bans && self.bans(issuer)));
         let standing = self.newest.values().filter(|signed| match signed.order {
-            Order::ReplaceKey(_) | Order::Admit(_) => false,
+            Order::ReplaceKey(_) | Order::Admit(_) | Order::KeepData(_) => false,
             Order::Ban(_) => keep_bans,
             _ => true,
         });
@@ -302,6 +306,14 @@ impl OrderSet {
     pub fn manifest(&self) -> Option<Digest> {
         match self.newest.get(&Subject::Data)?.order {
             Order::AddData(manifest) => Some(manifest),
+            _ => None,
+        }
+    }
+
+    /// The manifest to use while the newest can't be had, if that is not the run file's.
+    pub fn earlier_manifest(&self) -> Option<Digest> {
+        match self.newest.get(&Subject::EarlierData)?.order {
+            Order::KeepData(manifest) => Some(manifest),
             _ => None,
         }
     }

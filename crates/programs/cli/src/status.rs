@@ -299,6 +299,10 @@ fn corpus_in_words(corpus: &CorpusStatus, has_imports: bool) -> String {
         Some(Replication { safe_to_leave: true, .. }) if has_imports => {
             format!("{held}; each is on {COPIES_WANTED} other disks, but the imported parts are not")
         }
+        Some(Replication { safe_to_leave: true, is_on_this_machine: true, .. }) => format!(
+            "{held}; {COPIES_WANTED} other nodes have each, so it is safe for you to leave while this machine, \
+             which they run on, stays"
+        ),
         Some(Replication { safe_to_leave: true, .. }) => {
             format!("{held}; each is on {COPIES_WANTED} other disks, so it is safe for you to leave")
         }

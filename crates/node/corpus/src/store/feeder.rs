@@ -78,7 +78,7 @@ impl StoreInner {
         let piece = self.choose_replicated(corpus, source)?;
         let holder = corpus.availability.lock().sources(piece).choose(&mut self.net.world().rng());
         let (digest, bytes) = (corpus.manifest.pieces[piece], self.obtain(corpus, piece, holder).await?);
-        if self.has_room(corpus) && !self.holds(digest) {
+        if self.has_room(corpus) && !self.holds(digest) && !self.keeps_only_near(corpus) {
             self.cache.write(digest, bytes.clone()).await;
         }
         Some((digest, bytes))

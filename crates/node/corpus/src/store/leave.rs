@@ -2,6 +2,7 @@
 //!
 //! A peer that is leaving too counts for nothing, so no two can each leave a piece to the other.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
+use rand::seq::IteratorRandom;
 
 use super::{Corpus, StoreInner};
 use crate::availability::Bitfield;
@@ -21,6 +23,8 @@ const COPY_WAIT: Duration = Duration::from_secs(60);
 const SWAP_WAIT: Duration = SURVEY_EVERY;
 /// Of the peers that are asked, this many are waited for at once.
 const ASKS_AT_ONCE: usize = 16;
+/// In a large swarm, it also asks the members that are nearest to so many of the pieces that its peers lack.
+const LOOKUPS_MAX: usize = 8;
 
 /// What one round of questions has found.
 struct Shortage {
@@ -53,8 +57,8 @@ impl StoreInner {
     async fn find_shortage(&self) -> Shortage {
         let unknown = Shortage { copies_missing: usize::MAX, patience: SWAP_WAIT };
         let Some(on_disk) = self.cache.on_disk().await else { return unknown };
-        let ordered = *self.ordered.lock();
-        let is_newest_here = |corpus: &Arc<Corpus>| corpus.digest == ordered || !on_disk.contains(&ordered);
+        let newest = self.named_manifests().into_iter().find(|manifest| on_disk.contains(manifest));
+        let is_newest_here = |corpus: &Arc<Corpus>| newest.is_none_or(|newest| newest == corpus.digest);
         let Some(corpus) = self.corpus().filter(is_newest_here) else {
             // Until it has opened its newest manifest, it can't tell which of its pieces the run needs.
             return if on_disk.is_empty() { Shortage { copies_missing: 0, ..unknown } } else { unknown };
@@ -65,15 +69,25 @@ impl StoreInner {
         let mut short: Vec<_> = own.map(Some).chain([None]).map(|piece| (piece, COPIES_TO_LEAVE)).collect();
         let has = |peer: &Bitfield, piece: Option<usize>| piece.is_none_or(|piece| peer.holds(piece));
 
-        let mut peers = self.dht.peers();
-        peers.sort_by_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
-        let mut asks = peers.iter().map(|&peer| self.ask_to_take_over(&corpus, peer));
-        let mut asked: FuturesUnordered<_> = asks.by_ref().take(ASKS_AT_ONCE).collect();
-        let mut unanswered = 0;
-        while !short.is_empty()
-            && let Some(reply) = asked.next().await
-        {
-            asked.extend(asks.next());
+        let mut unasked = self.dht.peers();
+        unasked.sort_by_key(|&peer| (!self.net.is_silent(peer), self.net.is_connected(peer)));
+        let (mut known, mut asked) = (BTreeSet::from_iter(unasked.clone()), FuturesUnordered::new());
+        let (mut unanswered, mut lookups) = (0, if self.is_swarm_small() { 0 } else { LOOKUPS_MAX });
+        while !short.is_empty() {
+            while asked.len() < ASKS_AT_ONCE
+                && let Some(peer) = unasked.pop()
+            {
+                asked.push(self.ask_to_take_over(&corpus, peer));
+            }
+            let Some(reply) = asked.next().await else {
+                let rare = short.iter().filter_map(|&(piece, _)| piece).choose(&mut self.net.world().rng());
+                let Some(piece) = rare.filter(|_| lookups > 0) else { break };
+                lookups -= 1;
+                unasked.extend(
+                    self.find_keepers(pieces[piece]).await.into_iter().filter(|&one| known.insert(one)),
+                );
+                continue;
+            };
             unanswered += usize::from(reply.is_none());
             let Some(peer) = reply.filter(|peer| !peer.is_leaving) else { continue };
             short.iter_mut().for_each(|(piece, missing)| *missing -= usize::from(has(&peer, *piece)));
@@ -90,7 +104,7 @@ impl StoreInner {
         Shortage { copies_missing: short.iter().map(|&(_, missing)| missing).sum(), patience }
     }
 
-    async fn ask_to_take_over(&self, corpus: &Corpus, peer: PeerId) -> Option<Bitfield> {
+    pub(super) async fn ask_to_take_over(&self, corpus: &Corpus, peer: PeerId) -> Option<Bitfield> {
         let request = AskToTakeOver(corpus.digest, self.own_bitfield(corpus));
         self.net.call(peer, &request, self.net.world().now() + ASK_TIMEOUT).await.ok()?
     }

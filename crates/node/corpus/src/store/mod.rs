@@ -6,6 +6,7 @@
 
 mod feeder;
 mod leave;
+mod neighbours;
 mod read_ahead;
 mod replicate;
 mod survey;
@@ -26,7 +27,7 @@ use hivemesh_world::{Disk, Rng, Task};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::availability::Availability;
+use crate::availability::{Availability, Machine};
 use crate::cache::Cache;
 use crate::limits::{RETRY_EVERY, SURVEY_EVERY};
 use crate::losses::Losses;
@@ -93,8 +94,11 @@ struct StoreInner {
     read_ahead: ReadAhead,
     disk_bytes_max: Mutex<u64>,
     began: Instant,
-    /// The newest manifest that the organiser has named, and the one in use.
+    /// The newest manifest that the organiser has named, which need not be the one in use.
     ordered: Mutex<Digest>,
+    /// The one that the newest adds to, if the organiser has named it.
+    earlier: Mutex<Option<Digest>>,
+    machine: Mutex<Option<Machine>>,
     corpus: Mutex<Option<Arc<Corpus>>>,
     mixture: Mutex<Mixture>,
 }
@@ -127,6 +131,8 @@ impl CorpusStore {
             disk_bytes_max: Mutex::new(config.disk_bytes_max),
             began: world.now(),
             ordered: Mutex::new(config.manifest),
+            earlier: Mutex::default(),
+            machine: Mutex::default(),
             corpus: Mutex::default(),
             mixture: Mutex::default(),
         });
@@ -158,6 +164,17 @@ impl CorpusStore {
     /// Moves to a manifest that has more sources. Training goes on with the old one until it has come.
     pub fn set_manifest(&self, manifest: Digest) {
         *self.inner.ordered.lock() = manifest;
+    }
+
+    /// The manifest to use until the newest has come. Otherwise a node that starts meanwhile would go back to the run
+    /// file's, and stop keeping the text that was added before.
+    pub fn set_earlier_manifest(&self, manifest: Option<Digest>) {
+        *self.inner.earlier.lock() = manifest;
+    }
+
+    /// Call it as soon as the store has started. A node that doesn't is taken to have a machine to itself.
+    pub fn set_machine(&self, machine: Machine) {
+        *self.inner.machine.lock() = Some(machine);
     }
 
     /// Asks the holders again, now. It is `None` except on the organiser's node.
@@ -249,10 +266,16 @@ impl StoreInner {
         .0
     }
 
+    /// The manifests that the organiser has named, newest first.
+    fn named_manifests(&self) -> Vec<Digest> {
+        [*self.ordered.lock()].into_iter().chain(*self.earlier.lock()).collect()
+    }
+
     async fn first_corpus(&self, first: Digest) -> Arc<Corpus> {
         loop {
-            let ordered = *self.ordered.lock();
-            for digest in [ordered].into_iter().chain((first != ordered).then_some(first)) {
+            let mut wanted = self.named_manifests();
+            wanted.extend((!wanted.contains(&first)).then_some(first));
+            for digest in wanted {
                 if let Some(corpus) = self.open(digest).await {
                     return corpus;
                 }
@@ -263,14 +286,13 @@ impl StoreInner {
 
     async fn next_corpus(&self, current: Digest) -> Arc<Corpus> {
         loop {
-            let ordered = *self.ordered.lock();
-            if ordered == current {
-                self.net.world().sleep(RETRY_EVERY).await;
-            } else if let Some(corpus) = self.open(ordered).await {
-                return corpus;
-            } else {
-                self.net.world().sleep(SURVEY_EVERY).await;
+            let newer = Vec::from_iter(self.named_manifests().into_iter().take_while(|&one| one != current));
+            for &digest in &newer {
+                if let Some(corpus) = self.open(digest).await {
+                    return corpus;
+                }
             }
+            self.net.world().sleep(if newer.is_empty() { RETRY_EVERY } else { SURVEY_EVERY }).await;
         }
     }
 
@@ -284,7 +306,9 @@ impl StoreInner {
         let manifest = Manifest::decode(&file);
         let manifest =
             manifest.inspect_err(|why| tracing::error!("can't use the corpus {digest}: {why}")).ok()?;
-        let (availability, losses, replication, seeding, in_flight) = Default::default();
+        let availability =
+            Mutex::new(Availability::seen_from(*self.machine.lock(), self.originals.is_some()));
+        let (losses, replication, seeding, in_flight) = Default::default();
         Some(Arc::new(Corpus {
             manifest,
             digest,

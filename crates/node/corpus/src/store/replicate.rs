@@ -4,13 +4,14 @@ use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom;
 
+use super::neighbours::KEEPERS;
 use super::{Corpus, StoreInner};
 use crate::Manifest;
 use crate::limits::{COPIES_WANTED, SAMPLE_PEERS_MAX, SURVEY_EVERY_URGENT, WRITE_RETRY};
 
 /// This many nodes nearest to a piece always keep it. Otherwise all its copies would stay with the first to join.
 /// Eight of 24 are all among nine founders once in 80,000 times (journal/corpus-sharing.md).
-const NEAREST_HOLDERS: usize = 8;
+pub(super) const NEAREST_HOLDERS: usize = 8;
 /// Fetching a piece takes a round trip or two, in which the slowest link could carry about this many.
 const COPIES_AT_ONCE: usize = 4;
 
@@ -90,12 +91,10 @@ impl StoreInner {
     /// The piece to copy next, and whom to ask for it.
     fn most_wanted(&self, corpus: &Corpus, has_room: bool) -> Option<(usize, PeerId)> {
         let (members, pieces) = (self.dht.members(), &corpus.manifest.pieces);
+        let keeps_only_near = self.keeps_only_near(corpus);
         let (availability, in_flight) = (corpus.availability.lock(), corpus.in_flight.lock());
         let distance = |piece: usize, peer| pieces[piece].distance_to(peer);
-        let is_among_nearest = |piece, count: usize| {
-            let own = distance(piece, self.net.id());
-            members.iter().filter(|&&member| distance(piece, member) < own).nth(count - 1).is_none()
-        };
+        let is_among_nearest = |piece: usize, count| self.is_among_nearest(&members, pieces[piece], count);
         // Fetches that queue at a slow holder all end late, and die with it. So each is asked for one piece at a time.
         let is_free = |source: &PeerId| !in_flight.values().any(|busy| busy == source);
         let free_sources = |piece| availability.sources(piece).filter(is_free);
@@ -121,6 +120,7 @@ impl StoreInner {
         let (_, piece) = (0..pieces.len())
             .filter(|&piece| !self.holds(pieces[piece]) && !in_flight.contains_key(&piece))
             .filter(|&piece| free_sources(piece).next().is_some())
+            .filter(|&piece| !keeps_only_near || is_among_nearest(piece, KEEPERS))
             .map(|piece| (availability.replicas(piece).count(), piece))
             .filter(|&(copies, piece)| {
                 copies < COPIES_WANTED || has_room && is_among_nearest(piece, NEAREST_HOLDERS)
@@ -148,7 +148,7 @@ impl StoreInner {
         self.cache.len() as u64 * u64::from(manifest.piece_bytes)
     }
 
-    fn replica_bytes_max(&self, manifest: &Manifest) -> u64 {
+    pub(super) fn replica_bytes_max(&self, manifest: &Manifest) -> u64 {
         let all = *self.disk_bytes_max.lock();
         all - super::read_ahead::bytes_max(manifest, all)
     }

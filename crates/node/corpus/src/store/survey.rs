@@ -7,15 +7,20 @@ use hivemesh_ids::PeerId;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
+use super::replicate::NEAREST_HOLDERS;
 use super::{Corpus, StoreInner};
 use crate::availability::Bitfield;
 use crate::limits::{ASK_TIMEOUT, COPIES_WANTED, SURVEY_ASKS_AT_ONCE, SURVEY_EVERY, SURVEY_EVERY_URGENT};
 use crate::transfer::{self, AskBitfield};
 use crate::{Digest, Manifest};
 
-/// The organiser asks up to this many in every survey. At the default cache of a gigabyte they can vouch
-/// for four copies of a corpus of about ten.
-const ORGANISER_SAMPLE_MAX: usize = 128;
+/// The organiser asks up to this many in every survey, and more only if it needs them to vouch for some piece.
+const ORGANISER_SAMPLE: usize = 128;
+/// The largest corpus fills 32 default caches. This is eight times what four copies of it take.
+const ORGANISER_SAMPLE_MAX: usize = 1024;
+/// It asks this many at once, and offers this many rare pieces to their keepers in each survey.
+const ORGANISER_ASKS_AT_ONCE: usize = 64;
+const OFFERS_AT_ONCE: usize = 4;
 
 /// What the organiser's peers confirmed, all in one survey, to be synced on their disks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,16 +31,27 @@ pub struct Replication {
     pub copies_missing: usize,
     /// The copies that the peers now online could yet make, if they have room.
     pub copies_awaited: usize,
+    /// The run is a trial that only this machine can join, so the copies are other nodes' and not other disks'.
+    #[serde(default)]
+    pub is_on_this_machine: bool,
 }
 
 impl StoreInner {
     pub(super) async fn survey_forever(&self, corpus: &Corpus) -> Infallible {
         loop {
             self.survey(corpus).await;
-            let pieces = || corpus.manifest.pieces.iter().enumerate();
-            let seen = |(piece, &digest)| self.holds(digest) || corpus.availability.lock().is_seen(piece);
+            // A node that keeps only the pieces near to it can't judge the others.
+            let members = if self.keeps_only_near(corpus) { self.dht.members() } else { Vec::new() };
+            let is_judged =
+                |digest| self.originals.is_some() || self.is_among_nearest(&members, digest, NEAREST_HOLDERS);
+            let pieces = || corpus.manifest.pieces.iter().copied().enumerate();
+            let seen = |(piece, digest)| {
+                self.holds(digest) || corpus.availability.lock().is_seen(piece) || !is_judged(digest)
+            };
             corpus.losses.lock().note(pieces().map(seen).collect(), self.dht.peers().len());
-            let is_rare = |(piece, _)| corpus.availability.lock().replicas(piece).count() < COPIES_WANTED;
+            let is_rare = |(piece, digest)| {
+                corpus.availability.lock().replicas(piece).count() < COPIES_WANTED && is_judged(digest)
+            };
             // While this node copies, the survey is how it learns what others have just taken.
             let is_copying = !corpus.in_flight.lock().is_empty();
             let pause = if is_copying || pieces().any(is_rare) { SURVEY_EVERY_URGENT } else { SURVEY_EVERY };
@@ -46,18 +62,44 @@ impl StoreInner {
     /// A volunteer asks a few peers in turn. The organiser also asks again all whom it counts on, so that
     /// a peer who has died since it last answered never makes a piece look safe.
     pub(super) async fn survey(&self, corpus: &Corpus) {
-        let mut peers = self.dht.peers();
+        let (mut peers, is_organiser) = (self.dht.peers(), self.originals.is_some());
+        let keeps_only_near = !is_organiser && self.keeps_only_near(corpus);
+        let is_searching = is_organiser && !self.is_swarm_small();
+        let pinned = if keeps_only_near { self.neighbours(corpus) } else { Vec::new() };
+        if keeps_only_near || is_searching {
+            peers.extend(corpus.availability.lock().peers().chain(pinned.iter().copied()));
+            peers.sort_unstable();
+            peers.dedup();
+        }
         corpus.availability.lock().keep_only(&peers);
         peers.shuffle(&mut self.net.world().rng());
         peers.sort_by_key(|&peer| corpus.availability.lock().asked_at(peer));
-        if self.originals.is_none() {
-            self.ask(corpus, peers.into_iter().take(SURVEY_ASKS_AT_ONCE)).await;
-            return corpus.availability.lock().keep_newest(self.net.world().now());
+        if !is_organiser {
+            let (near, others): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| pinned.contains(peer));
+            let near = near.into_iter().take(2 * SURVEY_ASKS_AT_ONCE);
+            self.ask(corpus, others.into_iter().take(SURVEY_ASKS_AT_ONCE).chain(near)).await;
+            corpus.availability.lock().keep_newest(self.net.world().now(), &pinned);
+            if keeps_only_near {
+                self.offer_to_keepers(corpus, self.strays(corpus), 1).await;
+            }
+            return;
         }
         let mirror_has_the_rest = self.sample_mirror(&corpus.manifest).await;
-        let (known, new): (Vec<_>, Vec<_>) =
+        let (mut asked, new): (Vec<_>, Vec<_>) =
             peers.iter().partition(|&&peer| corpus.availability.lock().asked_at(peer).is_some());
-        self.ask(corpus, known.into_iter().chain(new.into_iter().take(4 * SURVEY_ASKS_AT_ONCE))).await;
+        asked.extend(new.into_iter().take(4 * SURVEY_ASKS_AT_ONCE));
+        for some in asked.chunks(ORGANISER_ASKS_AT_ONCE) {
+            self.ask(corpus, some.iter().copied()).await;
+        }
+        if is_searching {
+            let is_rare = |&piece: &usize| corpus.availability.lock().replicas(piece).count() < COPIES_WANTED;
+            self.offer_to_keepers(
+                corpus,
+                self.held(&corpus.manifest).filter(is_rare).collect(),
+                OFFERS_AT_ONCE,
+            )
+            .await;
+        }
 
         let mut availability = corpus.availability.lock();
         // The manifest counts too, and all who answered have it.
@@ -66,13 +108,15 @@ impl StoreInner {
             let copies = pieces.map(|piece| availability.replicas(piece).count()).chain([availability.len()]);
             copies.map(|copies| wanted.saturating_sub(copies)).sum()
         };
-        let (copies_missing, copies_awaited) =
-            (short_of(COPIES_WANTED), short_of(COPIES_WANTED.min(peers.len())));
+        let disks = peers.len().saturating_sub(availability.sharing_a_machine());
+        let (copies_missing, copies_awaited) = (short_of(COPIES_WANTED), short_of(COPIES_WANTED.min(disks)));
+        let is_on_this_machine = availability.relies_on_own_machine();
         let safe_to_leave = copies_missing == 0 && mirror_has_the_rest;
-        *corpus.replication.lock() = Some(Replication { safe_to_leave, copies_missing, copies_awaited });
+        *corpus.replication.lock() =
+            Some(Replication { safe_to_leave, copies_missing, copies_awaited, is_on_this_machine });
         let only_here = (0..corpus.manifest.pieces.len()).filter(|&piece| !availability.is_seen(piece));
         corpus.seeding.lock().note(only_here.count(), self.net.world().now());
-        availability.keep_fullest(ORGANISER_SAMPLE_MAX);
+        availability.keep_fullest(ORGANISER_SAMPLE, ORGANISER_SAMPLE_MAX, corpus.manifest.pieces.len());
     }
 
     pub(super) async fn ask(&self, corpus: &Corpus, peers: impl Iterator<Item = PeerId>) {
@@ -109,6 +153,7 @@ impl StoreInner {
         let uptime = self.net.world().since(self.began);
         let mut bitfield = Bitfield::new(self.held(&corpus.manifest), self.originals.is_some(), uptime);
         (bitfield.is_leaving, bitfield.has_room) = (self.is_leaving(), self.has_room(corpus));
+        bitfield.machine = self.machine.lock().map(|machine| machine.id);
         bitfield
     }
 }

@@ -1,6 +1,6 @@
 //! `hivemesh order add-data`: more sources for a running swarm.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hivemesh_corpus::{Attachment, Digest, Manifest, Source};
 use hivemesh_dataset::{BuildJob, Input, Tokenizer};
 use hivemesh_node::Guest;
@@ -20,16 +20,18 @@ pub struct Args {
     flags: data::Flags,
 }
 
-/// What the swarm trains on now. The organiser's folder may be an old copy, so it is not asked.
+/// What the swarm trains on now. The organiser's folder may be an old copy, so only the members' orders can name it.
 struct Current {
     run: RunFile,
+    /// The last manifest that was ordered, and the one that is added to. They differ if that order's text never went out.
+    ordered: Digest,
     digest: Digest,
     manifest: Manifest,
     tokenizer: Tokenizer,
 }
 
 pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()> {
-    let current = visit(folder, target, Current::fetch)?;
+    let current = visit(folder, target, async |guest| Current::fetch(guest, folder).await)?;
     let urls = current.run.data.as_ref().map_or(&[][..], |data| &data.urls);
     let (staging, corpus) = (folder.dir.join(STAGING), folder.dir.join(CORPUS));
     let built = data::build(&BuildJob {
@@ -51,9 +53,10 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
     }
     // That may have taken hours. If the swarm can't be reached now, the work waits for the next attempt.
     visit(folder, target, async |guest| {
-        ensure!(guest.manifest() == Some(current.digest), "other text was added meanwhile; run this again");
+        ensure!(guest.manifest() == Some(current.ordered), "other text was added meanwhile; run this again");
         hivemesh_dataset::publish(&staging, &corpus)?;
         data::explain(&built, &corpus, urls);
+        guest.give(folder.organiser()?, Order::KeepData(current.digest)).await;
         send_order(guest, folder, Order::AddData(built.digest)).await
     })?;
     println!(
@@ -63,18 +66,35 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
 }
 
 impl Current {
-    async fn fetch(guest: &Guest) -> Result<Self> {
-        let digest =
-            guest.manifest().context("this run has no corpus to add to; its trainers bring their own")?;
+    async fn fetch(guest: &Guest, folder: &OrganiserFolder) -> Result<Self> {
+        let no_corpus = "this run has no corpus to add to; its trainers bring their own";
+        let (ordered, first) = guest.manifest().zip(guest.run.data.as_ref()).context(no_corpus)?;
+        let earlier = guest.orders(|orders| orders.earlier_manifest()).unwrap_or(first.manifest);
+        let piece =
+            async |digest: Digest| match std::fs::read(folder.dir.join(CORPUS).join(digest.file_name())) {
+                Ok(file) if Digest::of(&file) == digest => Some(file.into()),
+                _ => guest::piece(guest, digest).await,
+            };
         let lacking = "no member in touch has the run's corpus; start your node with `hivemesh join --key`";
-        let manifest = guest::piece(guest, digest).await.context(lacking)?;
+        let (digest, manifest) = match piece(ordered).await {
+            Some(manifest) => (ordered, manifest),
+            None if earlier == ordered => bail!(lacking),
+            None => {
+                let manifest = piece(earlier).await.context(lacking)?;
+                eprintln!(
+                    "Warning: the text that was last added has reached no member in touch, and is not in this \
+                     folder. This adds to the text before it, so add that again if you want it."
+                );
+                (earlier, manifest)
+            }
+        };
         let manifest = Manifest::decode(&manifest).context("can't read the run's manifest")?;
-        let json = manifest.attachment(Attachment::Tokenizer, |digest| guest::piece(guest, digest)).await;
+        let json = manifest.attachment(Attachment::Tokenizer, piece).await;
         let tokenizer = match json.context(lacking)? {
             json if json.is_empty() => Tokenizer::Bytes,
             json => Tokenizer::from_json(json)
                 .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?,
         };
-        Ok(Self { run: guest.run.clone(), digest, manifest, tokenizer })
+        Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer })
     }
 }

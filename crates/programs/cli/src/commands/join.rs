@@ -140,6 +140,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         config.train = !settings.host_only;
         config.mirror = Some(mirror::on_the_web);
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
+        config.machine = volunteer::machine_id(invite.organiser());
         config.import = subfolder(folder.as_ref(), WEIGHTS)?;
         let plan = NodePlan {
             config,

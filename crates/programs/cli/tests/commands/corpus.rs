@@ -181,3 +181,60 @@ fn an_init_that_is_killed_goes_on_from_its_last_volume_and_gives_the_same_corpus
         pieces_in(workspace.path("whole/corpus")).len()
     );
 }
+
+#[test]
+fn added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_nor_later_nor_the_export() {
+    let workspace = Workspace::new();
+    for (name, lines) in [("more", 3000), ("last", 1000)] {
+        fs::write(workspace.path(name), format!("the owl saw {name}\n").repeat(lines)).unwrap();
+    }
+    let invite = workspace.init("--data text");
+    let mut founder = workspace.join("founder", "--key run --found --host-only");
+    let join = |name| workspace.join(name, &format!("{invite} --port 0 --host-only"));
+    let members = ["a", "b", "c", "d"].map(join);
+    let tokens = |status: &Value| status["node"]["corpus"]["tokens"].as_u64().unwrap_or(0);
+    founder.until("the text is safe", is_safe_to_leave);
+    let founding = tokens(&founder.json("status"));
+    workspace.run("order --key run add-data more --dir founder");
+    founder.until("the added text is safe", |status| tokens(status) > founding && is_safe_to_leave(status));
+    let (safe, kept) = (tokens(&founder.json("status")), pieces_in(workspace.path("run/corpus")));
+    founder.json("leave");
+    founder.process.wait().unwrap();
+
+    workspace.run("order --key run add-data last --dir a");
+    for lost in pieces_in(workspace.path("run/corpus")).iter().filter(|piece| !kept.contains(piece)) {
+        fs::remove_file(workspace.path("run/corpus").join(lost)).unwrap();
+    }
+    let newcomer = workspace.join("newcomer", &format!("{} --port 0 --host-only", members[0].invite()));
+    newcomer.until("it keeps the text that was safe", |status| tokens(status) == safe);
+
+    let run = hivemesh_run::RunFile::from_toml(&fs::read_to_string(workspace.path("run/run.toml")).unwrap());
+    let first_manifest = run.unwrap().data.unwrap().manifest.file_name();
+    for name in ["a", "b", "c", "d", "newcomer"] {
+        let _if_it_has_it = fs::remove_file(workspace.path(name).join("store").join(&first_manifest));
+    }
+    workspace.run("export model --dir a");
+    assert!(workspace.path("model/held-out.txt").exists());
+
+    workspace.run("order --key run add-data last --dir a");
+    let _founder = workspace.join("founder", "--key run --host-only");
+    newcomer.until("it has the last text too", |status| tokens(status) > safe);
+}
+
+#[test]
+fn nodes_on_the_organisers_own_machine_do_not_make_it_safe_to_leave_a_run_that_others_can_join() {
+    let workspace = Workspace::new();
+    let port = free_port();
+    // The second address stands for the one at which volunteers come, and leads to this machine too.
+    workspace.run(&format!(
+        "init run --address 127.0.0.1:{port} --address 0.0.0.0:{port} {SMALL_MODEL} --data text"
+    ));
+    let founder = workspace.join("founder", "--key run --found --host-only");
+    let join = |name| workspace.join(name, &format!("{} --port 0 --host-only", founder.invite()));
+    let _own = ["a", "b", "c", "d"].map(join);
+    let pieces = pieces_in(workspace.path("run/corpus"));
+    let has_all = |name| pieces.iter().all(|piece| workspace.path(name).join("store").join(piece).exists());
+    until("four have everything", || ["a", "b", "c", "d"].into_iter().all(has_all));
+    assert_eq!(founder.json("leave")["handed_over"], false);
+    assert!(founder.log().contains("Not all of the corpus"));
+}

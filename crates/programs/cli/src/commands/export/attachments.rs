@@ -1,6 +1,7 @@
 //! What goes into an export beside the model: the files that travel with its corpus, and its contributors.
 
-use hivemesh_corpus::{Attachment, Manifest};
+use futures::future::select_ok;
+use hivemesh_corpus::{Attachment, Digest, Manifest};
 use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
 use hivemesh_ids::PeerId;
 use hivemesh_node::Account;
@@ -25,7 +26,7 @@ pub struct Attachments {
 impl Attachments {
     pub async fn fetch(source: &impl ExportSource) -> Self {
         let Some(data) = &source.run().data else { return Self::default() };
-        let manifest = source.piece(data.manifest).await.and_then(|file| Manifest::decode(&file).ok());
+        let manifest = any_manifest(source, data.manifest).await;
         let gather =
             async |attachment| manifest.as_ref()?.attachment(attachment, |digest| source.piece(digest)).await;
         let tokenizer = gather(Attachment::Tokenizer).await.unwrap_or_default();
@@ -56,6 +57,13 @@ impl Attachments {
             (HELD_OUT_FILE, &self.held_out),
         ]
     }
+}
+
+/// All of a run's manifests name the same attachments, and once text has been added, members keep only the newest.
+async fn any_manifest(source: &impl ExportSource, first: Digest) -> Option<Manifest> {
+    let fetch = async |digest| Manifest::decode(&source.piece(digest).await.ok_or(())?).map_err(drop);
+    let named = [first].into_iter().chain(source.later_manifests().await);
+    Some(select_ok(named.map(|digest| Box::pin(fetch(digest)))).await.ok()?.0)
 }
 
 /// Empty if there are none.

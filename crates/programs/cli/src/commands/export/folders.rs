@@ -1,14 +1,16 @@
 //! The last saves in stopped nodes' folders. Nothing here writes to them, not even a lock.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use futures::future::join_all;
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{FoundOnDisk, OfflineArchive};
 use hivemesh_ids::PartId;
-use hivemesh_node::{Credit, stored_run_file};
+use hivemesh_node::{Credit, stored_manifests, stored_run_file};
 use hivemesh_run::{RunFile, SignedRunFile};
 use hivemesh_world::Disk;
 use hivemesh_world::real::Folder;
@@ -121,6 +123,11 @@ impl ExportSource for FolderSource {
             }
         }
         None
+    }
+
+    async fn later_manifests(&self) -> Vec<Digest> {
+        let named = join_all(self.disks.iter().map(|disk| stored_manifests(&**disk))).await;
+        BTreeSet::from_iter(named.concat()).into_iter().collect()
     }
 
     async fn credit(&self) -> Credit {

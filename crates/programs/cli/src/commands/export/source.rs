@@ -30,6 +30,9 @@ pub trait ExportSource {
     /// A replicated piece of the corpus, checked against its name.
     async fn piece(&self, digest: Digest) -> Option<Bytes>;
 
+    /// The manifests that the organiser's orders name, beside the run file's.
+    async fn later_manifests(&self) -> Vec<Digest>;
+
     async fn credit(&self) -> Credit;
 }
 
@@ -67,6 +70,10 @@ impl ExportSource for SwarmSource<'_> {
         guest::piece(self.guest, digest).await
     }
 
+    async fn later_manifests(&self) -> Vec<Digest> {
+        self.guest.orders(|orders| orders.manifest().into_iter().chain(orders.earlier_manifest()).collect())
+    }
+
     async fn credit(&self) -> Credit {
         self.guest.credit().await
     }
@@ -101,6 +108,10 @@ impl ExportSource for SnapshotSource<'_> {
 
     async fn piece(&self, digest: Digest) -> Option<Bytes> {
         self.swarm.piece(digest).await
+    }
+
+    async fn later_manifests(&self) -> Vec<Digest> {
+        self.swarm.later_manifests().await
     }
 
     /// It is empty, since credit goes on growing and a snapshot must always give the same files.

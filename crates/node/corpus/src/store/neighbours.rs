@@ -1,0 +1,87 @@
+//! A corpus that fills many caches. A sample of peers then misses most pieces, however well they are kept, so it can't
+//! say which are rare. Instead the members nearest to a piece's hash look after it. They know each other, and whoever
+//! wants to count a piece's copies asks them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use hivemesh_ids::PeerId;
+use rand::seq::IteratorRandom;
+
+use super::{Corpus, StoreInner};
+use crate::Digest;
+use crate::limits::{COPIES_WANTED, SAMPLE_PEERS_MAX};
+
+/// So many members look after each piece. Four of them must have room for it.
+pub(super) const KEEPERS: usize = 16;
+/// The other keepers of a member's pieces are among so many of its nearest.
+const NEIGHBOURS: usize = 2 * KEEPERS;
+/// Up to so many caches, a sample of [`SAMPLE_PEERS_MAX`] sees six copies of a piece.
+const CACHES_SAMPLED_MAX: u64 = 4;
+const LOOKUP_TIME: Duration = Duration::from_secs(4);
+
+impl StoreInner {
+    /// Whether a sample could have every member in it.
+    pub(super) fn is_swarm_small(&self) -> bool {
+        self.dht.members().len() <= SAMPLE_PEERS_MAX
+    }
+
+    /// Whether this node looks only after the pieces that are near to it.
+    pub(super) fn keeps_only_near(&self, corpus: &Corpus) -> bool {
+        let manifest = &corpus.manifest;
+        let bytes = manifest.pieces.len() as u64 * u64::from(manifest.piece_bytes);
+        bytes / CACHES_SAMPLED_MAX > self.replica_bytes_max(manifest) && !self.is_swarm_small()
+    }
+
+    /// Whether fewer than `count` of the `members` are nearer to the piece than this node.
+    pub(super) fn is_among_nearest(&self, members: &[PeerId], piece: Digest, count: usize) -> bool {
+        let own = piece.distance_to(self.net.id());
+        members.iter().filter(|&&member| piece.distance_to(member) < own).nth(count - 1).is_none()
+    }
+
+    /// The peers that such a node always has in its sample.
+    pub(super) fn neighbours(&self, corpus: &Corpus) -> Vec<PeerId> {
+        let mut peers = self.nearest_members(self.net.id(), NEIGHBOURS);
+        peers.extend(corpus.availability.lock().organiser());
+        peers
+    }
+
+    fn nearest_members(&self, place: PeerId, count: usize) -> Vec<PeerId> {
+        let mut members = self.dht.members();
+        members.retain(|&member| member != self.net.id() && !self.net.is_banned(member));
+        members.sort_by_cached_key(|member| std::array::from_fn::<_, 32, _>(|at| member.0[at] ^ place.0[at]));
+        members.truncate(count);
+        members
+    }
+
+    pub(super) async fn find_keepers(&self, piece: Digest) -> Vec<PeerId> {
+        self.dht.find_peer(piece.place(), self.net.world().now() + LOOKUP_TIME).await;
+        self.nearest_members(piece.place(), KEEPERS)
+    }
+
+    /// Offers a few of the `pieces` to their keepers, who may not know that this node has them, and notes what those hold.
+    pub(super) async fn offer_to_keepers(&self, corpus: &Corpus, pieces: Vec<usize>, count: usize) {
+        let chosen = pieces.into_iter().choose_multiple(&mut self.net.world().rng(), count);
+        let found =
+            join_all(chosen.iter().map(|&piece| self.find_keepers(corpus.manifest.pieces[piece]))).await;
+        let mut keepers = found.concat();
+        keepers.sort_unstable();
+        keepers.dedup();
+        let offer = async |keeper| {
+            if let Some(bitfield) = self.ask_to_take_over(corpus, keeper).await {
+                corpus.availability.lock().note(keeper, bitfield, self.net.world().now());
+            }
+        };
+        join_all(keepers.into_iter().map(offer)).await;
+    }
+
+    /// The pieces here of which this node is no keeper, and that it can't yet give up.
+    pub(super) fn strays(&self, corpus: &Corpus) -> Vec<usize> {
+        let (members, pieces) = (self.dht.members(), &corpus.manifest.pieces);
+        let is_stray = |&piece: &usize| {
+            !self.is_among_nearest(&members, pieces[piece], KEEPERS)
+                && corpus.availability.lock().replicas(piece).count() < COPIES_WANTED
+        };
+        self.held(&corpus.manifest).filter(is_stray).collect()
+    }
+}
