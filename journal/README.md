@@ -169,3 +169,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md)
 - [A leader forged snapshots, and used up their room](bug-forged-snapshots.md)
 - [Snapshots expired, changed or lacked parts, with honest members](bug-snapshots-and-dates.md)
+- [Leaving](bug-leaving.md): `leave` said that a folder might go when it held the only copy.
+- [A holder never asked](bug-holder-never-asked.md): after the swarm had grown, or with a full list of members.
+- [A rollback without room](bug-rollback-without-room.md): parts that waited for room could never be exported.
+- [Read errors](bug-read-errors.md): taken for corruption; also stopped nodes in a census, and a user's files.
+- [Text](bug-text.md): lost after `add-data`, called safe on one disk, or never called safe.

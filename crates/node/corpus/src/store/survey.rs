@@ -66,7 +66,8 @@ impl StoreInner {
         let keeps_only_near = !is_organiser && self.keeps_only_near(corpus);
         let is_searching = is_organiser && !self.is_swarm_small();
         let pinned = if keeps_only_near { self.neighbours(corpus) } else { Vec::new() };
-        if keeps_only_near || is_searching {
+        // These stay in the sample for as long as they answer, whether or not the DHT has heard from them lately.
+        if keeps_only_near || is_organiser {
             peers.extend(corpus.availability.lock().peers().chain(pinned.iter().copied()));
             peers.sort_unstable();
             peers.dedup();

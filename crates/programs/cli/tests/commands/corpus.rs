@@ -225,9 +225,9 @@ fn added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_
 fn nodes_on_the_organisers_own_machine_do_not_make_it_safe_to_leave_a_run_that_others_can_join() {
     let workspace = Workspace::new();
     let port = free_port();
-    // The second address stands for the one at which volunteers come, and leads to this machine too.
+    // The second address stands for the one at which volunteers come. No packet can go there from loopback.
     workspace.run(&format!(
-        "init run --address 127.0.0.1:{port} --address 0.0.0.0:{port} {SMALL_MODEL} --data text"
+        "init run --address 127.0.0.1:{port} --address 192.0.2.1:{port} {SMALL_MODEL} --data text"
     ));
     let founder = workspace.join("founder", "--key run --found --host-only");
     let join = |name| workspace.join(name, &format!("{} --port 0 --host-only", founder.invite()));

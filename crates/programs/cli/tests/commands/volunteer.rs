@@ -115,3 +115,13 @@ fn a_node_hands_over_and_waits_outside_its_hours() {
     nodes[3].until("it trains", |status| status["state"] == "training");
     workspace.refuses("limits --dir v2 --hours 7-7", "two different");
 }
+
+#[test]
+fn the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    nodes[2].until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
+    assert!(workspace.run("pause --dir v1").contains("keep its folder"));
+    assert!(workspace.run("leave --dir v0").contains("keep its folder"));
+    assert_eq!(nodes[0].json("leave")["handed_over"], false);
+}

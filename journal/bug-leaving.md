@@ -1,0 +1,23 @@
+# `leave` said that a folder might go when it held the only copy
+
+**How it showed.** Five nodes left in turn, each was told that it had handed over, and the model was gone. The same
+happened when the others' disks were full, just after a change of leader, during a census, when nobody had room for a
+snapshot, and to a node that no leader had polled. A volunteer's text was never looked at.
+
+**Cause.** The node took its leader's word, and the leader wanted only as many copies as there were members with room. It
+also counted holders that it had yet to hear from.
+
+**Fix.** The leader's word now means only that it can do no more. The node goes through its own disk
+(`member/leave.rs`), asks two replicas what is on record, and asks the holders themselves. A member that is leaving
+vouches for nothing. For text it asks its peers afresh, and tells them what it holds, so that they copy the rare pieces at
+once (`corpus/src/store/leave.rs`). Steps that could not be saved are counted and reported. A new leader wants three
+holders that have reported, and keeps every member that has copies during a search.
+
+**Tests.** The five cases in `stories/durability.rs`, which failed before; `stories/leaving.rs`; the three `holders_...`
+tests in `corpus/tests/sharing.rs`; `the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders`.
+
+**Cost.** Three new calls, and two more round trips to leave. The last three nodes of a run are always told to keep their
+folders. So is a node with a copy that nobody replicates: a save that its part went on without, until `order discard`, or
+a stray copy for a snapshot that never took that part. Where peers have no room for its text, a node waits 10 s longer.
+
+**Limits.** A holder's answer comes from its index, and is believed. One liar among the three leaves two copies.

@@ -1,0 +1,26 @@
+# Text that was added, or called safe, could be lost
+
+**After `add-data`.** Export looked for the tokenizer through the run file's manifest, which nobody keeps once text has
+been added. It now takes any manifest that the organiser has named. While an addition had not gone out, nodes that
+started went back to the founding text, and if it never did, every later `add-data` failed. A second order, `KeepData`,
+now names the manifest that is added to. Nodes keep to that one meanwhile, and `add-data` goes on from it, with a warning,
+if neither the organiser's folder nor any member has the newest. The tests are
+`added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_nor_later_nor_the_export` and
+`a_newcomer_keeps_the_text_that_was_added_before_while_the_last_addition_has_not_gone_out`.
+
+**Four keys on one disk.** "Safe to leave" counted keys. A node now says which computer it is on, by a hash. Those on one
+count once, and those on the organiser's not at all, unless the invite leads only to loopback; `status` then says that all
+are on this machine. The tests are `nodes_that_share_a_machine_count_as_one_disk_...` and
+`nodes_on_the_organisers_own_machine_do_not_make_it_safe_...`. Containers with their own networks still count separately.
+
+**A large corpus.** When the text filled twenty caches, a sample of 24 peers made every piece look rare. Caches filled
+with the first pieces, others got no copy, and volunteers warned of losses that were none. Now the 16 members nearest to a
+piece look after it, if the text fills over four caches and the swarm is larger than a sample
+(`corpus/src/store/neighbours.rs`). The organiser offers rare pieces to them, and keeps in its sample whoever it needs. The
+test is `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave`, which failed before.
+
+**Cost.** A new kind of order. With a large corpus a volunteer asks 12 peers in a survey, where it asked 4, and warns only
+of lost pieces that are near to it.
+
+**What no rule can mend.** Text of which the first copies have not gone out dies with the machines that have it. A holder
+that lies about a piece could fetch it to answer any challenge, or delete it afterwards; the fourth copy is the margin.
