@@ -15,11 +15,11 @@ use crate::limits::CHECKPOINT_BYTES_MAX;
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
-use crate::snapshots::{Item, SnapshotId};
 use crate::snapshots::wire::{
     AskContents, AskDate, CheckItems, CheckListing, Contents, Holdings, Keep, Kept, List, Listed, Second,
     Seconded, Standing,
 };
+use crate::snapshots::{Item, SnapshotId};
 use crate::state_machine::{Copies, Lineage, SaveBatch};
 use crate::{Training, WaitingPart};
 
@@ -377,6 +377,7 @@ pub struct Recorded {
     pub saves: BTreeMap<PartId, (Copies, Lineage)>,
     /// The snapshots' checkpoints. Only a leader can name their holders.
     pub items: BTreeMap<(SnapshotId, PartId), (Label, Vec<PeerId>)>,
+    pub contents: Contents,
     pub contacts: Vec<Contact>,
 }
 

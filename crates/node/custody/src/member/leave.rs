@@ -17,7 +17,7 @@ use super::other_copies::OtherCopies;
 use crate::limits::{CALL_TIME, COPIES_MIN, MEMBER_TICK, MEMBERS_MAX};
 use crate::membership::CouncilMembership;
 use crate::snapshots::calendar::own_date_s;
-use crate::wire::{AskToVouch, AskRecorded, HeldCopies, Recorded};
+use crate::wire::{AskRecorded, AskToVouch, HeldCopies, Recorded};
 
 /// A node that leaves goes after this long, whatever is left.
 const LEAVE_TIME: Duration = Duration::from_secs(60);

@@ -62,7 +62,7 @@ impl OtherCopies {
         let is_needless =
             |&Item { id, part, .. }: &Item, recorded: &Recorded| match recorded.items.get(&(id, part)) {
                 Some(&(label, _)) => is_kept(&Item { id, part, label }),
-                None => has_expired(id),
+                None => has_expired(id) && recorded.contents.is_done_with(id),
             };
         own.saves.iter().all(covers_save)
             && own.items.iter().all(|item| is_kept(item) || all_agree(&|one| is_needless(item, one)))

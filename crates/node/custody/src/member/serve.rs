@@ -14,8 +14,8 @@ use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
     AskConfiguration, AskHeld, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
-    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, Enrol, FetchCheckpoint,
-    FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
+    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, Enrol,
+    FetchCheckpoint, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
 
 impl Member {

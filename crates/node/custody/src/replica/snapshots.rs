@@ -16,8 +16,8 @@ use crate::snapshots::calendar::recent_date_s;
 use crate::snapshots::wire::{Keep, List, Listed, Proposal, Second, Seconded};
 use crate::snapshots::{Change, Elsewhere, Planner, Rules, SNAPSHOT_COPIES, SnapshotOrders, View, statement};
 use crate::state_machine::{Command, CouncilState};
-use crate::{Archive, CustodyConfig};
 use crate::wire::Recorded;
+use crate::{Archive, CustodyConfig};
 
 /// The other councils are asked this often while a snapshot's time is up.
 const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
@@ -206,8 +206,9 @@ impl Replica {
 
     /// The last saves of these parts and their checkpoints in snapshots, as this replica has them.
     pub fn recorded(&self, parts: &BTreeSet<PartId>) -> Option<Recorded> {
+        let mut recorded = Recorded { contents: self.contents()?, ..Recorded::default() };
         let state = self.state.lock();
-        let (council_state, mut recorded) = (state.raft.state()?.1, Recorded::default());
+        let (_, council_state) = state.raft.state()?;
         for (&part, record) in council_state.records.iter().filter(|(part, _)| parts.contains(part)) {
             recorded.saves.extend(record.saved.clone().map(|saved| (part, (saved, record.lineage.clone()))));
             for item in council_state.catalog.snapshots.values().filter_map(|manifest| manifest.item(part)) {

@@ -144,7 +144,7 @@ pub struct AskContents {
     pub council: u16,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Contents {
     /// For each, whether all of the council's parts are entered.
     pub is_full: BTreeMap<SnapshotId, bool>,
