@@ -312,6 +312,11 @@ impl Swarm {
 
     /// Waits until every council is full of running voters, and the parts are spread over all running nodes.
     pub async fn settle(&self, limit_s: u64) -> Duration {
+        self.settle_with(limit_s, false).await
+    }
+
+    /// A leader that has used up its quota of saved parts can give itself no more, so after many changes it may own none.
+    pub async fn settle_with(&self, limit_s: u64, leader_may_idle: bool) -> Duration {
         let settled = |swarm: &Self| {
             let (up, leaders, served) = (swarm.up(), swarm.leaders(), swarm.served());
             let is_whole = |replica: &ReplicaStatus| {
@@ -321,7 +326,8 @@ impl Swarm {
                     |peer| replica.unpaired_voter == Some(peer) && replica.voters.len() == up.len() + 1;
                 replica.settled && replica.voters.iter().all(|&peer| runs(peer) || may_stay(peer))
             };
-            let owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
+            let mut owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
+            owners.extend(leaders.iter().map(|&(leader, _)| leader).filter(|_| leader_may_idle));
             leaders.len() == usize::from(swarm.config.councils)
                 && leaders.iter().all(|(_, replica)| is_whole(replica))
                 && served.len() == swarm.parts().count()

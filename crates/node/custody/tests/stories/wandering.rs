@@ -38,7 +38,7 @@ impl Swarm {
     }
 
     async fn assert_all_is_well(&self, limit_s: u64) {
-        self.settle(limit_s).await;
+        self.settle_with(limit_s, true).await;
         self.save_all(100).await;
         assert_eq!(self.losses(), 0);
     }
@@ -173,7 +173,7 @@ async fn recovery_race(bed: Testbed) {
         swarm.recover(node, &swarm.organiser, 1).await.unwrap();
     }
     swarm.wait(30).await;
-    swarm.settle(300).await;
+    swarm.settle_with(300, true).await;
     swarm.save_all(100).await;
     swarm.wait(70).await;
     let silent: Vec<_> =
