@@ -174,3 +174,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A rollback without room](bug-rollback-without-room.md): parts that waited for room could never be exported.
 - [Read errors](bug-read-errors.md): taken for corruption; also stopped nodes in a census, and a user's files.
 - [Text](bug-text.md): lost after `add-data`, called safe on one disk, or never called safe.
+- [A client saw a version fall](bug-versions-fall.md): downloads and `saved` didn't count as seen.
+- [Gigabytes for a client, and stalled uploads](bug-memory-budget.md): what the net's budget missed.

@@ -47,6 +47,18 @@ impl Client {
         let (host, deadline) = (calls[0].1.ticket.host, asked + GIVE_UP_AFTER);
         let reply_bytes =
             calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
+        // A deposed owner that hasn't heard yet would take these, and nothing that it learns is ever saved.
+        let (void, calls): (Vec<_>, Vec<_>) = calls.into_iter().partition(|(_, Gradient { ticket, .. })| {
+            self.shared.owners.lock().is_deposed(ticket.part, ticket.version)
+        });
+        let refuse = |(position, Gradient { ticket, .. })| {
+            self.record_call(ticket.part, Op::Backward, ticket.id, Some(&CallError::Moved), None, asked);
+            (position, Err(CallError::Moved))
+        };
+        let refused: Arrival<_> = void.into_iter().map(refuse).collect();
+        if calls.is_empty() {
+            return refused;
+        }
         let describe = |(position, Gradient { ticket, payload })| {
             let Ticket { part, id, version, number, .. } = ticket;
             let rows = payload.rows().map_or(0, |rows| rows.rows(self.spec().expert_width));
@@ -74,6 +86,6 @@ impl Client {
             self.record_call(part, Op::Backward, id, result.as_ref().err(), None, asked);
             (position, result)
         };
-        calls.into_iter().map(finish).collect()
+        calls.into_iter().map(finish).chain(refused).collect()
     }
 }

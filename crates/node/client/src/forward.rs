@@ -1,5 +1,6 @@
 //! Forward calls: rows to experts, and pulls of shards.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -25,12 +26,30 @@ pub(crate) struct ForwardCall {
 }
 
 impl Client {
-    /// Calls experts with their input rows.
+    /// Calls experts with their input rows. An answer that is overtaken before it is collected becomes `Outdated`.
     pub fn forward_quantized(&self, calls: Vec<(PartId, Quantized)>) -> Replies<Answer<Quantized>> {
-        self.forward_paced(None, calls)
+        self.ordered_by_return(self.forward_paced(None, calls))
     }
 
-    /// The same, but each host's calls are made only when `pacer` lets them through.
+    /// Checks each answer's version again as it is handed over. Answers that are handed over together don't outdate
+    /// one another.
+    pub(crate) fn ordered_by_return<T>(&self, replies: Replies<Answer<T>>) -> Replies<Answer<T>> {
+        let shared = self.shared.clone();
+        replies.with_last_check(move |results| {
+            let owners = shared.owners.lock();
+            let answers = results.iter().flat_map(|(_, result)| result);
+            let newest = answers.filter(|answer| answer.version >= owners.highest_seen(answer.ticket.part));
+            let current: BTreeSet<PartId> = newest.map(|answer| answer.ticket.part).collect();
+            for (_, result) in results {
+                if result.as_ref().is_ok_and(|answer| !current.contains(&answer.ticket.part)) {
+                    *result = Err(CallError::Outdated);
+                }
+            }
+        })
+    }
+
+    /// For trainers, whose steps overlap. Each host's calls are made only when `pacer` lets them through, and each call
+    /// ends as its answer arrives. Versions rise in that order, however late the answers are collected.
     pub fn forward_paced(
         &self,
         pacer: Option<&CallPacer>,

@@ -26,7 +26,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use hivemesh_dht::Dht;
-use hivemesh_ids::{CallId, ClientId, PeerId};
+use hivemesh_ids::{CallId, ClientId, PartId, PeerId, Version};
 use hivemesh_model::{Bits, ModelSpec, Quantized, Routes};
 use hivemesh_net::{Net, OrganiserKeys};
 use hivemesh_trust::TrustStore;
@@ -110,6 +110,12 @@ impl Client {
     fn reply_bytes(&self, rows: &Quantized) -> usize {
         let width = self.spec().expert_width;
         Quantized::bytes_for(rows.rows(width), width, rows.bits().min(self.bits.replies))
+    }
+
+    /// No call that returns from now on is answered below this version, which the client's user has learnt of in
+    /// another way, as by a download. It must have been checked: a false one would make the client refuse the part.
+    pub fn note_seen(&self, part: PartId, version: Version) {
+        self.shared.owners.lock().note_seen(part, version);
     }
 
     pub fn id(&self) -> ClientId {

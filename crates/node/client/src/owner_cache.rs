@@ -59,7 +59,7 @@ struct PartEntry {
     claims: Vec<OwnershipClaim>,
     /// The newest ownership certificate that we have seen: its holder and its epoch.
     proven: Option<(PeerId, Version)>,
-    /// The highest version that this client has returned to its user.
+    /// The highest version that this client has returned to its user, from a call or as a save.
     highest_seen: Version,
     /// Hosts that didn't serve the part when asked, and are not called for a while.
     blocked: ExpiringHosts,
@@ -76,8 +76,12 @@ struct PartEntry {
 impl PartEntry {
     /// Whether calling the claim's host could give an answer that we would accept.
     fn is_usable(&self, claim: &OwnershipClaim, now: Instant) -> bool {
-        let oldest = self.proven.map_or(epoch_of(self.highest_seen), |(_, epoch)| epoch);
-        now < claim.expires && claim.epoch >= oldest && !self.blocked.has(claim.host, now)
+        now < claim.expires && claim.epoch >= self.newest_epoch() && !self.blocked.has(claim.host, now)
+    }
+
+    /// Whoever owned the part before this has been deposed.
+    fn newest_epoch(&self) -> Version {
+        epoch_of(self.highest_seen).max(self.proven.map(|(_, epoch)| epoch).unwrap_or_default())
     }
 
     fn is_unproven(&self, claim: &OwnershipClaim) -> bool {
@@ -179,7 +183,8 @@ impl OwnerCache {
         claims: &[OwnershipClaim],
         now: Instant,
     ) -> Option<OwnershipClaim> {
-        let proven = self.parts.get(part.0 as usize)?.proven?;
+        let proven =
+            self.parts.get(part.0 as usize)?.proven.filter(|&(_, epoch)| !self.is_deposed(part, epoch))?;
         claims.iter().find(|claim| (claim.host, claim.epoch) == proven && now < claim.expires).copied()
     }
 
@@ -231,6 +236,21 @@ impl OwnerCache {
         }
         *highest_seen = version;
         Ok(())
+    }
+
+    pub fn note_seen(&mut self, part: PartId, version: Version) {
+        if let Some(entry) = self.parts.get_mut(part.0 as usize) {
+            entry.highest_seen = entry.highest_seen.max(version);
+        }
+    }
+
+    pub fn highest_seen(&self, part: PartId) -> Version {
+        self.parts.get(part.0 as usize).map(|entry| entry.highest_seen).unwrap_or_default()
+    }
+
+    /// Whether the part is known to have had an owner since the one that made `version`.
+    pub fn is_deposed(&self, part: PartId, version: Version) -> bool {
+        self.parts.get(part.0 as usize).is_some_and(|entry| version < entry.newest_epoch())
     }
 
     pub fn block(&mut self, part: PartId, host: PeerId, now: Instant, time: Duration) {

@@ -31,7 +31,7 @@ impl CachedShard {
 }
 
 impl Client {
-    /// Each host's pulls are made when `pacer` lets them through.
+    /// Each host's pulls are made when `pacer` lets them through. They end as in [`Self::forward_paced`].
     pub fn pull_paced(&self, pacer: Option<&CallPacer>, pulls: Vec<ShardPull>) -> Replies<Answer<Quantized>> {
         let call = |ShardPull { part, held, expected_bytes }| ForwardCall {
             item: ForwardItem {
@@ -48,7 +48,7 @@ impl Client {
     pub fn pull(&self, shards: impl IntoIterator<Item = PartId>) -> Replies<Answer<Quantized>> {
         let whole_bytes = |part| Quantized::bytes_for(1, self.spec().shard_len(part), Bits::Eight);
         let pull = |part| ShardPull { part, held: None, expected_bytes: whole_bytes(part) };
-        self.pull_paced(None, shards.into_iter().map(pull).collect())
+        self.ordered_by_return(self.pull_paced(None, shards.into_iter().map(pull).collect()))
     }
 }
 

@@ -10,7 +10,11 @@ pub type Arrival<T> = Vec<(usize, Result<T, CallError>)>;
 pub struct Replies<T> {
     receiver: mpsc::Receiver<Arrival<T>>,
     calls: usize,
+    last_check: Option<LastCheck<T>>,
 }
+
+/// Looks over results as they are handed to the caller, which may be long after they came.
+type LastCheck<T> = Box<dyn Fn(&mut Arrival<T>) + Send + Sync>;
 
 impl<T> Replies<T> {
     /// Runs each message's exchange as a task of its own.
@@ -25,21 +29,32 @@ impl<T> Replies<T> {
             let sender = sender.clone();
             world.spawn_urgent(async move { drop(sender.try_send(exchange.await)) });
         }
-        Self { receiver, calls }
+        Self { receiver, calls, last_check: None }
+    }
+
+    pub(crate) fn with_last_check(self, check: impl Fn(&mut Arrival<T>) + Send + Sync + 'static) -> Self {
+        Self { last_check: Some(Box::new(check)), ..self }
+    }
+
+    fn checked(&self, mut arrival: Arrival<T>) -> Arrival<T> {
+        self.last_check.iter().for_each(|check| check(&mut arrival));
+        arrival
     }
 
     /// The next host's results, or `None` once all have come. Safe to cancel.
     pub async fn next(&mut self) -> Option<Arrival<T>> {
-        self.receiver.recv().await
+        self.receiver.recv().await.map(|arrival| self.checked(arrival))
     }
 
     /// Every call's result, in the order asked.
     pub async fn all(mut self) -> Vec<Result<T, CallError>> {
         let mut results: Vec<_> = (0..self.calls).map(|_| Err(CallError::Timeout)).collect();
-        while let Some(arrival) = self.next().await {
-            for (position, result) in arrival {
-                results[position] = result;
-            }
+        let mut arrived = Vec::new();
+        while let Some(arrival) = self.receiver.recv().await {
+            arrived.extend(arrival);
+        }
+        for (position, result) in self.checked(arrived) {
+            results[position] = result;
         }
         results
     }

@@ -26,8 +26,7 @@ impl Client {
 
     /// Each call succeeds or fails alone. If any input is bad, nothing is sent.
     ///
-    /// Versions rise in the order in which answers arrive. A batch is held for its slowest call, so
-    /// compare the versions of batches that overlap in time through [`Self::forward_quantized`] instead.
+    /// A batch is held for its slowest call. An answer that another call overtakes meanwhile becomes `Outdated`.
     pub async fn forward_many(
         &self,
         calls: &[(PartId, &[f32])],

@@ -1,5 +1,6 @@
 //! Reading what a swarm has saved, without joining it.
 
+mod seen;
 mod snapshots;
 mod window;
 
@@ -13,10 +14,11 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Identity, Net, Rpc};
 use hivemesh_world::history::Event;
 
+pub use seen::SeenSaves;
 pub use snapshots::{SnapshotInfo, SnapshotList, SnapshotReader};
 use window::FetchWindow;
 
-use crate::checkpoint::Digest;
+use crate::checkpoint::Label;
 use crate::config::council_of;
 use crate::directory::Directory;
 use crate::limits::{SLOW_CALL_TIME, TICK};
@@ -57,6 +59,8 @@ pub enum ArchiveError {
     NoSuchSnapshot(SnapshotId),
     #[error("the snapshot lacks part {}; if it is under ten minutes old, try again when a peer that holds that part's save is running", .0.0)]
     NotInSnapshot(PartId),
+    #[error("the save of part {} is older than one that this client has been shown; try again", .0.0)]
+    Outdated(PartId),
 }
 
 impl ArchiveError {
@@ -76,6 +80,7 @@ pub struct Archive {
     councils: u16,
     retriever: Arc<Retriever>,
     window: Arc<FetchWindow>,
+    seen: SeenSaves,
 }
 
 type Lines = BTreeMap<PartId, PartLocation>;
@@ -89,15 +94,33 @@ impl Archive {
         Self {
             retriever: Arc::new(Retriever::new(directory.clone())),
             window: Arc::new(FetchWindow::new()),
+            seen: SeenSaves::new(|_, _| ()),
             directory,
             parts,
             councils,
         }
     }
 
-    /// No older than the last save that was confirmed before this call. `None` if the part was never saved.
+    /// The same reader, as one of several ways in which a client is shown versions.
+    pub fn sharing(self, seen: SeenSaves) -> Self {
+        Self { seen, ..self }
+    }
+
+    /// No older than the last save that was confirmed before this call, nor than any that this reader has returned.
+    /// `None` if the part was never saved.
     pub async fn saved(&self, part: PartId) -> Result<Option<Saved>, ArchiveError> {
-        Ok(self.find(part, |found| found.salvaged).await?.copies.map(Saved::from))
+        let mut error = ArchiveError::Disputed(part);
+        for _ in 0..ARCHIVE_ATTEMPTS {
+            let copies = self.find(part, |found| found.salvaged).await?.copies;
+            let label = copies.as_ref().map(|copies| copies.label);
+            if self.is_seconded(part, label).await {
+                if self.seen.show(part, label.map(|label| label.version)) {
+                    return Ok(copies.map(Saved::from));
+                }
+                error = ArchiveError::Outdated(part);
+            }
+        }
+        Err(error)
     }
 
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
@@ -117,13 +140,15 @@ impl Archive {
         avoided: Option<PeerId>,
     ) -> Result<Option<PartState>, ArchiveError> {
         let (mut turn, mut miss, mut disputed) = (None, FetchError::Away, 0);
+        let mut was_overtaken = false;
         // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
         for _ in 0..ARCHIVE_ATTEMPTS {
             let Some(mut copies) = self.find(part, |found| found.rewound).await?.copies else {
-                if self.is_seconded(part, None).await {
+                if !self.is_seconded(part, None).await {
+                    disputed += 1;
+                } else if self.seen.show(part, None) {
                     return Ok(None);
                 }
-                disputed += 1;
                 continue;
             };
             copies.holders.retain(|&holder| Some(holder) != avoided);
@@ -134,11 +159,14 @@ impl Archive {
                 turn = self.window.enter(bytes_max).await;
                 continue;
             }
-            let is_seconded = self.is_seconded(part, Some(copies.label.digest));
+            let is_seconded = self.is_seconded(part, Some(copies.label));
             match join(self.retriever.retrieve(part, &copies, bytes_max), is_seconded).await {
                 (Ok(checkpoint), true) => {
                     self.window.widen(checkpoint.bytes.len(), self.directory.net.downlink_bytes_per_s());
-                    return Ok(Some(checkpoint.into_state()));
+                    if self.seen.show(part, Some(copies.label.version)) {
+                        return Ok(Some(checkpoint.into_state()));
+                    }
+                    was_overtaken = true;
                 }
                 (Ok(_), false) => disputed += 1,
                 (Err(why), _) => miss = miss.max(why),
@@ -146,18 +174,25 @@ impl Archive {
         }
         Err(if 2 * disputed > ARCHIVE_ATTEMPTS {
             ArchiveError::Disputed(part)
+        } else if was_overtaken {
+            ArchiveError::Outdated(part)
         } else {
             ArchiveError::missed(part, miss)
         })
     }
 
     /// Whether another replica agrees with its leader on what is saved.
-    async fn is_seconded(&self, part: PartId, digest: Option<Digest>) -> bool {
+    async fn is_seconded(&self, part: PartId, label: Option<Label>) -> bool {
         let council = council_of(part, self.councils);
+        let (digest, version) = label.map(|label| (label.digest, label.version)).unzip();
+        // Even a leader that signs alone can't begin a generation, so the organiser can always undo what it says.
+        if version.is_some_and(|version| version.generation > self.directory.generation(council)) {
+            return false;
+        }
         let question = CheckSaves {
             council,
             generation: self.directory.generation(council),
-            saves: vec![SaveToCheck { part, digest, reached: (0, 0) }],
+            saves: vec![SaveToCheck { part, digest, reached: (0, 0), version }],
         };
         self.bears_out(council, &question).await
     }
@@ -177,7 +212,7 @@ impl Archive {
         self.directory.world().within(ARCHIVE_PATIENCE, ask).await == Some(true)
     }
 
-    /// Every part, in order.
+    /// Every part, in order. It is the leaders' word alone, so its versions don't count as seen.
     pub async fn survey(&self) -> Result<Vec<PartSurvey>, ArchiveError> {
         let surveys = try_join_all((0..self.councils).map(|council| self.ask(council, None))).await?;
         let records: Lines = surveys.into_iter().flatten().collect();
@@ -232,7 +267,7 @@ impl Archive {
         try_join_all(councils.into_iter().map(discard)).await.map(drop)
     }
 
-    /// Asks again for as long as the part `must_be_saved` before it is shown.
+    /// Asks again for as long as the part `must_be_saved` before it is shown, or its save is below one that has been.
     async fn find(
         &self,
         part: PartId,
@@ -248,12 +283,20 @@ impl Archive {
             records.remove(&part).ok_or(ArchiveError::NoSuchPart(part))
         };
         let mut found = look().await?;
-        while must_be_saved(&found) {
+        let is_outdated = |found: &PartLocation| {
+            self.seen.is_outdated(part, found.copies.as_ref().map(|copies| copies.label.version))
+        };
+        while must_be_saved(&found) || is_outdated(&found) {
+            let error = if must_be_saved(&found) {
+                ArchiveError::NotYetSaved(part)
+            } else {
+                ArchiveError::Outdated(part)
+            };
             let again = async {
                 world.sleep(TICK * 4).await;
                 look().await
             };
-            found = world.before(deadline, again).await.ok_or(ArchiveError::NotYetSaved(part))??;
+            found = world.before(deadline, again).await.ok_or(error)??;
         }
         Ok(found)
     }

@@ -45,7 +45,7 @@ mod wire;
 #[cfg(test)]
 extern crate self as hivemesh_custody;
 
-pub use archive::{Archive, ArchiveError, SnapshotInfo, SnapshotList, SnapshotReader};
+pub use archive::{Archive, ArchiveError, SeenSaves, SnapshotInfo, SnapshotList, SnapshotReader};
 pub use checkpoint_store::{DISK_BYTES_DEFAULT, read_checkpoint};
 pub use config::{CustodyConfig, council_of};
 pub use custody::{Custody, RecoverError, StartError};

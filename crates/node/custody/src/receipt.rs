@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_net::{Certificate, Identity, Net, Signature, verify};
+use hivemesh_net::{Certificate, Identity, Net, Signature, at_most, verify};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::Digest;
@@ -39,6 +39,7 @@ pub struct ReceiptEntry {
 pub struct StorageReceipt {
     /// The signer. On the voucher that is kept with a holder's copy, that is the part's owner.
     pub holder: PeerId,
+    #[serde(deserialize_with = "at_most::<BUNDLE_PARTS_MAX, _, _>")]
     pub entries: Vec<ReceiptEntry>,
     pub signature: Signature,
 }

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_net::{Certificate, Class, Contact, Identity, Purpose, Rpc, Signature, verify};
+use hivemesh_net::{Certificate, Class, Contact, Identity, Purpose, Rpc, Signature, at_most, verify};
 use hivemesh_trust::{Bookmark, Chain, Endorsement, LeaderCertificate, Signers};
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::codec::encode;
 use crate::consensus::{LogId, RaftMessage, ReplicaId, StateDigest};
-use crate::limits::CHECKPOINT_BYTES_MAX;
+use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_BYTES_MAX};
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
@@ -27,6 +27,8 @@ const SMALL: usize = 2 << 10;
 /// Room for a line or so for each of a council's parts, if it has eight times the usual number.
 const LIST: usize = 1 << 20;
 const LARGE: usize = CHECKPOINT_BYTES_MAX + SMALL;
+/// A line of four bytes on the wire can take 64 in memory.
+const LIST_EXPANSION: usize = 16;
 
 macro_rules! calls {
     ($($method:literal: $request:ty [$bytes:expr] => $reply:ty [$reply_bytes:expr], $class:ident, $purpose:ident;)*) => {
@@ -42,6 +44,7 @@ macro_rules! calls {
             const PURPOSE: Purpose = Purpose::$purpose;
             const BYTES_MAX: usize = $bytes;
             const REPLY_BYTES_MAX: usize = $reply_bytes;
+            const EXPANSION: usize = if matches!(Class::$class, Class::Bulk) { 1 } else { LIST_EXPANSION };
         }
     )*};
 }
@@ -154,6 +157,8 @@ pub struct SaveToCheck {
     pub digest: Option<Digest>,
     /// The epoch and the serial that the record must have reached, since a repair has the digest of the save before it.
     pub reached: (u32, u32),
+    /// What a reader was told that the save's version is. It will refuse all below that, so it must not be too high.
+    pub version: Option<Version>,
 }
 
 /// Leader to a node that has no log for its replica. An assignment says the same. But after a blackout the leader may
@@ -439,8 +444,10 @@ pub struct PartLocation {
 /// Owner to holder: check these, sync them and sign for them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StoreCopies {
+    #[serde(deserialize_with = "at_most::<BUNDLE_PARTS_MAX, _, _>")]
     pub offers: Vec<CopyOffer>,
     /// The owner's own for the whole bundle, and another holder's for each offer that is spared the check.
+    #[serde(deserialize_with = "at_most::<{ BUNDLE_PARTS_MAX + 1 }, _, _>")]
     pub vouchers: Vec<Voucher>,
 }
 

@@ -5,6 +5,7 @@
 //! traffic, an idle connection costs no task, and a run on virtual time replays exactly.
 //! Begin with `engine/mod.rs`, which draws the layers.
 
+mod bounded;
 mod calls;
 mod certificate;
 mod config;
@@ -25,8 +26,10 @@ mod peers;
 mod quic;
 mod rpc;
 mod transport;
+mod turns;
 mod wire;
 
+pub use bounded::at_most;
 pub use certificate::Certificate;
 pub use config::NetConfig;
 pub use contact::{Contact, Reachability};
@@ -39,5 +42,6 @@ pub use pace::BackOff;
 pub use peers::{AccessPolicy, Duplicate};
 pub use rpc::{Class, Purpose, Rpc};
 pub use transport::Compatibility;
+pub use turns::Turns;
 pub use wire::envelope::Mismatch;
 pub use wire::version::{Versions, WIRE_VERSIONS};

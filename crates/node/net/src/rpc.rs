@@ -17,6 +17,9 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// A larger request is refused before any of it is kept.
     const BYTES_MAX: usize;
     const REPLY_BYTES_MAX: usize;
+    /// How many bytes its handler may hold for each byte of the request. A list of small items takes many times its
+    /// size on the wire. That matters only if the handler waits for something.
+    const EXPANSION: usize = 1;
 
     // A release that changes this call overrides these four, to go on speaking to the release before it.
     // Each is given the version that the connection's two ends have agreed on.
@@ -84,6 +87,7 @@ pub(crate) struct Method {
     pub purpose: Purpose,
     pub bytes_max: usize,
     pub reply_bytes_max: usize,
+    pub expansion: usize,
 }
 
 impl Method {
@@ -94,6 +98,7 @@ impl Method {
             purpose: R::PURPOSE,
             bytes_max: R::BYTES_MAX,
             reply_bytes_max: R::REPLY_BYTES_MAX,
+            expansion: R::EXPANSION,
         }
     }
 }

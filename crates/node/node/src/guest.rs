@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use hivemesh_client::Client;
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{Archive, ArchiveError, PartState};
+use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
@@ -56,9 +56,16 @@ pub async fn connect(
     orders.merge(reply.orders);
     let client = Client::start(net.clone(), dht.clone(), Arc::new(run.model.clone()), invite.organiser());
     let archive =
-        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser());
+        Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
+            .sharing(seen_saves(&client));
     let curve = run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation));
     Ok(Guest { run, net, dht, client, archive, orders, curve })
+}
+
+/// A save that `client`'s user has been shown counts as seen, so no later call is answered below it.
+pub(crate) fn seen_saves(client: &Client) -> SeenSaves {
+    let client = client.clone();
+    SeenSaves::new(move |part, version| client.note_seen(part, version))
 }
 
 impl Guest {

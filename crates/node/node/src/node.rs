@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_corpus::{Batches, CorpusStatus, CorpusStore, CorpusStoreConfig, Machine};
-use hivemesh_custody::{Archive, Custody, CustodyConfig, CustodyStatus, LeftBehind, PartHost, SnapshotId};
+use hivemesh_custody::{
+    Archive, Custody, CustodyConfig, CustodyStatus, LeftBehind, PartHost, SeenSaves, SnapshotId,
+};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_host::{Host, HostConfig, HostStatus};
 use hivemesh_ids::{PartId, PeerId};
@@ -51,6 +53,7 @@ struct Inner {
     host: Arc<Host>,
     custody: Custody,
     client: Client,
+    seen: SeenSaves,
     corpus: Option<Arc<CorpusStore>>,
     trainer: Option<Trainer>,
     wants_to_train: Mutex<bool>,
@@ -146,8 +149,10 @@ impl Node {
         let client = Client::start(net.clone(), dht.clone(), spec.clone(), config.invite.organiser());
         let trainer = batches.map(|batches| Trainer::start(client.clone(), batches, config.steps));
 
+        let seen = crate::guest::seen_saves(&client);
         let archive =
-            Archive::new(net.clone(), dht.clone(), spec.parts(), run.councils(), config.invite.organiser());
+            Archive::new(net.clone(), dht.clone(), spec.parts(), run.councils(), config.invite.organiser())
+                .sharing(seen.clone());
         let suspects =
             Suspects::start(net.clone(), dht.clone(), custody.clone(), host.clone(), archive.clone());
         if let Some(trainer) = trainer.clone() {
@@ -167,6 +172,7 @@ impl Node {
             host,
             custody,
             client,
+            seen,
             corpus,
             trainer,
             wants_to_train: Mutex::new(!config.start_paused),
@@ -408,6 +414,7 @@ impl Node {
     pub fn archive(&self) -> Archive {
         let Inner { net, dht, run, invite, .. } = &*self.0;
         Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
+            .sharing(self.0.seen.clone())
     }
 }
 

@@ -5,11 +5,9 @@
 
 use hivemesh_ids::{ClientId, Fingerprint, PartId, Version};
 use hivemesh_model::{Bits, Delta, Quantized, ShardGradient};
-use hivemesh_net::{Class, Purpose, Rpc};
+use hivemesh_net::{Class, Purpose, Rpc, at_most};
 use hivemesh_trust::{Bookmark, OwnershipCertificate};
 use serde::{Deserialize, Serialize};
-
-use crate::bounded::at_most;
 
 /// More than this could not cross a fast home link within the deadline.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
@@ -245,4 +243,13 @@ fn golden() {
     hivemesh_testbed::golden::call::<Backward>();
     hivemesh_testbed::golden::call::<Pull>();
     hivemesh_testbed::golden::call::<Push>();
+}
+
+#[test]
+fn a_message_of_too_many_items_is_not_read() {
+    let is_read = |items| {
+        let reply = ForwardReply { results: vec![Err(Refusal::Busy); items], notice: HostNotice::default() };
+        postcard::from_bytes::<ForwardReply>(&postcard::to_stdvec(&reply).unwrap()).is_ok()
+    };
+    assert!(is_read(ITEMS_MAX) && !is_read(ITEMS_MAX + 1));
 }

@@ -1,6 +1,5 @@
 //! What callers and hosts say to each other, directly ([`calls`]) and through the DHT ([`listing`]).
 
-mod bounded;
 pub mod calls;
 pub mod listing;
 pub mod trunk;

@@ -16,6 +16,7 @@ use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
 use pyo3::prelude::*;
 
 use crate::errors::{ConnectError, Invalid, Unavailable, bad_value, raise};
+use crate::shown::ShownVersions;
 use crate::worker::Worker;
 
 /// Lets the packets that say goodbye leave before the socket closes.
@@ -43,6 +44,7 @@ pub struct Connection {
     pub backpressure: Backpressure,
     pub bits: Bits,
     guest: Arc<Guest>,
+    shown: ShownVersions,
 }
 
 #[pymethods]
@@ -70,7 +72,14 @@ impl Connection {
         })?;
         let guest = Arc::new(guest.map_err(ConnectError::new_err)?);
         let backpressure = Backpressure::new(guest.client.clone());
-        Ok(Self { worker, client: guest.client.with_bits(bits), backpressure, bits, guest })
+        Ok(Self {
+            worker,
+            client: guest.client.with_bits(bits),
+            backpressure,
+            bits,
+            guest,
+            shown: ShownVersions::default(),
+        })
     }
 
     fn close(&self, py: Python<'_>) {
@@ -114,6 +123,7 @@ impl Connection {
     ) -> PyResult<(Numbers<'py>, Triple, Ticket)> {
         let (client, part, rows) = (self.client.clone(), self.part(expert)?, rows.to_vec()?);
         let answer = self.worker.run(py, async move { client.forward(part, &rows).await })?.map_err(raise)?;
+        self.shown.show_answer(part, answer.version).map_err(raise)?;
         Ok((answer.output.into_pyarray(py), triple(answer.version), Ticket(answer.ticket)))
     }
 
@@ -121,6 +131,7 @@ impl Connection {
     fn pull<'py>(&self, py: Python<'py>, shard: &str) -> PyResult<(Numbers<'py>, Triple)> {
         let (client, part) = (self.client.clone(), self.part(shard)?);
         let answer = self.worker.run(py, async move { client.pull_whole(part).await })?.map_err(raise)?;
+        self.shown.show_answer(part, answer.version).map_err(raise)?;
         Ok((answer.output.into_pyarray(py), triple(answer.version)))
     }
 
@@ -136,17 +147,28 @@ impl Connection {
     }
 
     fn saved(&self, py: Python<'_>, part: &str) -> PyResult<Option<(Triple, Vec<String>)>> {
-        let (guest, part) = (self.guest.clone(), self.part(part)?);
-        let saved = self.worker.run(py, async move { guest.archive.saved(part).await })?;
-        let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
-        Ok(saved.map(|saved| (triple(saved.version), names(&saved.holders))))
+        let part = self.part(part)?;
+        loop {
+            let guest = self.guest.clone();
+            let saved = self.worker.run(py, async move { guest.archive.saved(part).await })?;
+            let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
+            if self.shown.show_save(part, saved.as_ref().map(|saved| saved.version)) {
+                return Ok(saved.map(|saved| (triple(saved.version), names(&saved.holders))));
+            }
+        }
     }
 
     /// The last saved weights, or the initial ones and no version.
     fn weights<'py>(&self, py: Python<'py>, part: &str) -> PyResult<(Numbers<'py>, Option<Triple>)> {
-        let (guest, part, spec) = (self.guest.clone(), self.part(part)?, self.client.spec());
-        let saved = self.worker.run(py, async move { guest.fetch(part).await })?;
-        let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
+        let (part, spec) = (self.part(part)?, self.client.spec());
+        let saved = loop {
+            let guest = self.guest.clone();
+            let saved = self.worker.run(py, async move { guest.fetch(part).await })?;
+            let saved = saved.map_err(|error| Unavailable::new_err(error.to_string()))?;
+            if self.shown.show_save(part, saved.as_ref().map(|saved| saved.version)) {
+                break saved;
+            }
+        };
         let trainable = match &saved {
             Some(saved) => TrainablePart::restore(spec, part, &saved.bytes).map_err(|why| {
                 Invalid::new_err(format!("{why}; check that this package is of the run's version"))

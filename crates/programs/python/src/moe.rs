@@ -87,7 +87,7 @@ impl ForwardCalls {
         let (client, backpressure) = (client.clone(), backpressure.clone());
         let answers = worker.begin(async move {
             backpressure.wait_for_room().await;
-            let answers = client.forward_quantized(calls).all().await.into_iter();
+            let answers = client.forward_paced(None, calls).all().await.into_iter();
             answers
                 .map(|answer| {
                     answer.and_then(|it| Ok((client.output_rows(&it.output, &it.ticket)?, it.ticket)))

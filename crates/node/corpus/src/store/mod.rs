@@ -22,14 +22,14 @@ use bytes::Bytes;
 use futures::future::{Either, join4, select};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
-use hivemesh_net::Net;
+use hivemesh_net::{Net, Turns};
 use hivemesh_world::{Disk, Rng, Task};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::availability::{Availability, Machine};
 use crate::cache::Cache;
-use crate::limits::{RETRY_EVERY, SURVEY_EVERY};
+use crate::limits::{PIECE_BYTES_MAX, RETRY_EVERY, SURVEY_EVERY};
 use crate::losses::Losses;
 use crate::originals::Originals;
 use crate::piece::FILE_PREFIX;
@@ -84,6 +84,8 @@ pub struct CorpusStore {
 
 struct StoreInner {
     net: Net,
+    /// For peers' calls that have a file read.
+    reading: Turns,
     dht: Dht,
     mirror: Option<Arc<dyn Mirror>>,
     /// There is a mirror, and it gave what it was last asked for.
@@ -121,6 +123,7 @@ impl CorpusStore {
         let world = net.world();
         let inner = Arc::new(StoreInner {
             net: net.clone(),
+            reading: Turns::of_bytes(2 * PIECE_BYTES_MAX),
             dht,
             mirror_works: config.mirror.is_some().into(),
             mirror: config.mirror,
@@ -145,14 +148,20 @@ impl CorpusStore {
             std::future::ready(weak.upgrade().and_then(|inner| inner.hear_of_leaving(from, request)))
         });
         let weak = Arc::downgrade(&inner);
-        net.serve::<AskPiece, _, _>(move |_, AskPiece(digest)| {
+        net.serve::<AskPiece, _, _>(move |from, AskPiece(digest)| {
             let inner = weak.upgrade();
-            async move { inner?.read(digest).await }
+            async move {
+                let inner = inner?;
+                inner.reading.take(inner.net.member_behind(from), inner.read(digest)).await?
+            }
         });
         let weak = Arc::downgrade(&inner);
-        net.serve::<AskMirroredChunk, _, _>(move |_, AskMirroredChunk { source }| {
+        net.serve::<AskMirroredChunk, _, _>(move |from, AskMirroredChunk { source }| {
             let inner = weak.upgrade();
-            async move { inner?.offer(source.into()).await }
+            async move {
+                let inner = inner?;
+                inner.reading.take(inner.net.member_behind(from), inner.offer(source.into())).await?
+            }
         });
         Self { _tasks: world.spawn_owned(inner.clone().run(config.manifest)), inner }
     }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use hivemesh_ids::{PartId, Version};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_world::history::Event;
 use hivemesh_world::{Rng, World};
 use parking_lot::Mutex;
@@ -121,6 +121,10 @@ impl CheckpointStore {
     pub fn usage(&self) -> (usize, u64) {
         let StoreState { index, snapshot_bytes, .. } = &*self.state.lock();
         (index.len(), index.bytes(None) + snapshot_bytes)
+    }
+
+    pub fn has_copies_from(&self, sender: PeerId) -> bool {
+        self.state.lock().index.bytes(Some(sender)) > 0
     }
 
     pub fn corruptions(&self) -> u64 {

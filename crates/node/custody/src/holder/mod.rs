@@ -11,16 +11,18 @@ mod successors;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_net::Turns;
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
 use crate::checkpoint::{Digest, hashing};
 use crate::checkpoint_store::READ_RETRY;
 use crate::context::Context;
+use crate::limits::BUNDLE_BYTES_MAX;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::snapshots::SnapshotStore;
-use crate::wire::{Challenge, DiskInventory, HeldCopies};
+use crate::wire::{Challenge, DiskInventory, FetchCheckpoint, HeldCopies};
 use audit::AuditState;
 
 pub struct CopyHolder {
@@ -31,11 +33,20 @@ pub struct CopyHolder {
     audits: Vec<Mutex<AuditState>>,
     /// Each is held while this node copies parts of snapshots for that council.
     snapshot_copying: Vec<tokio::sync::Mutex<()>>,
+    /// A call of a few bytes has a whole file read, or a whole checkpoint rebuilt. They are apart, so that no number
+    /// of readers holds up a save.
+    reading: Turns,
+    storing: Turns,
 }
 
 impl CopyHolder {
     pub fn new(context: Arc<Context>, memberships: Memberships, snapshots: SnapshotStore) -> Arc<Self> {
+        let (expert_bytes, shard_bytes) = context.config.checkpoint_bytes;
+        let file_bytes = expert_bytes.max(shard_bytes).max(BUNDLE_BYTES_MAX);
         Arc::new(Self {
+            // A file and its checkpoints are in memory together, and a save has its base's as well.
+            reading: Turns::of_bytes(2 * file_bytes),
+            storing: Turns::of_bytes(4 * file_bytes),
             audits: memberships.iter().map(|_| Mutex::default()).collect(),
             snapshot_copying: memberships.iter().map(|_| Default::default()).collect(),
             context,
@@ -77,9 +88,19 @@ impl CopyHolder {
         }
     }
 
-    pub async fn answer_challenge(&self, challenge: Challenge) -> Option<Digest> {
-        let (bytes, me) = (self.read_copy(challenge.part, challenge.digest).await?, self.context.id());
-        Some(hashing(self.world(), bytes.len(), move || challenge.answer(me, &bytes)).await)
+    pub async fn answer_fetch(&self, from: PeerId, request: FetchCheckpoint) -> Option<Bytes> {
+        let member = self.context.directory.net.member_behind(from);
+        self.reading.take(member, self.read_copy(request.part, request.digest)).await?
+    }
+
+    pub async fn answer_challenge(&self, from: PeerId, challenge: Challenge) -> Option<Digest> {
+        let answer = async {
+            let (bytes, me) = (self.read_copy(challenge.part, challenge.digest).await?, self.context.id());
+            Some(hashing(self.world(), bytes.len(), move || challenge.answer(me, &bytes)).await)
+        };
+        // An owner takes a late answer for a missing copy, so no crowd of readers may keep it waiting.
+        let turns = if self.context.store.has_copies_from(from) { &self.storing } else { &self.reading };
+        turns.take(self.context.directory.net.member_behind(from), answer).await?
     }
 
     /// All that this node has of a council's parts, for a census or a search for a lost part.

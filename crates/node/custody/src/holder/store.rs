@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::future::join;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_world::{Offence, Suspicion};
 
@@ -39,25 +38,32 @@ impl CopyHolder {
         if self.keeps_nothing() {
             return signed();
         }
-        let mut copies: Vec<PartCopy> = request.offers.iter().map(|offer| offer.copy.clone()).collect();
-        if from != self.context.id() {
-            if !self.is_well_formed(from, &request) {
-                return StoreReply::Refused;
+        let copies: Vec<PartCopy> = request.offers.iter().map(|offer| offer.copy.clone()).collect();
+        let keep = async |copies: Vec<PartCopy>, vouchers| {
+            let are_current = || copies.iter().all(|copy| self.is_current(copy));
+            let bundle = Bundle { sender: from, copies: copies.clone(), vouchers };
+            // It checks again after the write, since a new generation's census may have missed a file that was being written.
+            if are_current() && self.context.store.put(bundle).await && are_current() {
+                signed()
+            } else {
+                StoreReply::Refused
             }
-            match join(self.council_confirms(from, &copies), self.rebuild_all(from, request.offers)).await {
-                (true, Ok(whole)) => copies = whole,
-                (true, Err(BadOffer::Unusable)) => return StoreReply::NeedsBase,
-                _ => return StoreReply::Refused,
+        };
+        if from == self.context.id() {
+            return keep(copies, request.vouchers).await;
+        }
+        // The council is asked first, so that nothing large is held while a peer is waited for.
+        if !self.is_well_formed(from, &request) || !self.council_confirms(from, &copies).await {
+            return StoreReply::Refused;
+        }
+        let rebuild_and_keep = async {
+            match self.rebuild_all(from, request.offers).await {
+                Ok(whole) => keep(whole, request.vouchers).await,
+                Err(BadOffer::Unusable) => StoreReply::NeedsBase,
+                Err(_) => StoreReply::Refused,
             }
-        }
-        let are_current = || copies.iter().all(|copy| self.is_current(copy));
-        let bundle = Bundle { sender: from, copies: copies.clone(), vouchers: request.vouchers };
-        // It checks again after the write, since a new generation's census may have missed a file that was being written.
-        if are_current() && self.context.store.put(bundle).await && are_current() {
-            signed()
-        } else {
-            StoreReply::Refused
-        }
+        };
+        self.storing.take(from, rebuild_and_keep).await.unwrap_or_default()
     }
 
     /// Whether it could be a checkpoint of this run, in the council's present generation.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PeerId, Version};
 use hivemesh_testbed::{Testbed, run};
 use hivemesh_world::{Attack, Attacks};
 
@@ -102,6 +102,30 @@ fn a_leaders_word_makes_no_holder_drop_a_copy_and_no_owner_give_one_up() {
 
         swarm.kill(&[liar]);
         swarm.save_all(60).await;
+    });
+}
+
+#[test]
+fn a_leader_that_overstates_a_save_makes_no_reader_refuse_the_true_one() {
+    run(64, async |bed| {
+        let (swarm, _) = rested(bed).await;
+        let (part, reader) = swarm.ordinary_part();
+        let (machine, archive) = (swarm.machine(reader), &swarm.life(reader).archive);
+        let liar = Usurper::new(&swarm.life(swarm.voters()[0]).custody.member()).unwrap();
+        let lies: [fn(Version) -> Version; 3] = [
+            |version| Version { step: u64::MAX, ..version },
+            |version| Version { epoch: u32::MAX, ..version },
+            |version| Version { generation: u32::MAX, ..version },
+        ];
+        for lie in lies {
+            liar.overstate_saves(lie);
+            assert_eq!(machine.run(archive.saved(part)).await.unwrap(), Err(ArchiveError::Disputed(part)));
+            assert!(machine.run(archive.fetch(part, 2000)).await.unwrap().is_err());
+        }
+        liar.overstate_saves(|version| version);
+        let saved = machine.run(archive.saved(part)).await.unwrap().unwrap().unwrap();
+        let fetched = machine.run(archive.fetch(part, 2000)).await.unwrap().unwrap().unwrap();
+        assert_eq!([Some(saved.version), Some(fetched.version)], [swarm.saved(part); 2]);
     });
 }
 

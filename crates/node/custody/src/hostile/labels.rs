@@ -68,7 +68,7 @@ fn a_repair_that_is_refused_is_not_called_recorded_though_it_has_the_saved_label
         // Nor would a follower second a leader that lied about it.
         for (serial, opinion) in [(0, Opinion::Agrees), (u32::MAX, Opinion::Doubts)] {
             let reached = (copies.label.version.epoch, serial);
-            let saves = vec![SaveToCheck { part, digest: Some(copies.label.digest), reached }];
+            let saves = vec![SaveToCheck { part, digest: Some(copies.label.digest), reached, version: None }];
             let question = CheckSaves { council: 0, generation: 0, saves };
             assert_eq!(call(&swarm, owner, swarm.voters()[1], &question).await, opinion);
         }

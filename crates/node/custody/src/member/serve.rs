@@ -14,8 +14,8 @@ use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
     AskConfiguration, AskHeld, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
-    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, Enrol,
-    FetchCheckpoint, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
+    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, Enrol, FindLeader,
+    GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
 
 impl Member {
@@ -40,10 +40,10 @@ impl Member {
 
     fn serve_as_holder(self: &Arc<Self>) {
         self.on(|member, from, request| async move { member.holder.store(from, request).await });
-        self.on(|member, _, FetchCheckpoint { part, digest }| async move {
-            member.holder.read_copy(part, digest).await
-        });
-        self.on(|member, _, challenge| async move { member.holder.answer_challenge(challenge).await });
+        self.on(|member, from, request| async move { member.holder.answer_fetch(from, request).await });
+        self.on(
+            |member, from, challenge| async move { member.holder.answer_challenge(from, challenge).await },
+        );
         self.on(|member, _, AskHeld { saves_of, items }| async move {
             let is_leaving = items.iter().any(|item| {
                 member.wants_to_serve(member.context.layout.council_of(item.part)) == Some(false)

@@ -114,6 +114,7 @@ impl PartOwner {
             return still_owned().next().is_none();
         }
         let to_check = |draft: &Draft| SaveToCheck {
+            version: None,
             part: draft.part(),
             digest: Some(draft.copy.checkpoint.label.digest),
             reached: (draft.version().epoch, draft.copy.serial),

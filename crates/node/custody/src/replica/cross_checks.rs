@@ -60,9 +60,11 @@ impl Replica {
     }
 
     pub async fn check_saves(&self, CheckSaves { saves, .. }: CheckSaves) -> Opinion {
-        let has = |record: &PartRecord, &SaveToCheck { digest, reached, .. }: &SaveToCheck| {
+        let has = |record: &PartRecord, &SaveToCheck { digest, reached, version, .. }: &SaveToCheck| {
             (record.saved_digest() == digest || (digest.is_some() && record.previous == digest))
                 && (record.epoch, record.serial) >= reached
+                && version <= record.saved.as_ref().map(|saved| saved.label.version)
+                && version.is_none_or(|it| (it.generation, it.epoch) <= (self.generation, record.epoch))
         };
         let has_all = |_: &Configuration, council_state: &CouncilState| {
             saves

@@ -15,6 +15,8 @@ use crate::transport::{Connection, Transport};
 
 pub struct StreamExchange {
     pub peer: PeerId,
+    /// Whose share of the memory budget it draws on.
+    pub member: PeerId,
     pub side: CallSide,
     /// A server doesn't know it until the request's header has arrived.
     pub method: Option<Method>,
@@ -44,6 +46,8 @@ pub struct Unsent {
     pub created: Instant,
     /// `None` while it is out of the queue, as when the peer's window is shut.
     pub position: Option<QueuePosition>,
+    /// It is a reply that its caller takes so slowly that it delays nobody else, so it is no part of the backlog.
+    pub is_trickling: bool,
 }
 
 /// How much of the peer's message has arrived.
@@ -54,13 +58,26 @@ pub enum Reading {
         header_bytes: usize,
         body: Vec<u8>,
         filled: usize,
+        began: Instant,
     },
     Done,
 }
 
 impl Unsent {
     pub fn new(class: Class, body: Bytes, created: Instant) -> Self {
-        Self { class, header: None, body_bytes: body.len(), body, created, position: None }
+        Self {
+            class,
+            header: None,
+            body_bytes: body.len(),
+            body,
+            created,
+            position: None,
+            is_trickling: false,
+        }
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        if self.is_trickling { 0 } else { self.body.len() }
     }
 
     /// Whether what is left must keep to the rate that the receiver grants.
@@ -74,6 +91,7 @@ impl StreamExchange {
     pub fn new(peer: PeerId, side: CallSide, expires: Instant) -> Self {
         Self {
             peer,
+            member: peer,
             side,
             method: None,
             expires,
@@ -115,7 +133,10 @@ impl CallLayer {
         self.dequeue(key);
         self.flow_control.stop_granting(key);
         let exchange = self.exchanges.remove(&key)?;
-        self.memory.release(exchange.peer, exchange.held_bytes);
+        self.memory.release(exchange.member, exchange.held_bytes);
+        if let Some(next) = self.downloads.remove(exchange.member, key) {
+            self.enqueue(next, QueuePosition::Back(transport.now));
+        }
         if let Some(connection) = transport.connections.get_mut(key.0) {
             connection.calls.exchanges -= 1;
             connection.last_used = transport.now;

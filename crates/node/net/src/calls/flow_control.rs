@@ -2,11 +2,12 @@
 //!
 //! As in Homa, the first bytes of a message are unscheduled, and the rest keep to a rate that the receiver grants.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
 use quinn_proto::Dir;
 
+use super::grant_use::GrantUse;
 use crate::Class;
 use crate::handles::{CallNumber, StreamKey};
 use crate::limits::{
@@ -42,6 +43,7 @@ pub struct PerConnection {
     admitted_bytes: usize,
     /// The bytes a second that we last granted the peer.
     granted_rate: f64,
+    pub(super) grant_use: GrantUse,
 }
 
 impl Default for PerConnection {
@@ -54,6 +56,7 @@ impl Default for PerConnection {
             window_bytes: INITIAL_WINDOW_BYTES,
             admitted_bytes: 0,
             granted_rate: 0.0,
+            grant_use: GrantUse::default(),
         }
     }
 }
@@ -166,9 +169,21 @@ impl FlowControl {
         if self.grant_due <= transport.now {
             self.grant_due = transport.now + GRANT_PERIOD;
             let senders: BTreeSet<_> = self.granted.iter().map(|key| key.0).collect();
-            let rate = transport.link.down.grant(transport.now, senders.len());
+            // Each member has one part, which its keys share.
+            let mut keys_sending = BTreeMap::<_, usize>::new();
+            for &number in &senders {
+                if let Some(connection) = transport.connections.get_mut(number)
+                    && connection.calls.grant_use.deserves_a_part(connection.calls.granted_rate)
+                {
+                    let member = connection.peer().map(|peer| transport.peers.member_behind(peer));
+                    *keys_sending.entry(member).or_default() += 1;
+                }
+            }
+            let part = transport.link.down.grant(transport.now, keys_sending.len());
             for number in senders {
                 let Some(connection) = transport.connections.get_mut(number) else { continue };
+                let member = connection.peer().map(|peer| transport.peers.member_behind(peer));
+                let rate = part / keys_sending.get(&member).copied().unwrap_or(1) as f64;
                 if (rate / connection.calls.granted_rate - 1.0).abs() > GRANT_CHANGE_MIN {
                     connection.calls.granted_rate = rate;
                     transport.connections.send_control(number, &ControlMessage::Grant(rate as u32));

@@ -4,8 +4,10 @@
 //! are an `exchange`, whose bytes `write` hands to QUIC at the pacer's rate and `read` puts together.
 
 mod client;
+mod downloads;
 mod exchange;
 mod flow_control;
+mod grant_use;
 mod memory;
 mod read;
 mod server;
@@ -23,6 +25,7 @@ pub use server::{Handler, ReadyRequest, ReplyHandle, Service};
 use crate::handles::{CallNumber, StreamKey};
 use crate::pace::FairQueue;
 use crate::transport::Transport;
+use downloads::Downloads;
 use exchange::StreamExchange;
 use flow_control::FlowControl;
 use memory::MemoryBudget;
@@ -36,6 +39,7 @@ pub struct CallLayer {
     exchanges: BTreeMap<StreamKey, StreamExchange>,
     /// The requests and replies that are waiting for the uplink.
     queue: FairQueue<QueueEntry>,
+    downloads: Downloads,
     memory: MemoryBudget,
     flow_control: FlowControl,
 }
@@ -48,6 +52,7 @@ impl CallLayer {
             services: Services::default(),
             exchanges: BTreeMap::new(),
             queue: FairQueue::new(),
+            downloads: Downloads::default(),
             memory: MemoryBudget::default(),
             flow_control: FlowControl::new(now),
         }

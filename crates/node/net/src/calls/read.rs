@@ -31,13 +31,14 @@ impl CallLayer {
         let mut stream = connection.quic.recv_stream(key.1);
         let outcome = match &mut exchange.reading {
             Reading::Header(bytes) => stream.read(true).map(|chunks| read_header(chunks, bytes)),
-            Reading::Body { header_bytes, body, filled } => {
+            Reading::Body { header_bytes, body, filled, .. } => {
                 let (before, length) = (*filled, body.len());
                 // Reading out of order costs QUIC some bookkeeping, which is not worth it for a short body.
                 let in_order = length < QUANTUM_BYTES;
                 let outcome =
                     stream.read(in_order).map(|chunks| read_body(chunks, *header_bytes, body, filled));
                 if self.flow_control.is_granted(key) {
+                    connection.calls.grant_use.count(*filled - before);
                     transport.link.down.count_granted(with_headers(*filled - before));
                     // A call that keeps to a grant only because we are backing off still counts as a call.
                     if exchange.method.is_some_and(|method| method.class == Class::Bulk)
@@ -122,7 +123,8 @@ impl CallLayer {
         let mut body = vec![0; body_bytes];
         body.iter_mut().zip(body_so_far).for_each(|(byte, read)| *byte = *read);
         if let Some(exchange) = self.exchanges.get_mut(&key) {
-            exchange.reading = Reading::Body { header_bytes, body, filled: body_so_far.len() };
+            exchange.reading =
+                Reading::Body { header_bytes, body, filled: body_so_far.len(), began: transport.now };
         }
         self.on_readable(transport, key);
     }

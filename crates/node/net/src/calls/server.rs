@@ -14,7 +14,7 @@ use super::exchange::{CallSide, StreamExchange, Unsent};
 use super::memory::HANDLER_BYTES;
 use crate::Class;
 use crate::handles::{ConnectionNumber, StreamKey};
-use crate::limits::CALL_TIME_MAX;
+use crate::limits::{CALL_TIME_MAX, QUANTUM_BYTES};
 use crate::pace::QueuePosition;
 use crate::rpc::Method;
 use crate::transport::Transport;
@@ -60,6 +60,7 @@ pub struct ReadyRequest {
 /// It holds a request's memory until its handler ends, even if the caller resets the stream.
 pub struct ReplyHandle {
     pub caller: PeerId,
+    member: PeerId,
     key: StreamKey,
     held_bytes: usize,
 }
@@ -85,7 +86,10 @@ impl CallLayer {
             && let Some(stream) = connection.quic.streams().accept(Dir::Bi)
         {
             self.flow_control.on_stream_accepted(&mut connection.quic);
-            let exchange = StreamExchange::new(peer, CallSide::Server, transport.now + CALL_TIME_MAX);
+            let exchange = StreamExchange {
+                member: transport.peers.member_behind(peer),
+                ..StreamExchange::new(peer, CallSide::Server, transport.now + CALL_TIME_MAX)
+            };
             self.add_exchange(transport, (number, stream), exchange);
             self.on_readable(transport, (number, stream));
         }
@@ -94,12 +98,12 @@ impl CallLayer {
     /// Decides from a request's header whether to keep its body.
     pub(super) fn admit(
         &mut self,
-        transport: &Transport,
+        transport: &mut Transport,
         key: StreamKey,
         header: MessageHeader,
     ) -> Result<Method, Rejection> {
-        let (MessageKind::Request { method, time_left_ms }, Some(exchange)) =
-            (header.kind, self.exchanges.get_mut(&key))
+        let (MessageKind::Request { method, time_left_ms }, Some(&StreamExchange { member, .. })) =
+            (header.kind, self.exchanges.get(&key))
         else {
             return Err(Rejection::Malformed);
         };
@@ -108,31 +112,46 @@ impl CallLayer {
         if bytes > method.bytes_max {
             return Err(Rejection::TooLarge);
         }
-        if !self.memory.acquire(exchange.peer, bytes + HANDLER_BYTES) {
+        if !self.take_memory(transport, member, 0, bytes + HANDLER_BYTES) {
             return Err(Rejection::Busy);
         }
+        // It held nothing, so it was not dropped.
+        let exchange = self.exchanges.get_mut(&key).ok_or(Rejection::Busy)?;
         exchange.held_bytes = bytes + HANDLER_BYTES;
         exchange.method = Some(method);
         exchange.expires = transport.now + Duration::from_millis(time_left_ms.into()).min(CALL_TIME_MAX);
         Ok(method)
     }
 
-    pub(super) fn on_request(&mut self, transport: &Transport, key: StreamKey, body: Bytes) {
+    pub(super) fn on_request(&mut self, transport: &mut Transport, key: StreamKey, body: Bytes) {
+        let Some(&StreamExchange { member, held_bytes, method: Some(method), .. }) = self.exchanges.get(&key)
+        else {
+            return;
+        };
+        let decoded_bytes = body.len() * (method.expansion - 1);
+        if !self.take_memory(transport, member, held_bytes, decoded_bytes) {
+            return self.reject(transport, key, Rejection::Busy);
+        }
         let Some(exchange) = self.exchanges.get_mut(&key) else { return };
-        let Some(service) = exchange.method.and_then(|method| self.services.by_method.get(&method.id)) else {
+        exchange.held_bytes += decoded_bytes;
+        let Some(service) = self.services.by_method.get(&method.id) else {
             return;
         };
         let Some(connection) = transport.connections.get(key.0) else { return };
-        let handle =
-            ReplyHandle { caller: exchange.peer, key, held_bytes: std::mem::take(&mut exchange.held_bytes) };
+        let handle = ReplyHandle {
+            caller: exchange.peer,
+            member,
+            key,
+            held_bytes: std::mem::take(&mut exchange.held_bytes),
+        };
         let version = connection.version(transport.versions());
         self.services.ready.push(ReadyRequest { handler: service.handler.clone(), version, body, handle });
     }
 
     /// `body` is `None` if the handler could not read the request.
     pub fn reply(&mut self, transport: &mut Transport, handle: ReplyHandle, body: Option<Bytes>) {
-        let (now, ReplyHandle { caller, key, held_bytes }) = (transport.now, handle);
-        self.memory.release(caller, held_bytes);
+        let (now, ReplyHandle { member, key, held_bytes, .. }) = (transport.now, handle);
+        self.memory.release(member, held_bytes);
         let Some(&StreamExchange { method: Some(method), expires, .. }) = self.exchanges.get(&key) else {
             return;
         };
@@ -143,15 +162,19 @@ impl CallLayer {
         let rtt = transport.connections.get(key.0).map(|known| known.rtt().min()).unwrap_or_default();
         let time_left = (expires - now).saturating_sub(rtt);
         if !self.can_leave_within(transport, time_left, class, body.len())
-            || !self.memory.acquire(caller, body.len())
+            || !self.take_memory(transport, member, 0, body.len())
         {
             return self.reject(transport, key, Rejection::TooLate);
         }
+        let may_begin =
+            class != Class::Bulk || body.len() <= QUANTUM_BYTES || self.downloads.add(member, key);
         if let Some(exchange) = self.exchanges.get_mut(&key) {
             exchange.held_bytes = body.len();
             exchange.unsent = Some(Unsent::new(class, body, now));
         }
-        self.enqueue(key, QueuePosition::new(now, rtt));
+        if may_begin {
+            self.enqueue(key, QueuePosition::new(now, rtt));
+        }
     }
 
     /// A rejection is smaller than the request that provoked it, so it skips the queue.

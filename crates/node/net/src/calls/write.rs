@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use quinn_proto::WriteError;
 
 use super::CallLayer;
@@ -21,6 +21,9 @@ use crate::wire::message::{MessageHeader, MessageKind, Rejection, encode};
 const UNFLUSHED_BYTES_MAX: usize = 4096;
 /// Behind this backlog the link has nothing to spare, and only messages of half a group or more get parity.
 const PARITY_BACKLOG_MAX: Duration = Duration::from_millis(300);
+/// A caller sets the rate of its long replies. If the backlog counted those that take less than this share of the
+/// uplink, one caller could keep it long, and everyone else refused, at next to no cost.
+const TRICKLE_SHARE: f64 = 0.25;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QueueEntry {
@@ -68,7 +71,7 @@ impl CallLayer {
             && unsent.position.is_none()
         {
             unsent.position = Some(position);
-            self.queue.insert(unsent.class, position, QueueEntry::Exchange(key), unsent.body.len());
+            self.queue.insert(unsent.class, position, QueueEntry::Exchange(key), unsent.backlog_bytes());
         }
     }
 
@@ -76,7 +79,7 @@ impl CallLayer {
         if let Some(unsent) = self.exchanges.get_mut(&key).and_then(|exchange| exchange.unsent.as_mut())
             && let Some(position) = unsent.position.take()
         {
-            self.queue.remove(unsent.class, position, QueueEntry::Exchange(key), unsent.body.len());
+            self.queue.remove(unsent.class, position, QueueEntry::Exchange(key), unsent.backlog_bytes());
         }
     }
 }
@@ -139,11 +142,16 @@ impl CallLayer {
         } else {
             Duration::ZERO
         };
+        if side == CallSide::Server && unsent.is_scheduled(connection) {
+            let is_trickling = connection.transfers.rate() < transport.link.up.rate() * TRICKLE_SHARE;
+            self.exchanges.get_mut(&key)?.unsent.as_mut()?.is_trickling = is_trickling;
+        }
         if !wait.is_zero() {
             self.enqueue(key, QueuePosition::Back(now + wait));
             return None;
         }
 
+        let unsent = self.exchanges.get(&key)?.unsent.as_ref()?;
         let needs_parity = self.needs_parity(transport, unsent, connection, time_left);
         let (bytes, outcome) = self.write_quantum(transport, key, needs_parity)?;
 
@@ -215,7 +223,13 @@ impl CallLayer {
         // On a slow link a whole quantum would fill the router's queue.
         let allowed = (transport.link.up.rate().min(granted) * QUEUE_TARGET.as_secs_f64()) as usize;
         let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
-        let mut chunks = [header, unsent.body.slice(..quantum_bytes)];
+        // QUIC keeps what it is given until the peer acknowledges it. A slice would keep the whole of a long reply, even
+        // after the memory budget had taken that back.
+        let quantum = match exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES {
+            true => Bytes::copy_from_slice(&unsent.body[..quantum_bytes]),
+            false => unsent.body.slice(..quantum_bytes),
+        };
+        let mut chunks = [header, quantum];
         let mut stream = connection.quic.send_stream(key.1);
         let result = stream.write_chunks(&mut chunks);
         let [header_left, quantum_left] = chunks;

@@ -20,6 +20,7 @@ use crate::wire::message::{ControlMessage, MessageHeader, MessageKind, Rejection
 use crate::{Class, Identity, NetConfig, Purpose, limits};
 
 const METHOD: Method = Method {
+    expansion: 1,
     id: 1,
     class: Class::Call,
     purpose: Purpose::Calls,

@@ -119,3 +119,20 @@ fn a_lost_last_packet_costs_little_more_than_one_round_trip() {
         });
     }
 }
+
+#[test]
+fn a_peer_that_asks_for_many_long_replies_has_nobody_elses_refused() {
+    hivemesh_testbed::run(5, |bed| async move {
+        bed.set_links(hivemesh_testbed::Links::steady(50.0));
+        let (server, callers) = (Node::new(&bed), nodes(&bed, 2));
+        server.machine.set_mbps(10.0, 10.0);
+        server.meet(&callers).await;
+        let greedy = (0..40).map(|_| callers[0].echo::<BULK>(&server, 1, 1 << 20, s(600.0)));
+        let modest = async {
+            bed.sleep(s(3.0)).await;
+            callers[1].echo::<BULK>(&server, 1, 1 << 20, s(10.0)).await
+        };
+        let (greedy, modest) = futures::future::join(futures::future::join_all(greedy), modest).await;
+        assert!(modest.is_ok() && greedy.iter().all(Result::is_ok), "{modest:?}");
+    });
+}

@@ -88,6 +88,24 @@ fn an_answer_overtaken_by_a_newer_one_is_not_shown() {
 }
 
 #[test]
+fn an_answer_that_is_overtaken_before_it_is_collected_is_not_shown() {
+    hivemesh_testbed::run(3, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 1).await;
+        let (caller, client) = (&swarm.members[3], &swarm.members[3].client);
+        let first = caller.run(client.forward(EXPERT, &rows(1))).await.unwrap();
+        let input =
+            hivemesh_model::Quantized::new(&rows(1), client.spec().expert_width, hivemesh_model::Bits::Eight);
+        let [early, mut streamed] = [(); 2].map(|()| client.forward_quantized(vec![(EXPERT, input.clone())]));
+        bed.sleep(seconds(3)).await;
+        caller.run(client.backward(&first.ticket, &rows(1))).await.unwrap();
+        bed.sleep(seconds(20)).await;
+        assert!(caller.run(client.forward(EXPERT, &rows(1))).await.unwrap().version > first.version);
+        assert_eq!(early.all().await.remove(0).err(), Some(CallError::Outdated));
+        assert_eq!(streamed.next().await.unwrap().remove(0).1.err(), Some(CallError::Outdated));
+    });
+}
+
+#[test]
 fn a_member_that_claims_a_part_without_its_certificate_is_never_believed() {
     hivemesh_testbed::run(6, |bed| async move {
         bed.set_links(Links::steady(200.0));

@@ -35,18 +35,3 @@ impl<'de, const MAX: usize, T: Deserialize<'de>> Visitor<'de> for AtMost<MAX, T>
         Ok(items)
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use crate::calls::{ForwardReply, HostNotice, ITEMS_MAX, Refusal};
-
-    #[test]
-    fn a_message_of_too_many_items_is_not_read() {
-        let is_read = |items| {
-            let reply =
-                ForwardReply { results: vec![Err(Refusal::Busy); items], notice: HostNotice::default() };
-            postcard::from_bytes::<ForwardReply>(&postcard::to_stdvec(&reply).unwrap()).is_ok()
-        };
-        assert!(is_read(ITEMS_MAX) && !is_read(ITEMS_MAX + 1));
-    }
-}
