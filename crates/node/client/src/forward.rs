@@ -9,6 +9,7 @@ use hivemesh_model::Quantized;
 use hivemesh_protocol::calls::{
     BOOKMARKS_MAX, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply, OutputBody, Pull, Refusal,
 };
+use hivemesh_trust::Rivalry;
 use hivemesh_world::history::{Event, Op};
 
 use crate::message::{Destination, GIVE_UP_AFTER, Message};
@@ -234,7 +235,13 @@ impl Client {
             }
         })?;
         for (part, version, certificate) in notice.certificates.iter().take(certificates_wanted) {
-            if certificate.grants(&mut self.shared.trust.lock(), *part, host, *version) {
+            let grants = || certificate.grants(&mut self.shared.trust.lock(), *part, host, *version);
+            // This client may first have met a council that began again from an old disk.
+            let has_given_way = || {
+                self.net().member_behind(host) == host
+                    && self.shared.trust.lock().hear_rival(&certificate.chain, host) == Some(Rivalry::GaveWay)
+            };
+            if grants() || (has_given_way() && grants()) {
                 self.shared.owners.lock().prove(*part, host, *version);
             }
         }

@@ -37,6 +37,8 @@ pub struct CustodyConfig {
     pub found: Option<FoundingKey>,
     /// What the founder starts the parts from, in place of their initial weights.
     pub import: Option<Arc<dyn Import>>,
+    /// Whether the run began from an import. Every member knows that, and only the founder has it.
+    pub is_imported: bool,
     pub disk_bytes_max: Option<u64>,
     /// The most parts that this node will run.
     pub parts_max: Option<u32>,

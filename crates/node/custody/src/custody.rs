@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
+use crate::membership::CouncilMembership;
 use crate::scheduler::Notices;
 use crate::snapshots::SnapshotStore;
 use crate::{AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, SnapshotOrders};
@@ -79,7 +80,14 @@ impl Custody {
         for membership in memberships.iter() {
             membership.resume_replica().await?;
         }
-        let has_history = memberships.iter().any(|one| one.has_replica())
+        // A founding that was cut short has left the logs of some councils, to which nobody has been added.
+        let has_grown = |one: &Arc<CouncilMembership>| {
+            one.replica().is_some_and(|replica| {
+                replica.is_blank() || replica.configuration_revision() > 0 || replica.generation > 0
+            })
+        };
+        let has_history = memberships.iter().any(has_grown)
+            || memberships.iter().all(|one| one.has_replica())
             || context.store.usage().0 > context.imports().len();
         context.store.count_unreadable().await;
         if let Some(founding_key) = context.config.found.as_ref().filter(|_| !has_history) {
@@ -88,7 +96,7 @@ impl Custody {
                 None if context.imports().is_empty() => {}
                 None => return Err(StartError::OtherImport),
             }
-            for membership in memberships.iter() {
+            for membership in memberships.iter().filter(|one| !one.has_replica()) {
                 membership.found(founding_key, &context.imports()).await;
             }
         }
@@ -145,6 +153,11 @@ impl Custody {
     pub fn generation(&self, council: u16) -> u32 {
         let replica = self.0.membership(council).and_then(|membership| membership.replica());
         self.0.context.directory.generation(council).max(replica.map_or(0, |replica| replica.generation))
+    }
+
+    /// Whether some members follow another leader of the council, and the two will never hear each other.
+    pub fn is_split(&self, council: u16) -> bool {
+        self.0.context.directory.is_split(council)
     }
 
     /// Founds a council anew, on this node. The others learn of it by themselves, and abandon the old one.
@@ -221,10 +234,17 @@ impl Custody {
                 troubles.push(membership.outage().as_ref().map_or_else(unexplained, Outage::to_string));
                 status.outages.extend(membership.outage());
             }
+            if self.is_split(council) {
+                troubles.push(format!(
+                    "council {council} has split in two, because a voter that was once its only one came back with an old \
+                     disk; if this lasts for minutes, stop the members of the half that is to be given up, or join the \
+                     halves with `hivemesh order recover {council}`, which takes each part's highest version"
+                ));
+            }
             status.replicas.extend(
                 membership.replica().filter(|_| membership.has_replica()).map(|replica| replica.status()),
             );
-            let Notices { waiting_count, waiting, lost_count, lost, abandoned, unplaced, .. } =
+            let Notices { waiting_count, waiting, lost_count, lost, abandoned, unplaced, in_review, .. } =
                 membership.notices();
             status.unplaced += unplaced;
             status.waiting.extend(waiting);
@@ -235,6 +255,12 @@ impl Custody {
             status.abandoned.extend(abandoned.into_iter().filter(|copy| copy.holder != me));
             let own = holder.abandoned(council).into_iter();
             status.abandoned.extend(own.map(|(part, version)| AbandonedCopy { part, version, holder: me }));
+            if in_review > 0 {
+                troubles.push(format!(
+                    "most of council {council}'s voters have restarted, so its record may be out of date; {in_review} of its \
+                     parts wait while it asks its members for later saves, up to a minute for those who are away"
+                ));
+            }
             if waiting_count > 0 {
                 troubles.push(format!(
                     "{waiting_count} of council {council}'s parts must wait for a peer with a saved copy, however long \

@@ -1,5 +1,7 @@
 //! Finding a council's leader, and reaching peers by their ids.
 
+mod rivals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -48,6 +50,7 @@ struct Known {
     /// The latest for each council. Only genuine ones are kept, so there are no more than there are councils.
     leader_certificates: BTreeMap<u16, LeaderCertificate>,
     trust: TrustStore,
+    rivals: BTreeMap<u16, rivals::Rival>,
     looked_up: BTreeMap<PeerId, Instant>,
     answered: Option<Instant>,
     rng: Rng,
@@ -59,6 +62,7 @@ impl Directory {
         let known = Known {
             leader_certificates: BTreeMap::new(),
             trust: TrustStore::new(organiser.clone()),
+            rivals: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             answered: None,
             rng: net.world().rng(),
@@ -147,9 +151,10 @@ impl Directory {
         let Ok(records) = self.dht.refetch(key(council), self.world().now() + SEARCH_TIME).await else {
             return false;
         };
-        let is_newer = |value: &[u8]| decode(value) > self.precedence(council);
+        // One that seems older may lead the council that this node's own has forgotten.
+        let is_other = |value: &[u8]| decode(value) != self.precedence(council);
         let mut claimants: Vec<PeerId> =
-            records.iter().filter(|record| is_newer(&record.value)).map(|record| record.writer).collect();
+            records.iter().filter(|record| is_other(&record.value)).map(|record| record.writer).collect();
         // Shuffled, so that false records can't hide the real one for long.
         claimants.shuffle(&mut self.known.lock().rng);
         claimants.truncate(RECORDS_CHECKED_MAX);
@@ -189,7 +194,7 @@ impl Directory {
         let reply = self.call(peer, &FindLeader { council, enrol, known }, CALL_TIME).await;
         let Ok(Some((leader_certificate, contact))) = reply else { return false };
         self.net.learn(contact);
-        self.learn(leader_certificate)
+        self.learn_from(peer, leader_certificate)
     }
 
     /// Asks who leads: the DHT, one of the `likely` peers and one other peer. Returns as soon as a new leader is

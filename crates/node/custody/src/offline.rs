@@ -128,7 +128,11 @@ impl OfflineArchive {
     fn choose(&self, part: PartId) -> (FoundOnDisk, Option<Label>) {
         let held: Vec<Label> = self.copies.get(&part).into_iter().flat_map(BTreeMap::keys).copied().collect();
         let known = self.logs.get(&council_of(part, self.councils)).and_then(|log| {
-            let record = log.council_state.records.get(&part).filter(|record| !record.in_census)?;
+            let record = log
+                .council_state
+                .records
+                .get(&part)
+                .filter(|record| !record.in_census || record.is_in_review())?;
             Some((record, log.council_state.generation(), log.is_complete))
         });
         match known {
@@ -165,6 +169,8 @@ fn choose(
             && saved.is_none_or(|saved| label.version >= saved.version)
     };
     let later = held.last().filter(is_later).copied();
+    let reviewed = held.iter().rfind(|&&label| record.is_in_review() && record.may_be_followed_by(label));
+    let exact = reviewed.copied().or(exact);
     match if is_complete { exact.or(later.filter(|_| saved.is_some())) } else { later.or(exact) } {
         Some(label) => (FoundOnDisk::Saved(label.version), Some(label)),
         None if is_complete && saved.is_none() => (FoundOnDisk::NeverSaved, None),

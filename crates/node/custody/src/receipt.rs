@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Certificate, Identity, Net, Signature, at_most, verify};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::Digest;
+use crate::checkpoint::{Digest, Label};
 use crate::codec::encode;
 use crate::limits::{BUNDLE_PARTS_MAX, COPIES_MIN};
 use crate::state_machine::{CouncilState, Owner, SaveBatch};
@@ -77,6 +77,11 @@ impl Voucher {
 
     pub fn is_from_a_member(&self, net: &Net) -> bool {
         self.receipt.is_genuine() && net.is_member(self.receipt.holder, self.certificate.as_ref())
+    }
+
+    pub fn names(&self, part: PartId, label: Label) -> bool {
+        let digest = label.hash(part);
+        self.receipt.entries.iter().any(|entry| entry.digest == digest)
     }
 
     /// Whether its signer has checked this very checkpoint against the same base.

@@ -78,6 +78,7 @@ calls! {
     130: AskRecorded [LIST] => Option<Recorded> [8 * LIST], Call, Custody;
     131: AskToVouch [LIST] => Option<HeldCopies> [2 * LIST], Call, Custody;
     133: Enrol [SMALL] => Option<Enrolment> [SMALL], Control, Custody;
+    140: AskLaterSaves [LIST] => Option<Vec<Testimony>> [4 * LIST], Call, Custody;
     150: AskHeld [LIST] => Held [LIST], Call, Custody;
     151: Second [LIST] => Option<Seconded> [2 * SMALL], Call, Custody;
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
@@ -352,7 +353,7 @@ pub struct Held {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SaveStatus {
     pub part: PartId,
-    /// The generation and epoch. A copy from a later one is forged.
+    /// The generation and epoch. A copy from a later one is of a history that the council has forgotten.
     pub current: (u32, u32),
     pub owner: Option<PeerId>,
     pub saved: Option<Label>,
@@ -413,6 +414,37 @@ pub struct DiskInventory {
     pub in_snapshots: Vec<(PartId, Label)>,
     /// What an earlier generation had saved, if the member was a replica of it.
     pub remembered: Vec<(PartId, Copies)>,
+    /// The parts that the last generation said had gone on without a save.
+    pub had_lost: Vec<PartId>,
+    pub first_council: FirstCouncil,
+}
+
+/// What a member knows of its council's first generation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FirstCouncil {
+    #[default]
+    Unknown,
+    /// It began from the initial weights, and never had another voter than its founder. These were its other signers.
+    FounderAlone(Vec<PeerId>),
+    Other,
+}
+
+/// Leader to member, in a review: do you know of anything later than these?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskLaterSaves {
+    pub leader_certificate: LeaderCertificate,
+    pub saves: Vec<(PartId, Option<Version>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    pub part: PartId,
+    /// With the member alone as the holder, or else with the holders that it remembers as a replica.
+    pub copies: Copies,
+    /// Where the checkpoint's branch began, if the member knows.
+    pub since: Version,
+    /// The member's own, and another's if one came with the copy.
+    pub vouchers: Vec<Voucher>,
 }
 
 /// Anyone to leader: where is this part, or every part?

@@ -110,7 +110,10 @@ impl DhtInner {
         self.state().bootstrap.set_busy(address, deadline + TICK);
         let outcome = self.net.dial(address, deadline).await;
         let mut state = self.state();
-        if outcome != Err(DialError::NoAnswer) {
+        if outcome == Err(DialError::Myself) {
+            // A founder's invite names its own address, which must not keep it waiting for others.
+            state.bootstrap.0.retain(|entry| entry.address != address);
+        } else if outcome != Err(DialError::NoAnswer) {
             state.bootstrap.answered(address);
         }
         if let Ok(peer) = outcome {

@@ -454,6 +454,7 @@ fn custody_config(
         organiser: config.invite.organiser(),
         found,
         import: None,
+        is_imported: run.import.is_some(),
         disk_bytes_max: config.allowance.saves_disk_bytes(caches_corpus),
         parts_max: None,
         room_bytes: Some(room.parts_bytes),

@@ -10,6 +10,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::OrganiserKeys;
 use serde::{Deserialize, Serialize};
 
+use super::fork::{RESTART_SKIP, Witnesses};
 use super::founding_key::RootCertificate;
 use super::{Endorsement, SIGNERS, Scope, Signers, Statement};
 
@@ -39,11 +40,12 @@ pub struct Bookmark {
 
 /// The newest whole chain of each council that a node has seen.
 pub struct TrustStore {
-    organiser: OrganiserKeys,
+    pub(crate) organiser: OrganiserKeys,
     /// Only a founding key can begin a chain, so there are no more than councils.
-    chains: BTreeMap<u16, Chain>,
+    pub(crate) chains: BTreeMap<u16, Chain>,
     /// The councils of which an abridged chain left out too much. They get no bookmark until a whole one has come.
-    wanted_whole: BTreeSet<u16>,
+    pub(crate) wanted_whole: BTreeSet<u16>,
+    pub(crate) witnesses: BTreeMap<u16, Witnesses>,
 }
 
 impl Chain {
@@ -56,7 +58,7 @@ impl Chain {
         self.certificates().next()?.signers.peers.first().copied()
     }
 
-    fn certificates(&self) -> impl Iterator<Item = &SignersCertificate> {
+    pub(crate) fn certificates(&self) -> impl Iterator<Item = &SignersCertificate> {
         self.earlier.iter().chain([&self.last])
     }
 
@@ -123,7 +125,8 @@ impl Chain {
 
     fn add(&mut self, next: SignersCertificate, replaces: bool) -> bool {
         let SignersCertificate { signers, endorsements } = &next;
-        let follows = signers.number == self.signers().number + 1
+        let skipped = signers.number.checked_sub(self.signers().number + 1);
+        let follows = (skipped == Some(0) || (skipped == Some(RESTART_SKIP) && endorsements.len() < SIGNERS))
             && signers.is_sound()
             && (replaces || self.signers().are_met_by(endorsements))
             && self.scope.verify_all(Statement::Signers(signers), endorsements);
@@ -137,7 +140,12 @@ impl Chain {
 
 impl TrustStore {
     pub fn new(organiser: impl Into<OrganiserKeys>) -> Self {
-        Self { organiser: organiser.into(), chains: BTreeMap::new(), wanted_whole: BTreeSet::new() }
+        Self {
+            organiser: organiser.into(),
+            chains: BTreeMap::new(),
+            wanted_whole: BTreeSet::new(),
+            witnesses: BTreeMap::new(),
+        }
     }
 
     pub fn newest(&self, council: u16) -> Option<&Chain> {
@@ -198,11 +206,11 @@ impl TrustStore {
             && scope.verify_all(statement, endorsements)
     }
 
-    fn known(&self, scope: Scope) -> Option<&Chain> {
+    pub(crate) fn known(&self, scope: Scope) -> Option<&Chain> {
         self.newest(scope.council).filter(|known| known.scope.generation == scope.generation)
     }
 
-    fn complete(&self, chain: &Chain) -> Option<Chain> {
+    pub(crate) fn complete(&self, chain: &Chain) -> Option<Chain> {
         if chain.root_certificate.is_some() {
             return Some(chain.clone());
         }

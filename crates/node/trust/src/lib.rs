@@ -7,6 +7,7 @@
 #[cfg(any(test, feature = "hostile"))]
 mod attack;
 mod chain;
+mod fork;
 mod founding_key;
 mod leader_certificate;
 mod ownership_certificate;
@@ -15,6 +16,7 @@ mod signers;
 mod tests;
 
 pub use chain::{Bookmark, Chain, SignersCertificate, TrustStore};
+pub use fork::{RESTART_SKIP, Rivalry};
 pub use founding_key::FoundingKey;
 pub use leader_certificate::{LeaderCertificate, Precedence};
 pub use ownership_certificate::OwnershipCertificate;

@@ -27,18 +27,17 @@ pub struct CopyIndex {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct StoreMark(u64);
 
-/// A copy that the council has no use for.
+/// A copy that the council has no use for, because a later one is saved.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ObsoleteCopy {
     pub part: PartId,
     pub label: Label,
-    /// It is of an epoch that nobody was given. Otherwise a later one is saved.
-    pub is_forged: bool,
 }
 
 struct IndexedCopy {
     label: Label,
     serial: u32,
+    since: Version,
     sender: PeerId,
     file: Arc<str>,
     added: StoreMark,
@@ -55,10 +54,11 @@ impl CopyIndex {
     pub fn add(&mut self, name: &str, bundle: &Bundle, bytes: u64, now: Instant) {
         let (file, sender) = (Arc::<str>::from(name), bundle.sender);
         self.added += 1;
-        for PartCopy { checkpoint, serial, .. } in &bundle.copies {
+        for PartCopy { checkpoint, serial, since, .. } in &bundle.copies {
             let held = IndexedCopy {
                 label: checkpoint.label,
                 serial: *serial,
+                since: *since,
                 sender,
                 file: file.clone(),
                 added: self.mark(),
@@ -102,17 +102,14 @@ impl CopyIndex {
             let version = label.version;
             let is_older = status.saved.is_some_and(|saved| version < saved.version);
             let outdated = status.safe && is_older && status.lineage.includes(version);
-            let is_forged = version.generation == status.current.0 && version.epoch > status.current.1;
-            (outdated || is_forged).then_some(ObsoleteCopy { part: status.part, label, is_forged })
+            outdated.then_some(ObsoleteCopy { part: status.part, label })
         })
     }
 
-    pub fn remove(&mut self, ObsoleteCopy { part, label, is_forged }: ObsoleteCopy, mark: StoreMark) {
+    pub fn remove(&mut self, ObsoleteCopy { part, label }: ObsoleteCopy, mark: StoreMark) {
         let copies = self.copies.entry(part).or_default();
         for held in copies.extract_if(.., |held| held.added <= mark && held.label == label) {
-            if !is_forged {
-                self.tombstones.add(held.sender, label);
-            }
+            self.tombstones.add(held.sender, label);
         }
     }
 
@@ -165,6 +162,11 @@ impl CopyIndex {
         let used: BTreeSet<&str> = self.copies.values().flatten().map(|held| &*held.file).collect();
         let empty = self.files.extract_if(.., |name, _| !used.contains(&**name)).map(|(name, _)| name);
         empty.filter(|name| !self.unreadable.contains_key(name)).collect()
+    }
+
+    pub fn branch_of(&self, part: PartId, label: Label) -> Version {
+        let copies = self.copies.get(&part).into_iter().flatten();
+        copies.filter(|held| held.label == label).map(|held| held.since).min().unwrap_or_default()
     }
 
     pub fn file_of(&self, part: PartId, digest: Digest) -> Option<Arc<str>> {

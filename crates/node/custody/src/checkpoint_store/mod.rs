@@ -139,6 +139,11 @@ impl CheckpointStore {
         self.state.lock().index.labels().any(|(part, _)| is_wanted(part))
     }
 
+    /// Where the branch of a copy began, by its sender's word.
+    pub fn branch_of(&self, part: PartId, label: Label) -> Version {
+        self.state.lock().index.branch_of(part, label)
+    }
+
     pub fn mark(&self) -> StoreMark {
         self.state.lock().index.mark()
     }
@@ -226,10 +231,13 @@ impl CheckpointStore {
     /// The saves of which the council lists this node as a holder, and which it has lost.
     pub fn missing(&self, statuses: &[SaveStatus], generation: u32) -> Vec<(PartId, Digest)> {
         let index = &self.state.lock().index;
-        let expected =
-            statuses.iter().filter(|status| status.listed).filter_map(|one| Some((one.part, one.saved?)));
-        let lacked = expected.filter(|&(part, label)| index.has_lost(part, label.digest, generation));
-        lacked.map(|(part, label)| (part, label.digest)).collect()
+        let lacked = |status: &SaveStatus| {
+            let (part, Label { version, digest, .. }) = (status.part, status.saved?);
+            // A save from before the present branch may have been dropped for one that the council has forgotten.
+            let is_inherited = version < status.lineage.since && index.file_of(part, digest).is_none();
+            (is_inherited || index.has_lost(part, digest, generation)).then_some((part, digest))
+        };
+        statuses.iter().filter(|status| status.listed).filter_map(lacked).collect()
     }
 
     /// Keeps reading old files again, slowly, to find corruption while other copies are still good.

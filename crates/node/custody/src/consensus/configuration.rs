@@ -53,6 +53,11 @@ impl Configuration {
         }
     }
 
+    /// Leaves out the ids that a forgotten history may have given out. A node takes up only a higher one than it has.
+    pub fn skip_replica_ids(&mut self) {
+        self.last_replica_id = self.last_replica_id.saturating_add(1 << 16);
+    }
+
     pub fn replicas(&self) -> impl Iterator<Item = (ReplicaId, PeerId, Role)> + '_ {
         self.replicas.iter().map(|(&replica, &(peer, role))| (replica, peer, role))
     }

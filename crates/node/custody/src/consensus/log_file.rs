@@ -53,6 +53,9 @@ impl<M: StateMachine> AppliedState<M> {
     pub(super) fn apply(&mut self, entry: &Entry, effects: &mut Vec<M::Effect>) -> Option<ConfChangeV2> {
         if !entry.is_conf_change {
             for command in entry.commands() {
+                if M::is_doubt(&command) {
+                    self.configuration.skip_replica_ids();
+                }
                 self.machine.apply(command, effects);
             }
             return None;

@@ -17,6 +17,8 @@
 //!   have an entry that was appended after the restart.
 //! - **A restarted voter of a configuration with under four voters** campaigns only after its caller has asked the
 //!   swarm for a newer configuration.
+//! - **Beyond that bound** (`raft_node/doubt.rs`) a log can go back. A leader that can't rule that out says so in its
+//!   first entry, and the state machine makes up for it.
 //!
 //! Round trips take up to a second, and the simulator must be able to replay a run.
 //!
@@ -60,11 +62,24 @@ pub trait StateMachine: Clone + Serialize + DeserializeOwned {
     type Command: Serialize + DeserializeOwned;
     type Effect;
 
+    /// Whether it has a command for [`Self::doubt`]. If not, the bound on forgetful voters is simply trusted.
+    const DOUBTS: bool = false;
+
     /// It must give the same result on every replica, whatever the command.
     fn apply(&mut self, command: Self::Command, effects: &mut Vec<Self::Effect>);
 
     /// Whether a change of configuration may leave these as the voters. If not, the change is ignored.
     fn admits(&self, _voters: &[PeerId]) -> bool {
         true
+    }
+
+    /// The first command of a leader whose log may lack committed entries. `draw` is a random number.
+    fn doubt(&self, _draw: u64) -> Option<Self::Command> {
+        None
+    }
+
+    /// Whether this is such a command.
+    fn is_doubt(_command: &Self::Command) -> bool {
+        false
     }
 }

@@ -23,6 +23,14 @@ struct Follower {
     acknowledged: u64,
 }
 
+impl Follower {
+    /// An unsure replica counts only for an entry that was made after its life was heard of. All who are counted were
+    /// then running at the same moment, so at most two of them had forgotten.
+    fn has(&self, index: u64) -> bool {
+        self.barrier.unwrap_or(0) <= index && index <= self.acknowledged
+    }
+}
+
 impl Probation {
     /// Notes any response from `replica`. Returns true if it comes from a new life, in which case the leader must
     /// reset its matchIndex.
@@ -51,25 +59,32 @@ impl Probation {
         }
     }
 
-    /// Ends the probation of those who have, together with a quorum, their own barrier or a later one.
-    /// Returns whether there were any.
-    pub fn review(&mut self, configuration: &Configuration) -> bool {
-        self.0.retain(|&replica, _| configuration.peer(replica).is_some());
-        // An unsure replica counts only for an entry that was made after its life was heard of. All who are counted
-        // were then running at the same moment, so at most two of them had forgotten.
-        let has = |follower: &Follower, index| {
-            follower.barrier.unwrap_or(0) <= index && index <= follower.acknowledged
-        };
+    /// The barriers that a quorum has, which must be a firm one if `firmly`.
+    fn passed(&self, configuration: &Configuration, firmly: bool) -> Vec<u64> {
         let log_trust = |replica, index| {
-            let follower = self.0.get(&replica).filter(|follower| has(follower, index))?;
+            let follower = self.0.get(&replica).filter(|follower| follower.has(index))?;
             Some(if follower.barrier.is_none() { LogTrust::Sure } else { LogTrust::Unsure })
         };
-        let is_passed = |&index: &u64| quorum::is_met(configuration, |replica| log_trust(replica, index));
-        let passed: Vec<u64> =
-            self.0.values().filter_map(|follower| follower.barrier).filter(is_passed).collect();
+        let is_passed = |&index: &u64| {
+            let agree = |replica| log_trust(replica, index);
+            quorum::is_met(configuration, agree) && (!firmly || quorum::is_firm(configuration, agree))
+        };
+        self.0.values().filter_map(|follower| follower.barrier).filter(is_passed).collect()
+    }
+
+    /// Whether a quorum has some barrier, but no firm one.
+    pub fn lacks_only_firmness(&self, configuration: &Configuration) -> bool {
+        self.passed(configuration, false).len() > self.passed(configuration, true).len()
+    }
+
+    /// Ends the probation of those who have, together with a quorum, their own barrier or a later one.
+    /// Returns whether there were any.
+    pub fn review(&mut self, configuration: &Configuration, firmly: bool) -> bool {
+        self.0.retain(|&replica, _| configuration.peer(replica).is_some());
+        let passed = self.passed(configuration, firmly);
         let mut has_ended_any = false;
         for follower in self.0.values_mut() {
-            if follower.barrier.is_some() && passed.iter().any(|&index| has(follower, index)) {
+            if follower.barrier.is_some() && passed.iter().any(|&index| follower.has(index)) {
                 (follower.barrier, has_ended_any) = (None, true);
             }
         }

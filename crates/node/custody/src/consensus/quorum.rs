@@ -44,6 +44,14 @@ pub fn is_met_after(
     configuration.enter_joint(conf_change).is_some_and(|(joint, _)| is_met(&joint, agree))
 }
 
+/// Whether the sure ones among those who `agree` meet every majority. Then one of them has each committed entry,
+/// however many others have forgotten.
+pub fn is_firm(configuration: &Configuration, agree: impl Fn(ReplicaId) -> Option<LogTrust>) -> bool {
+    configuration.voter_sets().iter().all(|voters| {
+        2 * voters.iter().filter(|&&replica| agree(replica) == Some(LogTrust::Sure)).count() >= voters.len()
+    })
+}
+
 /// How many absent voters must come back, with the trust `returning`, to make a quorum. `None` if all of them
 /// wouldn't.
 pub fn shortfall(

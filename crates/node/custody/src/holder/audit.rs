@@ -5,15 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::future::join_all;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_trust::LeaderCertificate;
 use parking_lot::MutexGuard;
 
 use super::CopyHolder;
+use crate::checkpoint::Label;
 use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
-use crate::limits::{AUDIT_EVERY, CALL_TIME, LEADER_MISSED};
-use crate::state_machine::Command;
+use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
+use crate::state_machine::{Command, Copies};
 use crate::wire::{AskSaveStatus, Audit, SaveStatus};
 
 #[derive(Default)]
@@ -23,6 +23,8 @@ pub struct AuditState {
     last: Option<(Instant, u64)>,
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
+    /// The last saves of the parts of which there are only older copies here, as of their last audits.
+    later_saves: BTreeMap<PartId, Label>,
 }
 
 impl CopyHolder {
@@ -53,6 +55,25 @@ impl CopyHolder {
 
     pub fn abandoned(&self, council: u16) -> Vec<(PartId, Version)> {
         self.audit_state(council).abandoned.clone()
+    }
+
+    /// Saves of an earlier generation that show copies here to be out of date. A holder keeps such a copy just when the
+    /// later save's holders are away, and a census must not take it for the last.
+    pub(super) fn saves_heard_of(&self, council: u16) -> Vec<(PartId, Copies)> {
+        let (generation, state) = (self.context.directory.generation(council), self.audit_state(council));
+        let earlier = state.later_saves.iter().filter(|(_, label)| label.version.generation < generation);
+        earlier.map(|(&part, &label)| (part, Copies { label, holders: Vec::new() })).collect()
+    }
+
+    fn note_later_saves(&self, council: u16, statuses: &[SaveStatus]) {
+        let mut held = self.context.store.labels();
+        held.sort();
+        let (newest, state) = (BTreeMap::from_iter(held), &mut *self.audit_state(council));
+        for &SaveStatus { part, saved, .. } in statuses {
+            state.later_saves.remove(&part);
+            let is_later = |saved: &Label| newest.get(&part).is_some_and(|held| held.version < saved.version);
+            state.later_saves.extend(saved.filter(is_later).map(|saved| (part, saved)));
+        }
     }
 
     fn audit_state(&self, council: u16) -> MutexGuard<'_, AuditState> {
@@ -101,15 +122,17 @@ impl CopyHolder {
                 return None;
             }
             missing = context.store.missing(&statuses, generation);
-            // Just after a start, the other holders may have lost their disks too. An old copy here may then be the best.
-            if context.uptime() >= AUDIT_EVERY && audit.missing.is_empty() {
+            missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));
+            // Just after a start, or if this disk lacks a save, the other holders may have lost theirs too. An old copy
+            // here may then be the best.
+            if context.uptime() >= AUDIT_EVERY && audit.missing.is_empty() && missing.is_empty() {
                 self.world().spawn(self.clone().drop_obsolete(
                     council,
                     context.store.obsolete(&statuses, mark),
                     mark,
                 ));
             }
-            missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));
+            self.note_later_saves(council, &statuses);
             let abandoned = self.find_abandoned(&statuses);
             let has_reported_all = missing.is_empty() && abandoned == audit.abandoned;
             self.audit_state(council).abandoned = abandoned;
@@ -119,8 +142,7 @@ impl CopyHolder {
         }
     }
 
-    /// Drops the copies that the leader calls obsolete, if other replicas agree. One is enough to show a later save.
-    /// But any one may not have heard of an epoch, so it takes a majority to call a copy forged.
+    /// Drops the copies that the leader calls obsolete, if another replica agrees.
     async fn drop_obsolete(
         self: Arc<Self>,
         council: u16,
@@ -140,29 +162,21 @@ impl CopyHolder {
         let parts = obsolete.iter().map(|copy| copy.part).collect();
         let question = AskSaveStatus { council, generation: chain.scope.generation, parts };
         let replicas = directory.signers(council, &[leader]);
-        let majority = replicas.len().div_ceil(2).max(1);
-        let answers = if obsolete.iter().any(|copy| copy.is_forged) {
-            let calls = replicas.into_iter().map(|replica| directory.call(replica, &question, CALL_TIME));
-            join_all(calls).await.into_iter().flatten().flatten().collect()
-        } else {
-            Vec::from_iter(directory.ask_any(replicas, 1, &question, |_, statuses| statuses).await)
-        };
-        let opinions: Vec<_> = answers.iter().map(|statuses| store.obsolete(statuses, mark)).collect();
-        let is_agreed = |copy: &ObsoleteCopy| {
-            opinions.iter().filter(|opinion| opinion.contains(copy)).count()
-                >= if copy.is_forged { majority } else { 1 }
-        };
-        let agreed = obsolete.into_iter().filter(is_agreed).collect();
-        store.remove(self.with_successors(agreed, &answers.concat()).await, mark).await;
+        let answer =
+            directory.ask_any(replicas, 1, &question, |_, statuses| statuses).await.unwrap_or_default();
+        let agreed = obsolete.intersection(&store.obsolete(&answer, mark)).copied().collect();
+        store.remove(self.with_successors(agreed, &answer).await, mark).await;
     }
 
     /// The newest abandoned copy of each part.
     fn find_abandoned(&self, statuses: &[SaveStatus]) -> Vec<(PartId, Version)> {
-        let lineages: BTreeMap<_, _> = statuses.iter().map(|status| (status.part, &status.lineage)).collect();
+        let statuses: BTreeMap<_, _> = statuses.iter().map(|status| (status.part, status)).collect();
         let mut copies: Vec<_> =
             self.context.store.labels().into_iter().map(|(part, label)| (part, label.version)).collect();
         copies.retain(|(part, version)| {
-            lineages.get(part).is_some_and(|lineage| lineage.has_abandoned(*version))
+            statuses.get(part).is_some_and(|status| {
+                status.lineage.has_abandoned(*version) || (version.generation, version.epoch) > status.current
+            })
         });
         copies.sort();
         copies.into_iter().collect::<BTreeMap<_, _>>().into_iter().collect()

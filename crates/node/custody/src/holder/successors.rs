@@ -23,7 +23,7 @@ impl CopyHolder {
         labels.filter(|(part, _)| parts.contains(part)).map(|(part, label)| (part, label.version)).collect()
     }
 
-    /// Those of the `copies` that are forged, or whose part's last save is on this disk or on two other members'.
+    /// Those of the `copies` whose part's last save is on this disk or on two other members'.
     /// A still later save will do, since the holders may have moved on by the time that they are asked.
     pub(super) async fn with_successors(
         &self,
@@ -36,8 +36,7 @@ impl CopyHolder {
             status_of(part).and_then(|one| one.saved).is_some_and(|saved| held.contains(&(part, saved)))
         };
         let mut questions = BTreeMap::<PeerId, BTreeSet<PartId>>::new();
-        for &ObsoleteCopy { part, .. } in copies.iter().filter(|copy| !copy.is_forged && !is_here(copy.part))
-        {
+        for &ObsoleteCopy { part, .. } in copies.iter().filter(|copy| !is_here(copy.part)) {
             for &holder in status_of(part).iter().flat_map(|status| status.holders.iter().take(HOLDERS_MAX)) {
                 questions.entry(holder).or_default().insert(part);
             }
@@ -56,7 +55,7 @@ impl CopyHolder {
             };
             answers.iter().flatten().filter(|versions| versions.iter().any(succeeds)).count() >= WITNESSES
         };
-        copies.retain(|copy| copy.is_forged || is_here(copy.part) || is_elsewhere(copy));
+        copies.retain(|copy| is_here(copy.part) || is_elsewhere(copy));
         copies
     }
 }

@@ -47,6 +47,7 @@ fn a_census_goes_on_from_no_copy_on_one_members_word() {
             in_snapshots: held.clone(),
             held,
             remembered: vec![(remembered, memory)],
+            ..DiskInventory::default()
         };
         let has_lied = Arc::new(AtomicBool::new(false));
         let lied = has_lied.clone();

@@ -7,6 +7,7 @@
 mod leave;
 mod other_copies;
 mod polls;
+mod review;
 mod room;
 mod serve;
 
@@ -78,6 +79,7 @@ impl Member {
         world.spawn(self.context.store.clone().keep_scrubbing());
         world.spawn(self.clone().keep_ticking());
         world.spawn(self.clone().watch_gathering());
+        self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_reviewing(one.clone())));
         world.spawn(self.owner.clone().keep_challenging());
         world.spawn(self.clone().keep_planning_snapshots());
         world.spawn(self.holder.clone().keep_expiring_snapshots());

@@ -51,14 +51,16 @@ impl Member {
     ) -> Option<PollReply> {
         let (directory, shown) =
             (&self.context.directory, certificate.as_ref().map(LeaderCertificate::precedence));
-        if let Some(certificate) = certificate {
-            directory.learn(certificate);
-        }
+        // A true leader is told of a newer certificate even if its own term is higher. It may have forgotten its
+        // council's newest signers.
+        let is_behind = certificate.is_some_and(|one| {
+            !directory.learn(one.clone()) && directory.rank(council) < Some(rank) && directory.is_genuine(one)
+        });
         let is_leader = directory.rank(council) == Some(rank)
             && directory.leader(council) == Some(from)
             && shown <= directory.precedence(council);
         let is_newer = |known: &LeaderCertificate| {
-            known.rank() > rank && shown.is_some_and(|shown| shown < known.precedence())
+            (known.rank() > rank || is_behind) && shown.is_some_and(|shown| shown < known.precedence())
         };
         (!is_leader).then(|| {
             let newer = directory.leader_certificate(council).filter(is_newer);
@@ -113,6 +115,7 @@ impl Member {
             revision: membership.revision_from(rank).unwrap_or(0),
             running: self.owner.running(council),
             has_unsaved: self.owner.unsaved_since().is_some(),
+            highest_epoch: self.highest_epoch(council, rank.0),
             leaving: self.wants_to_serve(council) == Some(false),
             writable: context.store.is_writable(),
             has_room: context.store.has_room(),

@@ -13,9 +13,9 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskHeld, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit,
-    CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory, Enrol, FindLeader,
-    GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
+    AskConfiguration, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica,
+    CheckSaves, Commit, CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory,
+    Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
 
 impl Member {
@@ -32,8 +32,8 @@ impl Member {
         self.on(
             |member, from, request| async move { member.create_replica(from, request).unwrap_or_default() },
         );
-        self.on(|member, _, AskConfiguration { council }| async move {
-            member.membership(council).map_or((0, 0), |membership| membership.newest_configuration())
+        self.on(|member, from, AskConfiguration { council }| async move {
+            member.membership(council).map_or((0, 0), |membership| membership.newest_configuration(from))
         });
         self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });
     }
@@ -55,6 +55,9 @@ impl Member {
             }
         });
         self.on(|member, _, asked| async move { member.vouch(asked) });
+        self.on(|member, from, AskLaterSaves { leader_certificate, saves }| async move {
+            Some(member.testify(member.membership_led_by(from, leader_certificate)?, saves))
+        });
         self.on(|member, from, search| async move { member.answer_search(from, search) });
         self.on(
             |member, from, request| async move { member.holder.keep_snapshot_items(from, request).await },

@@ -7,7 +7,7 @@ mod replica_slot;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
@@ -42,6 +42,8 @@ struct LeaderView {
     /// The leader that sent it, and its revision.
     assigned_by: LeaderRank,
     revision: u64,
+    /// The parts that the leader of the generation before said had lost a save.
+    had_lost: Vec<PartId>,
     polled: Option<Instant>,
     is_searching: bool,
     /// When a leader last said that its list of members is full.
@@ -91,6 +93,9 @@ impl CouncilMembership {
 
     pub fn set_assignment(&self, rank: LeaderRank, revision: u64, assignment: Assignment) {
         let leader = &mut *self.leader.lock();
+        if rank.0 > leader.assigned_by.0 {
+            leader.had_lost = std::mem::take(&mut leader.assignment.notices.lost);
+        }
         (leader.assignment, leader.assigned_by, leader.revision) = (assignment, rank, revision);
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate};
+use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate, Signers};
 use hivemesh_world::Task;
 use hivemesh_world::format::Format;
 use tokio::sync::OwnedMutexGuard;
@@ -17,7 +17,7 @@ use crate::consensus::{PersistentState, ReplicaId};
 use crate::limits::SEEK_EVERY_MIN;
 use crate::replica::{self, Replica, RunningReplica};
 use crate::state_machine::{Copies, CouncilState};
-use crate::wire::{CheckReplica, RaftCall, RaftCallReply};
+use crate::wire::{CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
 
 /// A leader's certificate on disk. It fences off older generations, and a founder that signs alone, after a restart too.
 const FENCE: Format<LeaderCertificate> = Format::new("mandate", 1);
@@ -54,8 +54,13 @@ pub struct ReplicaSlot {
     /// News that would cost this node its log, and the task that checks it.
     unconfirmed: Option<(ReplicaNews, Task)>,
     fence: Option<FenceSummary>,
-    /// What its replicas of earlier generations had as saved, which a census asks for.
+    /// The log on disk is of a history that the council has forgotten, and must not be loaded again.
+    is_outlived: bool,
+    /// What its replicas of earlier generations or histories had as saved, which a census or a review asks for.
     remembered: BTreeMap<PartId, Copies>,
+    /// The parts that the last of those had as having lost a save.
+    had_lost: Vec<PartId>,
+    first_council: FirstCouncil,
 }
 
 impl ReplicaNews {
@@ -67,7 +72,12 @@ impl ReplicaNews {
 impl ReplicaSlot {
     fn stop(&mut self, present_generation: u32) {
         let Some(RunningReplica { replica, .. }) = &self.running.take() else { return };
-        if let Some(state) = replica.council_state().filter(|_| replica.generation < present_generation) {
+        if let Some(state) = replica
+            .council_state()
+            .filter(|_| replica.generation < present_generation || replica.is_outlived())
+        {
+            self.had_lost =
+                state.records.iter().filter(|(_, one)| one.has_lost).map(|(&part, _)| part).collect();
             self.remembered
                 .extend(state.records.into_iter().filter_map(|(part, record)| Some((part, record.saved?))));
         }
@@ -85,15 +95,42 @@ impl CouncilMembership {
         slot.id.is_some() && slot.removed.is_none()
     }
 
-    /// The generation and the revision of the newest configuration that this node knows of.
-    pub fn newest_configuration(&self) -> (u32, u64) {
-        let own = self.replica().map(|replica| (replica.generation, replica.configuration_revision()));
+    /// The generation and the revision of the newest configuration that this node knows of, unless `asker` is its only
+    /// voter. Nobody else can then have led, and the asker's review makes up for what it has forgotten.
+    pub fn newest_configuration(&self, asker: PeerId) -> (u32, u64) {
+        let own = self.replica().filter(|replica| !replica.has_no_voter_but(asker));
+        let own = own.map(|replica| (replica.generation, replica.configuration_revision()));
         let leader = self.leader.lock();
-        own.unwrap_or_default().max((leader.assigned_by.0, leader.assignment.configuration_revision))
+        let told = (leader.assigned_by.0, leader.assignment.configuration_revision);
+        own.max((leader.assignment.voters != [asker]).then_some(told)).unwrap_or_default()
     }
 
     pub fn remembered_saves(&self) -> Vec<(PartId, Copies)> {
         self.slot.lock().remembered.clone().into_iter().collect()
+    }
+
+    pub fn remembered_losses(&self) -> Vec<PartId> {
+        let told = self.leader.lock().had_lost.clone();
+        [told, self.slot.lock().had_lost.clone()].concat()
+    }
+
+    pub fn first_council(&self) -> FirstCouncil {
+        self.slot.lock().first_council.clone()
+    }
+
+    /// The directory forgets a chain as soon as it has one of a later generation.
+    fn note_first_council(&self) {
+        let describe = |chain: &Chain| {
+            let Signers { peers, sole, .. } = chain.signers();
+            let others = || peers.iter().copied().filter(|peer| !sole.contains(peer)).collect();
+            let is_alone = chain.has_only_its_founder() && !self.context.config.is_imported;
+            // A founder that knows of nobody else may have an old disk.
+            (chain.scope.generation == 0 && *peers != [self.context.id()])
+                .then(|| if is_alone { FirstCouncil::FounderAlone(others()) } else { FirstCouncil::Other })
+        };
+        if let Some(first_council) = self.context.directory.with_chain(self.council, describe).flatten() {
+            self.slot.lock().first_council = first_council;
+        }
     }
 
     pub async fn receive(&self, from: PeerId, request: RaftCall) -> RaftCallReply {
@@ -123,6 +160,7 @@ impl CouncilMembership {
     /// Begins a generation of the council, with this node as its only voter.
     pub async fn found(&self, key: &FoundingKey, imports: &BTreeMap<PartId, Label>) {
         let (council, layout, me) = (self.council, self.context.layout, self.context.id());
+        self.note_first_council();
         let mut state = CouncilState::new(
             key.found(council, layout.councils(), me),
             key.salt(council),
@@ -134,7 +172,12 @@ impl CouncilMembership {
             state.name_imports(imports, me);
         }
         self.start_replica(PersistentState::founding(key.generation(), me, state)).await;
-        self.replica().inspect(|replica| replica.note_newest_revision(0));
+        let Some(replica) = self.replica() else { return };
+        replica.note_founded();
+        // The caller may now write down that the run is founded, so the log must be on disk first.
+        while !replica.has_written() && !replica.has_stopped() {
+            self.world().sleep(Duration::from_millis(5)).await;
+        }
     }
 
     async fn start_replica(&self, state: PersistentState<CouncilState>) {
@@ -215,6 +258,7 @@ impl CouncilMembership {
         let directory = &self.context.directory;
         let (now, generation) = (self.world().now(), directory.generation(self.council));
         let was_polled = self.last_poll().is_some();
+        self.note_first_council();
         let slot = &mut *self.slot.lock();
         let fence =
             directory.with_leader_certificate(self.council, |certificate| summary_of(&certificate.chain));
@@ -223,6 +267,10 @@ impl CouncilMembership {
             slot.fence = fence;
             self.write_fence();
         }
+        // The ids of the council that it goes back to have nothing to do with this one's.
+        if slot.running.take_if(|running| running.replica.has_given_way()).is_some() {
+            (slot.id, slot.removed, slot.is_outlived) = (None, None, true);
+        }
         let Some(id) = slot.id else { return };
         if id.0 < generation {
             slot.removed.get_or_insert(now);
@@ -230,7 +278,11 @@ impl CouncilMembership {
         if id.0 < generation || slot.removed.is_some_and(|removed| now >= removed + REPLICA_LINGER) {
             return slot.stop(generation);
         }
-        // A replica stops by itself only when it can't write its log.
+        if slot.running.as_ref().is_some_and(|running| running.replica.is_outlived()) {
+            slot.stop(generation);
+            (slot.is_outlived, slot.next_attempt) = (true, None);
+        }
+        // Otherwise a replica stops by itself only when it can't write its log.
         if slot.running.take_if(|running| running.replica.has_stopped()).is_some() {
             self.context.store.note_failure();
             slot.next_attempt = Some(now + REPLICA_RETRY);
@@ -247,9 +299,10 @@ impl CouncilMembership {
     /// It starts blank unless the log on disk is that replica's.
     async fn load_replica(self: Arc<Self>, id: GenerationAndId, file_lock: OwnedMutexGuard<()>) {
         let Ok(on_disk) = replica::read(self.world().disk(), self.council).await else { return };
-        let state = on_disk.filter(|state| (state.generation, state.replica) == id);
-        let state = state.unwrap_or_else(|| PersistentState::blank(id.0, id.1));
         let slot = &mut *self.slot.lock();
+        let is_outlived = std::mem::take(&mut slot.is_outlived);
+        let state = on_disk.filter(|state| (state.generation, state.replica) == id && !is_outlived);
+        let state = state.unwrap_or_else(|| PersistentState::blank(id.0, id.1));
         if slot.id == Some(id) {
             slot.running = Some(self.run_replica(state, file_lock));
         }

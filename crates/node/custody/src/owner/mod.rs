@@ -86,6 +86,10 @@ impl PartOwner {
         (0..self.context.layout.councils()).flat_map(|council| self.running(council)).map(|(part, _)| part)
     }
 
+    pub fn latest_begun(&self, council: u16) -> Option<Version> {
+        self.council(council).begun.values().max().copied()
+    }
+
     pub fn first_given(&self, council: u16) -> Option<Instant> {
         self.council(council).first_given
     }

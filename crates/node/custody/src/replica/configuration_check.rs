@@ -15,6 +15,9 @@ use crate::limits::CALL_TIME;
 use crate::state_machine::CouncilState;
 use crate::wire::AskConfiguration;
 
+/// A voter that has addresses to try goes on without an answer after this many attempts. The addresses may be its own,
+/// behind a router that doesn't turn packets round, or those of members that have left for good.
+const SILENT_ATTEMPTS_MAX: usize = 3;
 /// How many peers are asked.
 const CONFIGURATION_CHECK_PEERS: usize = 32;
 /// The time that other nodes are given to find this one again, before each attempt.
@@ -27,8 +30,21 @@ impl Replica {
         self.state.lock().raft.state().map_or(0, |(configuration, _)| configuration.revision())
     }
 
-    pub fn note_newest_revision(&self, newest_revision: u64) {
-        self.state.lock().raft.note_newest_revision(newest_revision);
+    /// Whether its log is on disk, as it was when it started.
+    pub fn has_written(&self) -> bool {
+        self.state.lock().raft.has_written()
+    }
+
+    pub fn has_no_voter_but(&self, peer: PeerId) -> bool {
+        let state = self.state.lock();
+        state
+            .raft
+            .state()
+            .is_some_and(|(configuration, _)| configuration.voters().all(|(_, one)| one == peer))
+    }
+
+    pub fn note_founded(&self) {
+        self.state.lock().raft.note_founded();
     }
 
     /// Whether `peer` is believed when it tells of a newer configuration. It must be a replica, or else a newer
@@ -43,10 +59,17 @@ impl Replica {
     pub(super) async fn check_configuration(self: Arc<Self>) {
         let (directory, question) = (&self.directory, AskConfiguration { council: self.council });
         let (mut newest, mut rumours) = (0, 0);
+        let mut silences = 0;
         while !self.state.lock().raft.is_sure() {
             self.world().sleep(CONFIGURATION_CHECK_DELAY).await;
-            if !self.state.lock().raft.needs_configuration_check() || !directory.look_up(self.council).await {
+            if !self.state.lock().raft.needs_configuration_check() {
                 continue;
+            }
+            if !directory.look_up(self.council).await {
+                silences += 1;
+                if silences < SILENT_ATTEMPTS_MAX {
+                    continue;
+                }
             }
             let peers: Vec<_> = directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS).collect();
             let answers =
@@ -65,8 +88,8 @@ impl Replica {
                 *most = revision.max(*most);
             }
             rumours += usize::from(rumoured > 0);
-            if answers.is_empty() || answers.iter().any(Result::is_ok) {
-                self.note_newest_revision(if rumours <= RUMOURS_HEEDED {
+            if answers.is_empty() || answers.iter().any(Result::is_ok) || silences >= SILENT_ATTEMPTS_MAX {
+                self.state.lock().raft.note_newest_revision(if rumours <= RUMOURS_HEEDED {
                     newest.max(rumoured)
                 } else {
                     newest

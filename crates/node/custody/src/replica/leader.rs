@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Identity;
-use hivemesh_trust::{LeaderCertificate, Precedence};
+use hivemesh_trust::{LeaderCertificate, Precedence, RESTART_SKIP};
 use hivemesh_world::history::Event;
 
 use super::snapshots::Snapshots;
@@ -42,6 +42,10 @@ pub struct LeaderState {
     announced: Option<Gathering>,
     /// A signers' certificate is being signed, or is on its way through the log.
     pub certifying: bool,
+    /// The chain's number must reach this. A sole signer that may have forgotten skips numbers, to mark its chain.
+    pub number_wanted: u64,
+    /// How often it has leapt past the epochs of another history.
+    pub leaps: u32,
     /// Since when the voters have been counted, for a change of configuration that would give up a vote.
     pub roll_call: Option<Instant>,
     identity: Identity,
@@ -135,6 +139,13 @@ impl Replica {
                 scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt),
                 leader_certificate,
                 certifying: false,
+                number_wanted: match council_state.authority.chain.signers() {
+                    signers if raft.has_leapt() && signers.sole.contains(&me) => {
+                        signers.number + RESTART_SKIP
+                    }
+                    _ => 0,
+                },
+                leaps: 0,
                 roll_call: None,
                 identity: self.directory.net.identity().clone(),
                 shown: BTreeSet::new(),
@@ -201,6 +212,13 @@ impl Replica {
             return;
         };
         suspects.note_led(self.world().now());
+        // Members follow the highest term that they know, even one that every voter has forgotten.
+        if let Some((generation, _, term)) = self.directory.precedence(self.council)
+            && generation == self.generation
+            && term > raft.term()
+        {
+            return raft.note_term(term);
+        }
         let Some((configuration, council_state)) = raft.state() else { return };
         leader_state.ticks += 1;
         leader_state.scheduler.exclude_liars(liars);
@@ -250,7 +268,8 @@ impl Replica {
         leader_state.planned.take_if(|planned| planned.try_recv() != Ok(None));
         let hears = leader_state.scheduler.hears_a_majority(configuration);
         if hears && leader_state.planned.is_none() {
-            let commands = leader_state.scheduler.plan_owners(council_state);
+            let commands = self.outrun_other_history(council_state, leader_state);
+            let commands = commands.unwrap_or_else(|| leader_state.scheduler.plan_owners(council_state));
             leader_state.planned = (!commands.is_empty()).then(|| leader_state.submit(commands));
         }
         if leader_state.next_search.is_some_and(|due| due <= leader_state.scheduler.time_as_leader()) {
@@ -357,7 +376,8 @@ impl Replica {
             let ordered = leader_state.snapshots.orders.rollback_number();
             let commands = parts_to_search
                 .filter_map(|sought| results.resume(sought, council_state, ordered, is_from_a_member));
-            drop(leader_state.submit(commands.collect()));
+            let findings = results.findings(council_state, self.directory.net.id());
+            drop(leader_state.submit(findings.into_iter().chain(commands).collect()));
             leader_state.next_search = Some(time_as_leader + SEARCH_EVERY);
             Some(())
         });

@@ -30,6 +30,7 @@ mod cross_checks;
 mod leader;
 mod reconfiguration;
 mod requests;
+mod review;
 mod seconding;
 mod snapshot_check;
 mod snapshots;
@@ -57,6 +58,7 @@ use crate::wire::{CreateReplica, RaftCall};
 use crate::{Outage, ReplicaStatus};
 use barred_suspects::BarredSuspects;
 use leader::LeaderState;
+pub use review::OpenReview;
 use validation::Candidacy;
 
 pub struct Replica {
@@ -72,6 +74,7 @@ pub struct Replica {
     snapshot_check: tokio::sync::Mutex<Option<Instant>>,
     /// Set when a write fails or the replica is removed. To the rest of the council, that looks like a crash.
     stopped: AtomicBool,
+    outlived: AtomicBool,
 }
 
 /// When each replica of the configuration last sent a message, and how far it then trusted its log.
@@ -93,6 +96,8 @@ struct ReplicaState {
     /// The peers that have lied to this replica. It takes no more messages from them.
     liars: BTreeSet<PeerId>,
     suspects: BarredSuspects,
+    /// The highest epoch when this replica was first sent a doubt, and when that was.
+    first_leap: Option<(u32, Instant)>,
 }
 
 impl ReplicaState {
@@ -106,7 +111,7 @@ impl ReplicaState {
 /// The replica stops when this is dropped.
 pub struct RunningReplica {
     pub replica: Arc<Replica>,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Drop for RunningReplica {
@@ -152,8 +157,9 @@ impl Replica {
             chain_shared: 0,
             liars: BTreeSet::new(),
             suspects: BarredSuspects::new(world.now()),
+            first_leap: None,
         });
-        let (has_writes, snapshot_check, stopped) = Default::default();
+        let (has_writes, snapshot_check, stopped, outlived) = Default::default();
         let scope = layout.scope(council, generation);
         let replica = Arc::new(Self {
             council,
@@ -166,6 +172,7 @@ impl Replica {
             has_writes,
             snapshot_check,
             stopped,
+            outlived,
         });
         replica.with(|_| ());
         let writer = replica.clone();
@@ -179,6 +186,7 @@ impl Replica {
         let _tasks = [
             world.spawn_owned(replica.clone().keep_ticking()),
             world.spawn_owned(replica.clone().check_configuration()),
+            world.spawn_owned(replica.clone().watch_for_divergence()),
         ];
         RunningReplica { replica, _tasks }
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
-use hivemesh_trust::{Chain, Endorsement, Signers, SignersCertificate, Statement};
+use hivemesh_trust::{Chain, Endorsement, RESTART_SKIP, Signers, SignersCertificate, Statement};
 
 use super::leader::LeaderState;
 use super::{Heard, Replica};
@@ -59,8 +59,21 @@ impl Replica {
         let peers = staying.filter(|&peer| present.has(peer) || !self.directory.net.is_silent(peer));
         let peers = peers.collect::<BTreeSet<_>>().into_iter().collect();
         let wanted = Signers { number: present.number, peers, sole };
-        if wanted != *present && !std::mem::replace(&mut leader_state.certifying, true) {
-            let next = Signers { number: present.number + 1, ..wanted };
+        // A council that has gone back in time must outnumber the certificates that it has forgotten.
+        let is_outnumbered = self.directory.with_chain(self.council, |known| {
+            let (scope, known) = (known.scope, known.signers());
+            scope == self.scope
+                && known != present
+                && known.number >= present.number
+                && known.has(self.directory.net.id())
+        });
+        let must_skip =
+            present.number < leader_state.number_wanted && present.sole.contains(&self.directory.net.id());
+        if (wanted != *present || must_skip || is_outnumbered == Some(true))
+            && !std::mem::replace(&mut leader_state.certifying, true)
+        {
+            let next =
+                Signers { number: present.number + 1 + if must_skip { RESTART_SKIP } else { 0 }, ..wanted };
             self.world().spawn(self.clone().certify_signers(
                 leader_state.leader_certificate.term,
                 authority.chain.clone(),

@@ -132,12 +132,18 @@ impl Replica {
                 .map(|(&part, record)| {
                     let owner = record.owner.map(|owner| owner.peer);
                     let copies = record.saved.clone().map(|saved| scheduler.likeliest_first(saved));
-                    let (salvaged, rewound, since) = (record.salvaged, record.rewound, record.lineage.since);
+                    let (salvaged, rewound) =
+                        (record.salvaged || record.in_census, record.rewound || record.in_census);
+                    let since = record.lineage.since;
                     (part, PartLocation { owner, copies, salvaged, rewound, since })
                 })
                 .collect();
-            // "Nothing is saved" would be a wrong answer while the census lasts.
-            asked().all(|(_, record)| !record.in_census).then_some(records)
+            // "Nothing is saved" would be a wrong answer while a census or a review lasts. But a part whose review waits
+            // for all its holders must not hide the others, and its flags keep readers from taking it.
+            let is_known = |record: &PartRecord| {
+                !record.in_census || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
+            };
+            asked().all(|(_, record)| is_known(record)).then_some(records)
         };
         let records = self.propose_and_answer(|_, _| Vec::new(), answer).await??;
         let holders: BTreeSet<_> = records

@@ -44,6 +44,8 @@ pub struct Notices {
     pub gathering: Option<Gathering>,
     /// How many parts no member has room for.
     pub unplaced: u32,
+    /// How many parts wait for members to say whether they know of later saves.
+    pub in_review: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ pub struct MemberReport {
     pub running: Vec<(PartId, u32)>,
     /// Some part of its own has steps that are not saved.
     pub has_unsaved: bool,
+    /// Of all that it has begun or holds, in this generation.
+    pub highest_epoch: u32,
     pub leaving: bool,
     /// Whether its disk takes writes. `has_room` says whether it has space for copies too.
     pub writable: bool,

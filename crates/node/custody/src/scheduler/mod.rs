@@ -15,6 +15,7 @@ mod owners;
 mod partners;
 mod past_owners;
 mod placement;
+mod review;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -27,6 +28,7 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
+pub use review::{Review, STRANGERS_AWAITED, Verdict};
 pub use salvage::SearchResults;
 pub use voter_planner::VoterPlan;
 
@@ -56,6 +58,8 @@ pub struct Scheduler {
     owners: OwnerPlanner,
     voter_planner: VoterPlanner,
     voters_settled: bool,
+    /// The leader has no part, and has used up its quota, so it can host again only if another leads.
+    is_barred_from_hosting: bool,
     /// The council has stopped gathering. The next leader learns that from the council's state.
     started: bool,
     councils_each: Option<u16>,
@@ -83,6 +87,7 @@ impl Scheduler {
             owners: OwnerPlanner::new(layout, me),
             voter_planner: VoterPlanner::new(salt, layout.voters_wanted(), me),
             voters_settled: false,
+            is_barred_from_hosting: false,
             started: false,
             councils_each: None,
             revisions: 0,
@@ -138,6 +143,15 @@ impl Scheduler {
         self.members.all.keys().copied().filter(|&peer| self.members.live(peer).is_some()).collect()
     }
 
+    /// The members that have had a later epoch than this, with theirs, the latest first.
+    pub fn members_ahead_of(&self, epoch: u32) -> Vec<(u32, PeerId)> {
+        let epochs =
+            self.members.all.keys().filter_map(|&peer| Some((self.members.live(peer)?.highest_epoch, peer)));
+        let mut ahead: Vec<_> = epochs.filter(|&(highest, _)| highest > epoch).collect();
+        ahead.sort_by(|a, b| b.cmp(a));
+        ahead
+    }
+
     pub fn member_statuses(&self) -> BTreeMap<PeerId, MemberStatus> {
         let status = |peer| {
             let &MemberReport { life, leaving, site, has_unsaved, .. } = self.members.live(peer)?;
@@ -183,6 +197,8 @@ impl Scheduler {
         self.members.keep(&needed);
         self.members.adjust_weights();
         self.owners.observe(council_state, &self.members);
+        self.is_barred_from_hosting =
+            self.owners.is_settled() && self.owners.has_nothing_for_itself(council_state);
         self.size_up_swarm();
         self.started = self.started
             || council_state.has_started()
@@ -223,6 +239,21 @@ impl Scheduler {
         is_missing: impl Fn(ReplicaId) -> bool,
     ) -> Option<VoterPlan> {
         let next = self.voter_planner.plan(configuration, &self.members, &is_caught_up, is_missing);
+        let next = next.or_else(|| {
+            let may_lead = |&(replica, peer): &(ReplicaId, PeerId)| {
+                let is_fit = |report: &MemberReport| {
+                    report.open
+                        && report.writable
+                        && !report.leaving
+                        && report.councils_led == 0
+                        && report.running.len() > 1
+                };
+                self.is_barred_from_hosting
+                    && is_caught_up(replica)
+                    && self.members.live(peer).is_some_and(is_fit)
+            };
+            configuration.voters().find(may_lead).map(|(replica, _)| VoterPlan::TransferLeadership(replica))
+        });
         let is_in_place = |replica| is_caught_up(replica) || Some(replica) == self.unpaired_voter();
         self.voters_settled =
             next.is_none() && configuration.replicas().all(|(replica, ..)| is_in_place(replica));
@@ -248,8 +279,12 @@ impl Scheduler {
     pub fn waiting<'a>(&'a self, council_state: &'a CouncilState) -> impl Iterator<Item = WaitingPart> + 'a {
         let waits = |part, record: &PartRecord| {
             let is_out_of_reach = match &record.saved {
-                Some(saved) => saved.holders.iter().all(|&holder| self.members.is_dead(holder)),
-                None => record.in_census && self.time_as_leader() >= CENSUS_WAIT + SEARCH_EVERY,
+                Some(saved) => self.are_all_away(saved),
+                None => {
+                    record.in_census
+                        && !record.is_in_review()
+                        && self.time_as_leader() >= CENSUS_WAIT + SEARCH_EVERY
+                }
             };
             is_out_of_reach
                 && !self.owners.is_running(part)
@@ -285,7 +320,12 @@ impl Scheduler {
             abandoned: abandoned.take(NOTICES_MAX).collect(),
             gathering: self.gathering(),
             unplaced: self.owners.unplaced(),
+            in_review: council_state.records.values().filter(|record| record.is_in_review()).count() as u32,
         }
+    }
+
+    pub fn are_all_away(&self, copies: &Copies) -> bool {
+        copies.holders.iter().all(|&holder| self.members.is_dead(holder))
     }
 
     pub fn live_copies(&self, copies: &Copies) -> usize {
@@ -324,7 +364,7 @@ impl Scheduler {
             if holders.iter().filter(is_there).count() < COPIES_MIN.min(takers) {
                 relied_on.extend(holders);
             }
-            let Some(owner) = record.owner else { continue };
+            let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };
             let short = (record.saved.is_some() || record.salvaged || council_state.catalog.awaits(part))
                 && ring.len() >= COPIES_MIN
                 && (record.salvaged || copies < self.layout.copies_wanted(part).min(ring.len()));
@@ -361,7 +401,10 @@ impl Scheduler {
             let is_done = replica.is_none() && (!is_needed || takers < COPIES_MIN - 1);
             let assignment = Assignment {
                 life: report.life,
-                released: report.leaving && !self.members.distrusted.contains(&peer) && (last || is_done),
+                released: report.leaving
+                    && notices.in_review == 0
+                    && !self.members.distrusted.contains(&peer)
+                    && (last || is_done),
                 tasks,
                 partners: ring.partners(peer, report.site, member.began_ms),
                 voters: voters.clone(),

@@ -363,6 +363,11 @@ impl OwnerPlanner {
         hosts
     }
 
+    pub fn has_nothing_for_itself(&self, council_state: &CouncilState) -> bool {
+        let mut owners = council_state.records.values().filter_map(|record| record.owner);
+        self.self_grant_quota(council_state) == 0 && owners.all(|owner| owner.peer != self.me)
+    }
+
     fn self_grant_quota(&self, council_state: &CouncilState) -> u32 {
         council_state.authority.self_grant_quota(self.me, council_state.records.len())
     }

@@ -14,13 +14,15 @@ use crate::import::IMPORTED;
 use crate::limits::COPIES_OF_SHARD;
 use crate::receipt::Voucher;
 use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
-use crate::wire::DiskInventory;
+use crate::wire::{DiskInventory, FirstCouncil};
 
 /// What the members say that they have.
 #[derive(Default)]
 pub struct SearchResults {
     parts: BTreeMap<PartId, BTreeMap<Label, CopyEvidence>>,
     vouchers: Vec<Voucher>,
+    had_lost: BTreeMap<PartId, BTreeSet<PeerId>>,
+    first_council: BTreeMap<PeerId, FirstCouncil>,
 }
 
 /// Who says what of one checkpoint.
@@ -39,8 +41,10 @@ impl SearchResults {
     pub fn add(
         &mut self,
         member: PeerId,
-        DiskInventory { held, vouchers, in_snapshots, remembered }: DiskInventory,
+        DiskInventory { held, vouchers, in_snapshots, remembered, had_lost, first_council }: DiskInventory,
     ) {
+        self.first_council.insert(member, first_council);
+        had_lost.into_iter().for_each(|part| _ = self.had_lost.entry(part).or_default().insert(member));
         let mut vouched = BTreeMap::<Digest, usize>::new();
         for voucher in vouchers.into_iter().filter(|voucher| voucher.receipt.holder != member) {
             vouched.extend(voucher.receipt.entries.iter().map(|one| (one.digest, self.vouchers.len())));
@@ -62,6 +66,35 @@ impl SearchResults {
 
     fn evidence(&mut self, part: PartId, label: Label) -> &mut CopyEvidence {
         self.parts.entry(part).or_default().entry(label).or_default()
+    }
+
+    /// What a census has learned besides the saves, if anything. It must be applied before any part resumes.
+    pub fn findings(&self, council_state: &CouncilState, leader: PeerId) -> Option<Command> {
+        let in_census =
+            || council_state.records.iter().filter(|(_, one)| one.in_census && !one.is_in_review());
+        let has_lost = |part: &PartId| self.had_lost.get(part).is_some_and(|members| members.len() >= 2);
+        let had_lost: Vec<_> = in_census()
+            .filter(|(part, one)| !one.has_lost && has_lost(part))
+            .map(|(&part, _)| part)
+            .collect();
+        let is_complete = council_state.generation() == 1 && self.has_heard_the_first_members(leader);
+        let unseen =
+            in_census().map(|(&part, _)| part).filter(|part| is_complete && !self.parts.contains_key(part));
+        let never_saved: Vec<_> = unseen.collect();
+        (had_lost.len() + never_saved.len() > 0).then_some(Command::CensusFindings { had_lost, never_saved })
+    }
+
+    /// Whether the founder was lost as the only voter, and every member that it had named has said what it holds. A save
+    /// takes two of them, so a part of which they know nothing was never saved. A liar can only make this false.
+    fn has_heard_the_first_members(&self, leader: PeerId) -> bool {
+        let has_answered =
+            |peer: &PeerId| self.first_council.get(peer).is_some_and(|told| *told != FirstCouncil::Unknown);
+        let is_met = |told: &FirstCouncil| match told {
+            FirstCouncil::Unknown => true,
+            FirstCouncil::FounderAlone(others) => others.iter().all(has_answered),
+            FirstCouncil::Other => false,
+        };
+        has_answered(&leader) && self.first_council.values().all(is_met)
     }
 
     /// How a part should go on, or `None` if it is to wait. `record` is from before the search began, and
@@ -104,7 +137,8 @@ impl SearchResults {
             holders.extend(evidence.snapshot_holders.difference(&evidence.holders).filter(|_| !is_census));
             // A save that is remembered but not found is waited for, like any whose holders are away. So is a part of
             // which nothing is known, since a voter that remembers no save may only be out of date.
-            let remembered = evidence.remembered_by.values().next().filter(|_| is_census);
+            let remembered =
+                evidence.remembered_by.values().max_by_key(|holders| holders.len()).filter(|_| is_census);
             if holders.is_empty() && remembered.is_none() {
                 return None;
             }
@@ -121,8 +155,8 @@ impl SearchResults {
         if from.as_ref().is_some_and(|copies| copies.label.rollback > ordered) {
             return None;
         }
-        record
-            .may_resume(from.as_ref().map(|copies| copies.label.version), generation)
+        let resumed = from.as_ref().map(|copies| copies.label.version);
+        (record.may_resume(resumed, generation) || record.may_fall_back_to(from.as_ref()))
             .then_some(Command::Resume { part, epoch: record.epoch, serial: record.serial, from })
     }
 }

@@ -1,13 +1,13 @@
 //! Which older versions a part's saved version descends from. A holder drops copies only of those.
 //!
 //! Usually that is all of them. But the history branches when a part goes on without its last save, because that was
-//! lost, given up or missed by a census.
+//! lost, given up or missed by a census. It also branches after a review, which may have missed one.
 
 use hivemesh_ids::Version;
 use serde::{Deserialize, Serialize};
 
-/// Forgetting the oldest range only makes holders keep more. Few parts ever branch twice.
-const RANGES_MAX: usize = 4;
+/// Forgetting the oldest range only makes holders keep more. Every blackout adds one.
+const RANGES_MAX: usize = 16;
 
 /// Ranges of versions. Besides ancestors, they hold checkpoints that were never committed, such as a deposed owner's
 /// last.
@@ -50,7 +50,13 @@ impl Lineage {
                 .collect(),
             Some(parent) => vec![(Version { step: 0, ..parent }, parent)],
         };
+        let is_complete = self.earlier.first().is_none_or(|&(first, _)| first == Version::default())
+            && parent.is_some_and(|parent| self.includes(parent));
         earlier.drain(..earlier.len().saturating_sub(RANGES_MAX));
+        // No checkpoint has this version. Its range only shows that whatever lies outside the others was abandoned.
+        if is_complete && earlier.first().is_some_and(|&(first, _)| first > Version::default()) {
+            earlier.insert(0, Default::default());
+        }
         Self { earlier, since }
     }
 }
@@ -73,6 +79,15 @@ mod tests {
         assert!(further_back.includes(at(1, 5)));
         assert!([at(1, 9), at(2, 50), at(7, 90)].iter().all(|&version| further_back.has_abandoned(version)));
         assert!(lineage.branch(None, at(8, 0)).has_abandoned(at(1, 1)));
+    }
+
+    #[test]
+    fn what_was_abandoned_stays_so_through_any_number_of_branches() {
+        let mut lineage = Lineage::default().branch(None, at(2, 0));
+        for epoch in 2..40 {
+            lineage = lineage.branch(Some(at(epoch, 7)), at(epoch + 1, 0));
+            assert!(lineage.has_abandoned(at(1, 5)) && lineage.earlier.len() <= RANGES_MAX + 1);
+        }
     }
 
     #[test]

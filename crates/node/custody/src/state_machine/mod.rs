@@ -5,6 +5,7 @@
 
 mod authority;
 mod lineage;
+mod review;
 mod signed;
 #[cfg(test)]
 mod tests;
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use authority::Authority;
 pub use lineage::Lineage;
+pub use review::{EPOCH_LEAP_MAX, LaterSave};
 pub use signed::SignedCommand;
 
 use crate::checkpoint::{Digest, Label};
@@ -55,7 +57,7 @@ pub struct PartRecord {
     pub rewound: bool,
     /// The part has gone on without a save. Every member warns of that until the organiser discards the save.
     pub has_lost: bool,
-    /// The council was founded anew, and has yet to learn what was saved before.
+    /// The council has yet to learn what was saved: it was founded anew, or [doubts its record](Self::is_in_review).
     pub in_census: bool,
     /// The version that the census found, and the newest save of an earlier generation that has been heard of since.
     pub inherited: [Option<Version>; 2],
@@ -132,6 +134,21 @@ pub enum Command {
         changes: Vec<Change>,
         endorsements: Vec<Endorsement>,
     },
+    /// The record may have gone back in time. Every part stops, and moves to this epoch, which is beyond all others.
+    Doubt {
+        epoch: u32,
+    },
+    /// Ends that doubt for one part. It goes on from `later`, or else from its recorded save.
+    Reviewed {
+        part: PartId,
+        epoch: u32,
+        later: Option<Box<LaterSave>>,
+    },
+    /// For parts in a census: the last generation warned that these had lost a save, and it never saved those.
+    CensusFindings {
+        had_lost: Vec<PartId>,
+        never_saved: Vec<PartId>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -193,7 +210,8 @@ impl PartRecord {
 
     /// Whether only a search of the members can say what the part goes on from.
     pub fn needs_search(&self) -> bool {
-        self.in_census || self.given_up || self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty())
+        let is_lost = self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty());
+        (self.in_census || self.given_up || is_lost) && !self.is_in_review()
     }
 
     pub fn saved_version(&self) -> Option<Version> {
@@ -204,7 +222,8 @@ impl PartRecord {
     ///
     /// Going back past the last save takes the organiser's order, or a report from every holder that its copy is
     /// lost. The holders' reports are not enough for a save that a census found, which may not have been the last.
-    /// Nor are they for an import, before which there were only random weights.
+    /// Nor are they for an import, before which there were only random weights, or for what a review has adopted, whose
+    /// holders the leader chose.
     ///
     /// A part that has just gone back goes on from nothing else without the order. Its holders are only those whom a
     /// leader named, and the newer copies are the ones that were thrown away.
@@ -215,7 +234,7 @@ impl PartRecord {
         let is_lost =
             |saved: &Copies| saved.holders.is_empty() && saved.label.version.generation == generation;
         self.given_up
-            || (self.saved.as_ref().is_some_and(is_lost) && !self.is_imported())
+            || (self.saved.as_ref().is_some_and(is_lost) && !self.is_imported() && !self.is_adopted())
             || (from.is_some() && from >= self.saved_version())
     }
 }
@@ -242,15 +261,16 @@ impl CouncilState {
         holder: PeerId,
         is_safe: impl Fn(&Copies) -> bool,
     ) -> impl Iterator<Item = SaveStatus> {
-        self.records.iter().filter(|(_, record)| !record.in_census).map(move |(&part, record)| SaveStatus {
+        let known = self.records.iter().filter(|(_, record)| !record.in_census || record.is_in_review());
+        known.map(move |(&part, record)| SaveStatus {
             part,
             current: (self.generation(), record.epoch),
-            owner: record.owner.map(|owner| owner.peer),
+            owner: record.owner.map(|owner| owner.peer).filter(|_| !record.in_census),
             saved: record.saved.as_ref().map(|saved| saved.label),
             serial: record.serial,
             lineage: record.lineage.clone(),
             listed: record.saved.as_ref().is_some_and(|saved| saved.holders.contains(&holder)),
-            safe: record.saved.as_ref().is_some_and(&is_safe),
+            safe: record.saved.as_ref().is_some_and(&is_safe) && !record.in_census && !record.is_adopted(),
             holders: (record.saved.iter().filter(|saved| !saved.holders.contains(&holder)))
                 .flat_map(|saved| saved.holders.clone())
                 .collect(),
@@ -260,7 +280,9 @@ impl CouncilState {
 
     /// The part's record, if `owner` owns it in `epoch`.
     pub fn owned(&self, part: PartId, owner: Owner, epoch: u32) -> Option<&PartRecord> {
-        self.records.get(&part).filter(|record| record.owner == Some(owner) && record.epoch == epoch)
+        self.records
+            .get(&part)
+            .filter(|record| record.owner == Some(owner) && record.epoch == epoch && !record.in_census)
     }
 
     /// The rules for accepting a save. Returns what would be recorded, or `None` if the save would be refused.
@@ -319,7 +341,13 @@ impl CouncilState {
 
     /// Whether any part has ever had an owner.
     pub fn has_started(&self) -> bool {
-        self.generation() > 0 || self.records.values().any(|record| record.epoch > 0)
+        // A review raises the epochs of a council that is still gathering too.
+        let has_run = |record: &PartRecord| {
+            record.owner.is_some()
+                || (record.saved.is_some() && !record.is_imported())
+                || (record.epoch > record.lineage.since.epoch && !record.in_census)
+        };
+        self.generation() > 0 || self.records.values().any(has_run)
     }
 
     fn resume(
@@ -333,7 +361,9 @@ impl CouncilState {
         let is_possible = |Copies { label: Label { version, .. }, holders }: &Copies| {
             (version.generation, version.epoch) <= (generation, record.epoch) && holders.len() <= HOLDERS_MAX
         };
-        if !(record.needs_search() && record.may_resume(resumed, generation) && from.iter().all(is_possible))
+        if !(record.needs_search()
+            && (record.may_resume(resumed, generation) || record.may_fall_back_to(from.as_ref()))
+            && from.iter().all(is_possible))
         {
             return None;
         }
@@ -367,12 +397,25 @@ impl StateMachine for CouncilState {
     type Command = SignedCommand;
     type Effect = Effect;
 
+    const DOUBTS: bool = true;
+
     fn apply(&mut self, signed: SignedCommand, effects: &mut Vec<Effect>) {
         self.execute(signed.command, effects);
     }
 
     fn admits(&self, voters: &[PeerId]) -> bool {
         self.authority.admits(voters)
+    }
+
+    fn doubt(&self, draw: u64) -> Option<SignedCommand> {
+        Some(SignedCommand {
+            command: Command::Doubt { epoch: self.epoch_after_leap(0, draw) },
+            signature: None,
+        })
+    }
+
+    fn is_doubt(signed: &SignedCommand) -> bool {
+        matches!(signed.command, Command::Doubt { .. })
     }
 }
 
@@ -404,8 +447,10 @@ impl CouncilState {
     /// `grant` names the leader and the new owner, if there is to be one.
     fn begin_epoch(&mut self, (part, ended): (PartId, u32), grant: Option<(PeerId, Owner)>) {
         let (parts, authority) = (self.records.len(), &mut self.authority);
-        let Some(record) =
-            self.records.get_mut(&part).filter(|record| record.epoch == ended && !record.in_census)
+        let Some(record) = self
+            .records
+            .get_mut(&part)
+            .filter(|record| record.epoch == ended && ended < u32::MAX && !record.in_census)
         else {
             return;
         };
@@ -427,6 +472,23 @@ impl CouncilState {
                 effects.push(Effect::SignaturesDue);
             }
             Command::Unassign { parts } => parts.into_iter().for_each(|part| self.begin_epoch(part, None)),
+            Command::CensusFindings { had_lost, never_saved } => {
+                let generation = self.generation();
+                for (part, record) in
+                    self.records.iter_mut().filter(|(_, one)| one.in_census && !one.is_in_review())
+                {
+                    record.has_lost |= had_lost.contains(part);
+                    if generation == 1 && never_saved.contains(part) {
+                        record.epoch = record.epoch.saturating_add(1);
+                        let since = Version { generation, epoch: record.epoch, step: 0 };
+                        (record.lineage, record.in_census) = (record.lineage.branch(None, since), false);
+                    }
+                }
+            }
+            Command::Doubt { epoch } => self.begin_review(epoch),
+            Command::Reviewed { part, epoch, later } => {
+                self.end_review(part, epoch, later.map(|later| *later))
+            }
             Command::Certify(certificate) => {
                 effects.extend(
                     self.authority.certify(certificate, Chain::extend).then_some(Effect::SignaturesDue),

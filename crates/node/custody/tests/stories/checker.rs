@@ -27,12 +27,14 @@ pub struct PartHistory {
     pub is_going_back: bool,
     /// How many rollbacks have led to a save.
     pub rollbacks: usize,
+    /// Two councils of one generation are at work, so only the uniqueness of versions and the copies are checked.
+    pub is_split: bool,
 }
 
 pub struct EventChecker(pub Histories, pub PeerId);
 
 impl PartHistory {
-    fn descends(&self, mut version: Option<Version>, ancestor: Version) -> bool {
+    pub fn descends(&self, mut version: Option<Version>, ancestor: Version) -> bool {
         while let Some(later) = version.filter(|later| !later.same_epoch(ancestor)) {
             version =
                 self.epochs.iter().find(|(first, _)| first.same_epoch(later)).and_then(|(_, &parent)| parent);
@@ -88,12 +90,15 @@ impl Recorder for EventChecker {
                 assert!(parent < Some(version), "{part:?} went back from {parent:?} to {version}");
                 let rival =
                     history.saved_when_loaded[&self.1].filter(|saved| saved.generation == version.generation);
-                assert!(rival < Some(version), "{part:?} began {version} after {rival:?} was saved");
+                assert!(
+                    history.is_split || rival < Some(version),
+                    "{part:?} began {version} after {rival:?} was saved"
+                );
                 if parent.is_some() && parent == history.ordered_back_to {
                     (history.saved, history.is_going_back) = (None, true);
                 }
                 if let Some(saved) = history.saved.filter(|&saved| saved < version) {
-                    let excused = saved.generation < version.generation;
+                    let excused = history.is_split || saved.generation < version.generation;
                     assert!(
                         excused || history.descends(parent, saved),
                         "{part:?} began from {parent:?}, but {saved} was saved"
@@ -124,8 +129,9 @@ impl Recorder for EventChecker {
                 let rival = history.saved.filter(|saved| saved.generation == version.generation);
                 let (older, newer) = (rival.min(Some(version)), history.saved.max(Some(version)));
                 let lost = history.lost.contains_key(&version);
+                let is_excused = lost || history.is_split;
                 assert!(
-                    lost || older.is_none_or(|older| history.descends(newer, older)),
+                    is_excused || older.is_none_or(|older| history.descends(newer, older)),
                     "{part:?}: {newer:?} forks {older:?}"
                 );
                 let mut later = history
@@ -133,7 +139,7 @@ impl Recorder for EventChecker {
                     .keys()
                     .filter(|&&first| first > version && first.generation == version.generation);
                 assert!(
-                    lost || later.all(|&first| history.descends(Some(first), version)),
+                    is_excused || later.all(|&first| history.descends(Some(first), version)),
                     "{part:?}: a deposed owner saved"
                 );
                 if Some(version) == newer && !lost {

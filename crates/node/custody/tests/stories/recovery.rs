@@ -130,6 +130,84 @@ fn a_lost_save_is_warned_of_and_kept_through_a_blackout_until_the_organiser_disc
     });
 }
 
+#[test]
+fn a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses() {
+    run(216, async |bed| {
+        let (swarm, part, ..) = after_a_give_up(bed).await;
+        swarm.wait(30).await;
+        swarm.kill(&swarm.voters()[..5]);
+        swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+        swarm.wait(90).await;
+        assert!(swarm.served()[&part].0.generation == 1 && all_warn_of(&swarm, &[part]));
+    });
+}
+
+/// One holder comes back with an older copy, while the others are away. Then every replica is lost.
+async fn census_with_an_older_copy(bed: Testbed, holder_hears_the_council: bool) {
+    let mut swarm = Swarm::training(bed, 30, 32).await;
+    swarm.wait(60).await;
+    let replicas = |swarm: &Swarm| {
+        Vec::from_iter(
+            swarm.up().into_iter().filter(|&node| !swarm.life(node).custody.status().replicas.is_empty()),
+        )
+    };
+    let (part, holders) = resting_part(&swarm).await;
+    let stale = holders.into_iter().find(|holder| !replicas(&swarm).contains(holder)).unwrap();
+    let old_disk = swarm.machine(stale).disk().snapshot();
+    swarm.train(true);
+    swarm.save_all(40).await;
+    swarm.rest().await;
+    let (saved, holders) = (swarm.saved(part), swarm.holders(part));
+    swarm.kill(&holders);
+    swarm.kill(&[stale]);
+    swarm.machine(stale).disk().restore(&old_disk);
+    if holder_hears_the_council {
+        swarm.restart(stale).await;
+        swarm.wait(40).await;
+    }
+    assert!(!replicas(&swarm).contains(&stale));
+    swarm.kill(&replicas(&swarm));
+    if !holder_hears_the_council {
+        swarm.restart(stale).await;
+    }
+    swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+    swarm.wait(120).await;
+    assert!(!swarm.served().contains_key(&part), "the part has gone on from an older copy");
+
+    swarm.restart(holders.into_iter().find(|&holder| holder != stale).unwrap()).await;
+    swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+    assert_eq!(swarm.history(part).restored(), saved);
+}
+
+#[test]
+fn a_census_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard() {
+    run(217, async |bed| census_with_an_older_copy(bed, true).await);
+}
+
+/// Nothing that is running can tell this from the only surviving holder of the last save, which a census must believe.
+#[test]
+#[should_panic(expected = "the part has gone on from an older copy")]
+fn known_bug_a_census_waits_for_a_save_of_which_no_running_member_has_heard() {
+    run(217, async |bed| census_with_an_older_copy(bed, false).await);
+}
+
+#[test]
+fn one_order_revives_a_run_whose_founder_was_lost_as_the_only_voter_before_anything_was_saved() {
+    run(218, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        swarm.grow(2).await;
+        swarm.settle(60).await;
+        swarm.kill(&[0]);
+        swarm.grow(4).await;
+        swarm.wait(40).await;
+        swarm.recover(3, &swarm.organiser, 1).await.unwrap();
+        swarm.settle(90).await;
+        swarm.train(true);
+        swarm.save_all(30).await;
+        assert!(all_warn_of(&swarm, &[]));
+    });
+}
+
 async fn give_up(
     swarm: &Swarm,
     node: usize,

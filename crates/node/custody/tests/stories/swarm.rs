@@ -60,6 +60,7 @@ impl Swarm {
             organiser: organiser.id(),
             found: None,
             import: None,
+            is_imported: false,
             disk_bytes_max: None,
             parts_max: None,
             memory_bytes: (100, 10),
@@ -120,7 +121,10 @@ impl Swarm {
         let Node { machine, identity, .. } = &self.nodes[node];
         let (world, socket) =
             machine.boot_with(Arc::new(EventChecker(self.histories.clone(), identity.id())));
-        let (config, training) = (CustodyConfig { found, ..self.config.clone() }, self.training.clone());
+        let (config, training) = (
+            CustodyConfig { found, is_imported: self.config.import.is_some(), ..self.config.clone() },
+            self.training.clone(),
+        );
         let invite_only = self.invite_only;
         let certificate = invite_only
             .then(|| Certificate::issue(&self.organiser, &Identity::from_seed([5; 32]), identity.id()));
@@ -184,7 +188,7 @@ impl Swarm {
         (0..self.nodes.len()).filter(|&node| runs(&self.nodes[node])).collect()
     }
 
-    fn index(&self, peer: PeerId) -> usize {
+    pub fn index(&self, peer: PeerId) -> usize {
         self.nodes.iter().position(|node| node.identity.id() == peer).unwrap()
     }
 

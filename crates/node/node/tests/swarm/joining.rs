@@ -72,6 +72,18 @@ fn a_founder_told_again_to_found_rejoins_its_run() {
 }
 
 #[test]
+fn a_founder_that_is_still_alone_hosts_again_after_a_restart() {
+    run(7, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        bed.sleep(seconds(10)).await;
+        swarm.members[0].machine.power_loss();
+        swarm.members[0].restart().await;
+        bed.sleep(seconds(25)).await;
+        assert!(!swarm.members[0].node.status().custody.owned.is_empty());
+    });
+}
+
+#[test]
 fn a_newcomer_that_loses_power_in_its_first_seconds_comes_back_without_the_invites_address() {
     run(6, |bed| async move {
         let mut swarm = Swarm::of(&bed, 4).await;

@@ -176,7 +176,8 @@ async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Resul
     // Parts are dealt to councils in turn, so this is its first.
     let (archive, part) = (node.archive(), PartId(council.into()));
     let check = async move { timeout(COUNCIL_CHECK_TIMEOUT, archive.saved(part)).await };
-    if let Some(Ok(Ok(_))) = volunteer::within(node.net().world(), check).await {
+    let is_split = node.custody().is_split(council);
+    if !is_split && let Some(Ok(Ok(_))) = volunteer::within(node.net().world(), check).await {
         return Err(anyhow!("council {council} is working, and recovering it could only lose work").into());
     }
     Ok(Json(node.custody().generation(council)))

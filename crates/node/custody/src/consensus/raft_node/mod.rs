@@ -2,6 +2,7 @@
 //!
 //! `receive.rs` filters what `raft-rs` is given, and `ready.rs` handles what it asks for.
 
+mod doubt;
 mod ready;
 mod receive;
 
@@ -24,6 +25,7 @@ use super::{
 };
 use crate::codec::encode;
 use crate::limits::REPLICAS_MAX;
+use doubt::Doubt;
 
 /// Flow control for each follower: this many AppendEntries in flight...
 const APPENDS_IN_FLIGHT_MAX: usize = 16;
@@ -45,6 +47,7 @@ pub struct RaftNode<M: StateMachine> {
     /// The revision at the end of the log when that was heard. Others may learn that a change is committed before this
     /// replica has written so, and its disk is not stale for that.
     revision_logged: u64,
+    doubt: Doubt,
     tally: Tally,
     turnout: Turnout,
     /// The term that this replica leads, if it does.
@@ -100,6 +103,7 @@ impl<M: StateMachine> RaftNode<M> {
             sure: false,
             newest_revision_heard: None,
             revision_logged: 0,
+            doubt: Doubt::default(),
             tally: Tally::default(),
             turnout: Turnout::default(),
             leader_term: None,
@@ -138,6 +142,10 @@ impl<M: StateMachine> RaftNode<M> {
 
     pub fn applied_index(&self) -> u64 {
         self.raw_node.store().applied.index
+    }
+
+    pub fn has_written(&self) -> bool {
+        self.unpersisted.front().is_none_or(|&(number, _)| number > 0)
     }
 
     pub fn is_sure(&self) -> bool {
@@ -231,6 +239,7 @@ impl<M: StateMachine> RaftNode<M> {
 
     pub fn tick(&mut self) {
         self.step_down_if_stalled();
+        self.tick_doubt();
         if self.raw_node.raft.state == StateRole::Follower {
             self.hasten_election();
         } else {
@@ -242,7 +251,7 @@ impl<M: StateMachine> RaftNode<M> {
             if !self.may_campaign(configuration) {
                 self.raw_node.raft.election_elapsed += 1;
             } else if configuration.voters().all(|(replica, _)| replica == self.id()) {
-                self.raw_node.campaign().unwrap_or_default();
+                self.campaign_alone();
             } else {
                 // `raft-rs` would draw its timeout from the thread's generator, which the simulator can't replay.
                 let ticks = election_timeout_ticks(configuration, self.id(), self.raw_node.raft.term);

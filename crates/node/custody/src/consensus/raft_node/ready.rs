@@ -32,6 +32,7 @@ impl<M: StateMachine> RaftNode<M> {
         if leads != self.leader_term {
             (self.leader_term, self.probation) = (leads, Probation::default());
             if leads.is_some() {
+                self.declare_doubt();
                 let first_of_term = self.raw_node.raft.raft_log.last_index();
                 self.probation.on_response(self.id(), self.life, self.log_trust(), first_of_term);
             }

@@ -20,7 +20,11 @@ impl<M: StateMachine> RaftNode<M> {
     pub fn receive(&mut self, message: RaftMessage) {
         let is_backlogged = self.unpersisted.len() >= WRITES_PENDING_MAX
             || self.unpersisted.back().is_some_and(|(_, waiting)| waiting.len() >= WRITES_PENDING_MAX);
-        if message.to == self.id() && message.is_sound() && !is_backlogged {
+        if message.to == self.id()
+            && message.is_sound()
+            && !is_backlogged
+            && !self.contradicts_commit(&message)
+        {
             self.turnout.hear(message.from);
             self.last_sender_life = message.life;
             self.filter_and_step(message);
@@ -46,6 +50,13 @@ impl<M: StateMachine> RaftNode<M> {
             MessageBody::RequestVoteResponse { granted: true, asked_by, .. } if asked_by != self.life => {}
             MessageBody::RequestVoteResponse { pre_vote, granted: true, .. } => {
                 self.count_vote((from, log_trust), term, pre_vote)
+            }
+            MessageBody::RequestVoteResponse { pre_vote: true, granted: false, asked_by, .. }
+                if asked_by == self.life && raft.state == StateRole::PreCandidate =>
+            {
+                self.tally.refuse((raft.term + 1, true), from);
+                self.step(from, term, body);
+                self.release_votes();
             }
             // Raft would grant the same vote again. But a candidate that has forgotten its term could then win it
             // twice, with different logs.
@@ -74,7 +85,7 @@ impl<M: StateMachine> RaftNode<M> {
     }
 
     /// `raft-rs` returns an error only for responses from replicas that it doesn't know, and those can be dropped.
-    fn step(&mut self, from: ReplicaId, term: u64, body: MessageBody) {
+    pub(super) fn step(&mut self, from: ReplicaId, term: u64, body: MessageBody) {
         self.raw_node.step(body.into_raft(from, self.id(), term)).unwrap_or_default();
     }
 
@@ -90,9 +101,8 @@ impl<M: StateMachine> RaftNode<M> {
         if (raft.state, term) != expected || configuration.peer(voter.0).is_none() {
             return;
         }
-        for replica in self.tally.add(configuration, (term, pre_vote), candidate, voter) {
-            self.step(replica, term, MessageBody::grant(pre_vote, self.life));
-        }
+        self.tally.grant((term, pre_vote), [voter, candidate]);
+        self.release_votes();
     }
 
     fn on_follower_response(
@@ -137,9 +147,9 @@ impl<M: StateMachine> RaftNode<M> {
         else {
             return;
         };
-        let own = self.id();
+        let (own, firmly) = (self.id(), self.needs_firm_quorum());
         self.probation.acknowledge(own, self.raw_node.raft.raft_log.persisted);
-        if !self.probation.review(configuration) {
+        if !self.probation.review(configuration, firmly) {
             return;
         }
         self.sure |= self.probation.trusted_life(own).is_some();

@@ -301,7 +301,7 @@ impl Forgetting {
             probation.on_response(replica, 0, log_trust, heard.barrier.unwrap_or(0).into());
             probation.acknowledge(replica, heard.acknowledged.into());
         }
-        while probation.review(&self.configuration) {}
+        while probation.review(&self.configuration, false) {}
         for (replica, _) in probation.trusted() {
             state.voters[replica as usize - 1].heard[campaign].as_mut().unwrap().barrier = None;
         }

@@ -1,0 +1,73 @@
+//! Finding out that a council has split in two, and leaving the half that began from an old disk. `fork.rs` in the
+//! `trust` crate has the rule.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use hivemesh_ids::PeerId;
+use hivemesh_trust::{LeaderCertificate, Rivalry, SIGNERS};
+
+use super::{Directory, Known};
+use crate::limits::{CALL_TIME, POLL_EVERY};
+
+/// A rival that nobody has shown for this long is gone.
+const RIVAL_GONE_AFTER: Duration = Duration::from_secs(30);
+
+pub(super) struct Rival {
+    signers: Vec<PeerId>,
+    witnesses: usize,
+    shown: Instant,
+}
+
+impl Directory {
+    /// Whether several members follow another leader of the same generation, who will never hear this node's.
+    pub fn is_split(&self, council: u16) -> bool {
+        self.known.lock().rivals.get(&council).is_some_and(|rival| {
+            rival.witnesses >= SIGNERS && self.world().since(rival.shown) < 2 * CALL_TIME
+        })
+    }
+
+    /// Like [`Self::learn`], for a certificate that `peer` has shown as that of its own leader.
+    pub fn learn_from(&self, peer: PeerId, certificate: LeaderCertificate) -> bool {
+        self.learn(certificate.clone())
+            || (self.net.member_behind(peer) == peer && self.hear_rival(peer, certificate))
+    }
+
+    fn hear_rival(&self, witness: PeerId, certificate: LeaderCertificate) -> bool {
+        let (council, Known { leader_certificates, trust, rivals, .. }) =
+            (certificate.council(), &mut *self.known.lock());
+        match trust.hear_rival(&certificate.chain, witness) {
+            Some(Rivalry::GaveWay) => {
+                tracing::warn!(
+                    council,
+                    "this council began from an old disk, so this node joins the one that it forgot"
+                );
+                rivals.remove(&council);
+                leader_certificates.remove(&council);
+                leader_certificates.extend(certificate.check(trust).map(|whole| (council, whole)));
+                return true;
+            }
+            Some(Rivalry::Rival { witnesses }) => {
+                let signers = certificate.chain.signers().peers.clone();
+                if rivals.insert(council, Rival { signers, witnesses, shown: self.world().now() }).is_none() {
+                    self.world().spawn(self.clone().question_rival(council));
+                }
+            }
+            None => {}
+        }
+        false
+    }
+
+    async fn question_rival(self, council: u16) {
+        loop {
+            let signers = {
+                let rivals = &mut self.known.lock().rivals;
+                rivals.retain(|_, rival| self.world().since(rival.shown) < RIVAL_GONE_AFTER);
+                let Some(rival) = rivals.get(&council) else { return };
+                rival.signers.clone()
+            };
+            join_all(signers.into_iter().map(|signer| self.ask_for_leader(signer, council, false))).await;
+            self.world().sleep(POLL_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! One member, or the leader, lies in the review that follows a blackout.
+
+use std::collections::BTreeMap;
+
+use hivemesh_ids::{PartId, Version};
+use hivemesh_testbed::run;
+
+use super::claims::{forgery, villain};
+use super::holders::made_up_voucher;
+use super::swarm::Swarm;
+use crate::checkpoint::Label;
+use crate::receipt::{ReceiptEntry, Voucher};
+use crate::replica::attack::Usurper;
+use crate::state_machine::{Command, Copies, EPOCH_LEAP_MAX, LaterSave};
+use crate::wire::{AskLaterSaves, FetchCheckpoint, Testimony};
+
+fn entries(part: PartId, label: Label) -> Vec<ReceiptEntry> {
+    vec![ReceiptEntry { digest: label.hash(part), serial: 1, base: None, elapsed_s: Some(1) }]
+}
+
+/// It shows a later copy of every part. Most have vouchers of its own making, and it serves them. For one it has an
+/// honest member's voucher, as it might for an attempt that reached nobody else, and it keeps that copy to itself.
+#[test]
+fn a_review_goes_on_from_no_copy_that_one_member_invents_or_withholds() {
+    run(210, async |bed| {
+        let mut swarm = Swarm::invited(bed, 14, 16).await;
+        swarm.rest().await;
+        let (withheld, liar) = (PartId(0), villain(&swarm, PartId(0)));
+        let saved: BTreeMap<_, _> = swarm.parts().map(|part| (part, swarm.saved(part).unwrap())).collect();
+        let everyone = swarm.up();
+        swarm.kill(&everyone);
+        for node in everyone {
+            swarm.restart(node).await;
+        }
+        let (net, honest) = (&swarm.life(liar).net, &swarm.life((liar + 1) % 14).net);
+        let far_ahead =
+            |(&part, &saved): (&PartId, &Version)| (part, forgery(part, Version { step: 1 << 40, ..saved }));
+        let forgeries: BTreeMap<_, _> = saved.iter().map(far_ahead).collect();
+        let testimony = |(&part, label): (&PartId, Label)| {
+            let second = match part.0 % 2 {
+                _ if part == withheld => Voucher::sign(honest, entries(part, label)),
+                0 => Voucher::sign(net, entries(part, label)),
+                _ => made_up_voucher(&swarm, liar, entries(part, label)),
+            };
+            let (copies, own) =
+                (Copies { label, holders: vec![net.id()] }, Voucher::sign(net, entries(part, label)));
+            Testimony { part, copies, since: Version::default(), vouchers: vec![own, second] }
+        };
+        let lies: Vec<_> = forgeries.iter().map(|(part, one)| testimony((part, one.label))).collect();
+        let (asked, was_asked) = std::sync::mpsc::channel();
+        net.serve(move |_, _: AskLaterSaves| {
+            asked.send(()).unwrap();
+            std::future::ready(Some(lies.clone()))
+        });
+        net.serve(move |_, FetchCheckpoint { part, .. }| {
+            std::future::ready((part != withheld).then(|| forgeries[&part].bytes.clone()))
+        });
+
+        swarm.serve_all(60).await;
+        assert!(was_asked.try_recv().is_ok());
+        assert!(swarm.parts().all(|part| swarm.history(part).restored() == Some(saved[&part])));
+    });
+}
+
+#[test]
+fn a_leader_that_declares_a_doubt_can_neither_choose_the_weights_nor_use_up_the_epochs() {
+    run(211, async |bed| {
+        let swarm = Swarm::invited(bed, 14, 16).await;
+        swarm.rest().await;
+        let (liar, witness) = (swarm.voters()[0], swarm.voters()[1]);
+        let saved: BTreeMap<_, _> = swarm.parts().map(|part| (part, swarm.saved(part).unwrap())).collect();
+        let (net, usurper) =
+            (&swarm.life(liar).net, Usurper::new(&swarm.life(liar).custody.member()).unwrap());
+        let propose = async |commands| swarm.machine(liar).run(usurper.propose(commands)).await.unwrap();
+        let state = || {
+            swarm.life(witness).custody.member().memberships[0].replica().unwrap().council_state().unwrap()
+        };
+        let epoch = 1000;
+        let adopt = |part, is_made_up| {
+            let label = forgery(part, Version { step: 1 << 40, ..saved[&part] }).label;
+            let own = Voucher::sign(net, entries(part, label));
+            let second =
+                if is_made_up { made_up_voucher(&swarm, liar, entries(part, label)) } else { own.clone() };
+            let copies = Copies { label, holders: vec![net.id(), second.receipt.holder] };
+            let later = LaterSave { copies, since: Version::default(), vouchers: [own, second] };
+            let from = Some(later.copies.clone());
+            [
+                Command::Resume { part, epoch, serial: 0, from },
+                Command::Reviewed { part, epoch, later: Some(later.into()) },
+            ]
+        };
+        propose(vec![Command::Doubt { epoch: u32::MAX / 1024 }, Command::Doubt { epoch }]).await;
+        propose(adopt(PartId(0), false).into()).await;
+        assert!(state().records.values().all(|record| record.is_in_review() && record.epoch == epoch));
+        propose(adopt(PartId(1), true).into()).await;
+        assert!(state().records.iter().all(|(part, record)| record.saved_version() == Some(saved[part])));
+
+        // It can commit nothing after an entry that its followers refuse, so it is replaced.
+        swarm.until("another leads", 60, |swarm| swarm.leaders().iter().any(|&(node, _)| node != liar)).await;
+        swarm.serve_all(60).await;
+        assert!(swarm.parts().all(|part| swarm.history(part).restored() == Some(saved[&part])));
+
+        let liar = swarm.voters()[0];
+        let usurper = Usurper::new(&swarm.life(liar).custody.member()).unwrap();
+        let leaps = (1..1900).map(|count| Command::Doubt { epoch: count * EPOCH_LEAP_MAX }).collect();
+        swarm.machine(liar).run(usurper.propose(leaps)).await.unwrap();
+        swarm.until("another leads", 60, |swarm| swarm.leaders().iter().any(|&(node, _)| node != liar)).await;
+        swarm.train(true);
+        swarm.save_all(90).await;
+        assert!(swarm.parts().all(|part| swarm.saved(part).unwrap().epoch < EPOCH_LEAP_MAX));
+    });
+}

@@ -1,0 +1,125 @@
+//! A council's review of its own record, which it makes whenever that may have gone back in time.
+//!
+//! [`Command::Doubt`](super::Command::Doubt) stops every part, and moves it to an epoch that no forgotten history has
+//! used. [`Command::Reviewed`](super::Command::Reviewed) lets one go on, from the recorded save or from a later
+//! checkpoint that members have shown. Either way its lineage branches, so no holder drops a save that the council has
+//! forgotten.
+//!
+//! Any leader can declare a doubt, so neither command lets it go back past a save, or bring in weights of its own.
+
+use hivemesh_ids::{PartId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Copies, CouncilState, PartRecord};
+use crate::checkpoint::Label;
+use crate::limits::PARTNERS;
+use crate::receipt::Voucher;
+
+/// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
+const EPOCH_LEAP_MIN: u32 = 1 << 16;
+/// Up to this many are added at random, so that two councils that start from the same old disks differ too. A
+/// generation has room for about 7,000 leaps.
+const EPOCH_LEAP_SPREAD: u32 = 1 << 20;
+pub const EPOCH_LEAP_MAX: u32 = 2 * (EPOCH_LEAP_MIN + EPOCH_LEAP_SPREAD);
+
+/// A checkpoint that is later than the recorded save, and may have been saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaterSave {
+    pub copies: Copies,
+    /// Where its own branch began. What lies between the recorded save and this may have been abandoned.
+    pub since: Version,
+    /// Two members' word that it exists. Followers check the signatures before they append it.
+    pub vouchers: [Voucher; 2],
+}
+
+impl LaterSave {
+    fn is_sound(&self, part: PartId) -> bool {
+        let (Copies { label, holders }, [one, other]) = (&self.copies, &self.vouchers);
+        let bears_out =
+            |voucher: &Voucher| voucher.names(part, *label) && holders.contains(&voucher.receipt.holder);
+        one.receipt.holder != other.receipt.holder
+            && self.vouchers.iter().all(bears_out)
+            && holders.len() <= PARTNERS + 2
+    }
+}
+
+impl PartRecord {
+    /// A review shares its flag with a census. But only a census comes before the generation's first branch.
+    pub fn is_in_review(&self) -> bool {
+        self.in_census && (self.lineage.since.generation == 0 || self.lineage.since.epoch > 0)
+    }
+
+    /// Whether the part goes on from what a review found, and has yet to be saved again.
+    pub fn is_adopted(&self) -> bool {
+        self.salvaged && !self.rewound && self.previous.is_some()
+    }
+
+    /// Whether every holder of what was adopted has lost it, and this is the save that was on record before.
+    pub fn may_fall_back_to(&self, from: Option<&Copies>) -> bool {
+        self.is_adopted()
+            && self.saved.as_ref().is_some_and(|saved| saved.holders.is_empty())
+            && self.previous == from.map(|copies| copies.label.digest)
+    }
+
+    /// Whether this checkpoint could have been saved after the recorded one. Those that the organiser has rolled back
+    /// or given up could not, and nor could one with fewer steps, which is of another history.
+    pub fn may_be_followed_by(&self, label: Label) -> bool {
+        let follows = |saved: &Copies| {
+            label.version > saved.label.version
+                && (label.version.step >= saved.label.version.step || label.rollback > saved.label.rollback)
+        };
+        label.version.generation == self.lineage.since.generation
+            && label.version >= self.lineage.since
+            && (!self.rewound || label.rollback >= self.rollback)
+            && self.saved.as_ref().is_none_or(follows)
+    }
+}
+
+impl CouncilState {
+    pub fn highest_epoch(&self) -> u32 {
+        self.records.values().map(|record| record.epoch).max().unwrap_or(0)
+    }
+
+    /// The epoch for a doubt, given a random number. It is also beyond `seen`, as far as one leap can reach.
+    pub fn epoch_after_leap(&self, seen: u32, draw: u64) -> u32 {
+        let highest = self.highest_epoch();
+        leap(seen.clamp(highest, highest.saturating_add(EPOCH_LEAP_MAX / 2)), draw)
+    }
+
+    pub(super) fn begin_review(&mut self, epoch: u32) {
+        if !epoch.checked_sub(self.highest_epoch()).is_some_and(|leap| (1..=EPOCH_LEAP_MAX).contains(&leap)) {
+            return;
+        }
+        for record in self.records.values_mut() {
+            (record.epoch, record.serial, record.in_census) = (epoch, 0, true);
+        }
+    }
+
+    pub(super) fn end_review(&mut self, part: PartId, epoch: u32, later: Option<LaterSave>) {
+        let generation = self.generation();
+        let is_meant = |record: &&mut PartRecord| record.is_in_review() && record.epoch == epoch;
+        let Some(record) = self.records.get_mut(&part).filter(is_meant) else { return };
+        if let Some(later) = later {
+            let label = later.copies.label;
+            if !(later.is_sound(part) && record.may_be_followed_by(label)) {
+                return;
+            }
+            if later.since > record.lineage.since {
+                record.lineage =
+                    record.lineage.branch(record.saved_version(), later.since.min(label.version));
+            }
+            // The forgotten history may have had a leap of its own.
+            if label.version.epoch >= epoch {
+                record.epoch = leap(label.version.epoch, epoch.into());
+            }
+            (record.previous, record.rollback) = (record.saved_digest(), label.rollback);
+            (record.saved, record.salvaged, record.given_up) = (Some(later.copies), true, false);
+        }
+        let since = Version { generation, epoch: record.epoch, step: 0 };
+        (record.lineage, record.in_census) = (record.lineage.branch(record.saved_version(), since), false);
+    }
+}
+
+fn leap(epoch: u32, draw: u64) -> u32 {
+    epoch.saturating_add(EPOCH_LEAP_MIN + (draw % u64::from(EPOCH_LEAP_SPREAD)) as u32)
+}

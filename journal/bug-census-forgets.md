@@ -1,0 +1,29 @@
+# What `order recover` forgot, or waited for in vain
+
+**An older copy.** A holder keeps an old copy just when the later save's holders are away, and a census took it for the
+last if no replica remembered better. The holder had been told of the later save in every audit. It now tells the census,
+and the part waits. Test: `a_census_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard`.
+
+If that holder has just started from an old disk, nothing that runs has heard of the later save. That looks exactly like
+the last save's only surviving holder, whom `a_census_believes_the_only_surviving_holder_whether_or_not_it_was_the_owner`
+requires a census to believe. So it stays, as a known issue: the later save is kept and reported when it turns up.
+
+**Saves across a partition.** A council that is only cut off goes on confirming saves after the order. It has a majority
+and three holders, and no message can reach it, so it could be stopped only by making every save wait for the organiser.
+Those saves are kept and reported as lost when the two meet, as before.
+
+**Earlier losses.** The new council forgot the warnings. Members now tell the census of them, and it takes two members'
+word. Test: `a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses`.
+
+**A founder lost as the only voter.** After the order, every part waited for a copy that had never been made. If the
+first council never had another voter, the run has no import, and every member that its last certificate names has
+answered, a part of which nobody knows anything now begins from its initial weights. Test:
+`one_order_revives_a_run_whose_founder_was_lost_as_the_only_voter_before_anything_was_saved`. The order itself is still
+needed, since the others can't tell a dead founder from one that is cut off.
+
+**Four voters destroyed, and a fifth restarted.** A review doesn't make it safe for these five to elect. They can't tell
+this from a partition in which the fifth has one old disk, and has forgotten that it helped the other four to promote
+new voters. That council would be saving on its side, with its own holders, so a review would find nothing, both would
+confirm saves, and one side's would be lost. That is a loss within the bound of two forgetful voters, where now there is
+only a wait, which `status` explains and `order recover` ends. Four restarted voters of five, as in seed 984030, are the
+same case. `known_bug_saving_goes_on_when_four_voters_are_destroyed_and_a_fifth_restarts` shows the wait.

@@ -1,0 +1,32 @@
+# A founder's first disk started a second council, and a lone founder never resumed
+
+**How it showed.** A founder came back with the disk of its first seconds, and met newcomers before the old swarm. Two
+councils of one generation went on for good, one version named two sets of weights, and `export` wrote the false ones.
+A founder that really was alone never hosted again after a restart.
+
+**Cause.** Each side refused the other's chain, whose first certificate the founder had signed alone. And the founder
+kept its own address among those to try, so it waited for itself to answer.
+
+**Fix.** The founder can't tell the two cases apart, so it resumes in both, and the second council is made harmless.
+
+- It [doubts its record](bug-stale-voters.md), so its epochs are new ones, and its next certificate skips 65,536 numbers.
+- A node gives up a chain that has skipped more than a rival has, once it has heard the rival from more than half as many
+  members as its own has signers (`trust/src/fork.rs`). Comparing the chains alone would not do: a lying founder could
+  sign one with made-up keys.
+- The old council then leaps past the other's epochs, from its own saves, so that no client sees a version fall. The
+  other's copies are kept and reported.
+- An address that answers as this node itself is forgotten. A sole voter whose addresses don't answer at all resumes
+  after about a minute. One whose disk lacks only some learners resumes too.
+- Founding returns only once the logs are on disk, and founds those councils that a kill left without one.
+
+**Tests.** In `stories/stale.rs`, `a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot`
+and the three after it; `a_founder_that_is_still_alone_hosts_again_after_a_restart` in the node's tests; and those of
+`fork.rs`.
+
+**Cost.** What the second council learned is lost, and the first loses its unsaved steps once. Until they meet, the
+second one's clients get weights that began again from the initial ones.
+
+**What is left.** If the founder had restarted as often before the true council grew, or the second council has twice
+as many signers as the first has members, they don't merge. `status` then says that the council has split, and
+`order recover` is allowed. A lying founder that has restarted while alone, and misleads seven real members, can take a
+full council's place.
