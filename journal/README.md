@@ -179,3 +179,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.
+- [An honest checkpoint was held back for ever, and nothing repaired the last save](bug-held-back-saves.md)
+- [An owner of over 134 MB stopped saving](bug-large-owners.md)
+- [An owner's false age or step outlived it](bug-what-an-heir-inherits.md)
+- [Repair waited behind ordinary saves on a slow link](bug-slow-repair.md)
+- [A new leader believed any claim of time, and a young part any age](bug-claims-of-time.md)
+- [A leader that recorded no saves was never accused](bug-ignored-saves.md)

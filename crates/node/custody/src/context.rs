@@ -10,6 +10,7 @@ use hivemesh_world::World;
 use parking_lot::Mutex;
 use rand::Rng as _;
 
+use crate::allowance::PastRates;
 use crate::checkpoint_store::CheckpointStore;
 use crate::config::Layout;
 use crate::directory::Directory;
@@ -29,6 +30,7 @@ pub struct Context {
     pub retriever: Retriever,
     /// The organiser's latest orders, which come from outside custody.
     pub orders: Mutex<SnapshotOrders>,
+    pub past_rates: Mutex<PastRates>,
     /// It is updated with each report to a leader.
     pub link: Mutex<LinkRating>,
     /// A random number that is drawn at each start. Parts are given to a life, so no epoch outlasts a restart.
@@ -50,6 +52,7 @@ impl Context {
             retriever: Retriever::new(directory.clone()),
             link: Mutex::new(LinkRating::new()),
             orders: Mutex::default(),
+            past_rates: Mutex::default(),
             config,
             directory,
             host,

@@ -121,7 +121,12 @@ impl Custody {
 
     /// Call it whenever they change, and only once the host has taken up their rate.
     pub fn set_orders(&self, orders: SnapshotOrders) {
-        *self.0.context.orders.lock() = orders;
+        let Context { orders: standing, past_rates, .. } = &*self.0.context;
+        let replaced = standing.lock().rate_scale;
+        if replaced > orders.rate_scale {
+            past_rates.lock().note_replaced(replaced, self.0.world().now());
+        }
+        *standing.lock() = orders;
     }
 
     /// The named suspects, surest first. As a leader, this node takes away their parts, copies and replicas, but from a
@@ -216,6 +221,7 @@ impl Custody {
                 .push("this node can't write to its disk, so it holds no new copies; free some space".into());
         }
         troubles.extend(memberships.iter().find_map(|one| owner.save_trouble(one.council)));
+        troubles.extend(owner.part_troubles());
         for membership in memberships.iter() {
             let council = membership.council;
             let is_unpolled = self.0.leaderless_for(membership).is_some_and(|silence| silence >= LEASE);

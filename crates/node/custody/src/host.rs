@@ -20,7 +20,7 @@ pub struct PartState {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Training {
     pub elapsed_s: u32,
-    /// The organiser's factor on the learning rate.
+    /// The organiser's factor on the learning rate, or as much more as `allowance.rs` lets an owner claim.
     pub rate_scale: f32,
 }
 
@@ -43,6 +43,11 @@ pub trait PartHost: Send + Sync + 'static {
     /// The council has confirmed, since `install`, that the part is this node's, and this is the proof for
     /// callers. It comes before any lease. The host records `Event::Own`.
     fn entitle(&self, part: PartId, ownership_certificate: OwnershipCertificate);
+
+    /// What people call the part.
+    fn name(&self, part: PartId) -> String {
+        part.0.to_string()
+    }
 
     /// It must be cheap, because custody asks often, to see whether there is anything to save.
     fn version(&self, part: PartId) -> Option<Version>;

@@ -9,6 +9,7 @@
 //! To follow a save, read `owner/save.rs`, `holder/store.rs` and `replica/commit.rs`. `snapshots` keeps older states of the
 //! whole model, and `archive` reads saves from outside the swarm.
 
+mod allowance;
 mod archive;
 mod checkpoint;
 mod checkpoint_store;

@@ -19,7 +19,9 @@ pub const RECEIPTS_MIN: usize = COPIES_MIN - 1;
 const CLOCK_SLACK: u32 = 2;
 /// An owner may carry over this much time that has passed and that it has not claimed. It may also carry over the whole
 /// wait for its last save, because that checkpoint may have been taken before the wait began.
-const CREDIT_MAX: Duration = Duration::from_secs(120);
+pub const CREDIT_MAX: Duration = Duration::from_secs(120);
+/// What each part has when a leader takes office: for the save that was under way, and for the next.
+const FIRST_CREDIT: Duration = CREDIT_MAX.saturating_mul(2);
 
 /// One checkpoint on a receipt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,14 +96,18 @@ impl Voucher {
 }
 
 /// A leader's check of receipts. It keeps time for each part, so that an owner can't claim more than has passed.
-#[derive(Default)]
 pub struct ReceiptCheck {
-    /// When each part's last save was accepted, and the unclaimed time that was then left. A new leader has no such
-    /// record, so it believes a part's first claim. That leaves an unbounded credit, so it believes the second too.
+    /// When this leader took office. It can't tell how long a part had been unsaved by then.
+    began: Instant,
+    /// When each part's last save was accepted, and the unclaimed time that was then left.
     credits: BTreeMap<PartId, (Instant, Duration)>,
 }
 
 impl ReceiptCheck {
+    pub fn new(now: Instant) -> Self {
+        Self { began: now, credits: BTreeMap::new() }
+    }
+
     /// Whether other holders have checked each of the batch's new saves against what the council's state has as saved.
     pub fn admit(
         &mut self,
@@ -114,11 +120,9 @@ impl ReceiptCheck {
         let mut credits = BTreeMap::new();
         for save in &batch.saves {
             let Some(copies) = council_state.would_accept(by, &batch.holders, save) else { continue };
-            let base = council_state
-                .records
-                .get(&save.part)
-                .and_then(|record| Some(record.saved.as_ref()?.label.digest));
-            let digest = save.label.hash(save.part);
+            let saved =
+                council_state.records.get(&save.part).and_then(|record| Some(record.saved.as_ref()?.label));
+            let (base, digest) = (saved.map(|label| label.digest), save.label.hash(save.part));
             let claim = |receipt: &StorageReceipt| {
                 let is_holder = receipt.holder != by.peer && copies.holders.contains(&receipt.holder);
                 let is_it =
@@ -132,16 +136,20 @@ impl ReceiptCheck {
             else {
                 return false;
             };
-            credits.insert(save.part, (now, credit));
+            // A repair leaves the part's later work unsaved, and so leaves it the time that it will claim for that.
+            let is_repair =
+                claimed == Some(&0) && saved.is_some_and(|label| label.weights == save.label.weights);
+            credits.insert(save.part, Some((now, credit)).filter(|_| !is_repair));
         }
         let is_admitted = receipts.len() <= RECEIPTS_MIN * batch.saves.len()
             && (credits.is_empty() || receipts.iter().all(StorageReceipt::is_genuine));
-        self.credits.extend(credits.into_iter().filter(|_| is_admitted));
+        let spent = credits.into_iter().filter_map(|(part, credit)| Some((part, credit?)));
+        self.credits.extend(spent.filter(|_| is_admitted));
         is_admitted
     }
 
     fn credit_after(&self, part: PartId, elapsed_s: u32, now: Instant) -> Option<Duration> {
-        let Some(&(then, credit)) = self.credits.get(&part) else { return Some(Duration::MAX) };
+        let (then, credit) = self.credits.get(&part).copied().unwrap_or((self.began, FIRST_CREDIT));
         let waited = now.saturating_duration_since(then);
         let left =
             credit.saturating_add(waited * CLOCK_SLACK).checked_sub(Duration::from_secs(elapsed_s.into()))?;

@@ -497,7 +497,7 @@ pub enum StoreReply {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CopyOffer {
     pub copy: PartCopy,
-    /// In place of its bytes, the checkpoint has the delta from the base.
+    /// In place of its bytes, the checkpoint has the delta from the base. An empty one stands for the base itself.
     pub is_delta: bool,
     /// For a holder that lacks it.
     pub base: Option<Checkpoint>,

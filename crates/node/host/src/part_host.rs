@@ -67,6 +67,10 @@ impl PartHost for Host {
         }
     }
 
+    fn name(&self, part: PartId) -> String {
+        self.spec.part_name(part)
+    }
+
     fn version(&self, part: PartId) -> Option<Version> {
         Some(self.held(part)?.summary.lock().version)
     }
@@ -88,7 +92,6 @@ impl PartHost for Host {
     }
 
     fn movement(&self, id: PartId, base: Option<&[u8]>, state: &[u8], training: Training) -> f32 {
-        // A rate that was lowered just now may still have been in force for most of this training.
         let rate_scale = training.rate_scale.max(1.0) * self.peak_rate;
         // If only a share f of the weights may move, each that does goes 1/f as far, and their norm 1/√f.
         let moving = |per_s: f64| (per_s * SHORT_SAVE_S / self.spec.shard_len(id) as f64).min(1.0) as f32;

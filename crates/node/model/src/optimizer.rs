@@ -22,6 +22,9 @@ const PAUSE_RATIO: u32 = 4;
 /// The usual wait is taken to be at least this.
 const USUAL_WAIT_MIN: Duration = Duration::from_secs(15);
 
+/// A checkpoint with any measure of its age at this or above is damaged.
+const AGE_MAX: f64 = 1e15;
+
 /// What a part's owner knows about the timing of a step.
 #[derive(Clone, Copy, Debug)]
 pub struct StepTiming {
@@ -47,7 +50,14 @@ pub(crate) struct Age {
 
 impl Age {
     pub fn is_sane(&self) -> bool {
-        [self.seconds, self.turnarounds, self.rows].iter().all(|age| (0.0..1e15).contains(age))
+        [self.seconds, self.turnarounds, self.rows].iter().all(|age| (0.0..AGE_MAX).contains(age))
+    }
+
+    /// An age is an earlier owner's word, and may be at the limit. The part's checkpoints must stay sane all the same.
+    fn keep_sane(&mut self) {
+        for age in [&mut self.seconds, &mut self.turnarounds, &mut self.rows] {
+            *age = age.min(AGE_MAX.next_down());
+        }
     }
 }
 
@@ -96,6 +106,7 @@ impl Optimizer {
         }
         age.turnarounds += f64::from(step_share);
         age.rows += f64::from(rows);
+        age.keep_sane();
         let turnarounds = age.turnarounds as f32;
 
         let progress = timing.planned.map_or(0.0, |planned| age.seconds / planned.as_secs_f64()) as f32;

@@ -10,13 +10,24 @@ use crate::matrix::{dot, root_mean_square};
 use crate::optimizer::Age;
 use crate::{ModelSpec, Quantized};
 
-/// Preconditioning makes a step up to this many times as long as its learning rate.
-const STEP_LENGTH_MAX: f32 = 3.0;
+/// Preconditioning seldom makes a step more than this many times as long as its learning rate.
+const STEP_LENGTH_USUAL: f32 = 3.0;
+/// It can make it 5.8 times as long, by the preconditioner's damping, and owners keep a tenth from the bound. The bound
+/// allows for that once a part has been unsaved for the time below.
+const STEP_LENGTH_MAX: f32 = 6.6;
+const LONGEST_STEPS_AFTER_S: f32 = 60.0;
+/// The least share of a turnaround that a step stands for. An age at its limit doesn't show that a step was taken.
+const STEP_SHARE_MIN: f64 = 1.0 / 32.0;
 /// Quantization, and served weights that catch up with the master weights, move a matrix by up to this share of its
 /// size.
 const ROUNDING: f32 = 0.03;
 /// From this age, in turnarounds, a part's past says how fast it ages.
 const PACE_KNOWN_FROM: f64 = 8.0;
+/// The pace, in turnarounds a second, that is assumed of a younger one: that of nodes on one fast network.
+const PACE_YOUNG: f64 = 1.0;
+/// An age is an earlier owner's word, so the pace that it gives is kept within these. A pace near zero would hold an
+/// heir's saves back, and a great one would lift the bound.
+const PACE_BELIEVED: (f64, f64) = (0.05, 20.0);
 /// A part is taken to age at most this many times as fast as it has on average.
 const SPEED_UP_MAX: f64 = 4.0;
 /// That bound grows by as much again for each such time unsaved, so that no honest save is refused for ever.
@@ -56,8 +67,11 @@ impl ModelSpec {
             (turnarounds / plausible).max(seconds / (f64::from(elapsed_s) + LENIENCE_S)) / AGEING_SLACK;
         let (from, to) = (old.weights.values(), new.weights.values());
         let moved: Vec<f32> = from.iter().zip(&to).map(|(from, to)| to - from).collect();
+        let longer =
+            (elapsed_s / LONGEST_STEPS_AFTER_S).min(1.0) * (STEP_LENGTH_MAX / STEP_LENGTH_USUAL - 1.0);
+        let believed = turnarounds.min(plausible).max(STEP_SHARE_MIN);
         let movement_bounds =
-            self.movement_bounds(part, &from, old.age, turnarounds.min(plausible), rate_scale);
+            self.movement_bounds(part, &from, old.age, believed, rate_scale * (1.0 + longer));
         let shares = movement_bounds.map(|(own, bound)| root_mean_square(&moved[own]) / bound);
         Ok(shares.fold(ageing as f32, f32::max))
     }
@@ -81,7 +95,7 @@ impl ModelSpec {
             end = own.end;
             let step = |at| {
                 hyperparameters::age_decay(at, 0.0)
-                    * (STEP_LENGTH_MAX * hyper.learning_rate(&block, at) + WEIGHT_DECAY * size)
+                    * (STEP_LENGTH_USUAL * hyper.learning_rate(&block, at) + WEIGHT_DECAY * size)
             };
             let ages = (0..INTERVALS).map(|index| age.turnarounds as f32 + f32::from(index) * interval);
             let path = ages.map(step).sum::<f32>() * interval * rate_scale;
@@ -122,11 +136,12 @@ impl ModelSpec {
 
 /// The most turnarounds that a part of this age is believed to have had in `elapsed_s`.
 pub(crate) fn turnarounds_within(age: Age, elapsed_s: f64) -> f64 {
-    if age.turnarounds < PACE_KNOWN_FROM {
-        return f64::INFINITY;
-    }
-    let usual = age.turnarounds * elapsed_s / age.seconds.max(f64::MIN_POSITIVE);
-    1.0 + SPEED_UP_MAX * usual * (1.0 + elapsed_s / LENIENCE_S)
+    let (least, pace) = match age.turnarounds < PACE_KNOWN_FROM {
+        true => (PACE_KNOWN_FROM, PACE_YOUNG),
+        false => (1.0, age.turnarounds / age.seconds.max(f64::MIN_POSITIVE)),
+    };
+    let usual = pace.clamp(PACE_BELIEVED.0, PACE_BELIEVED.1) * elapsed_s;
+    least + SPEED_UP_MAX * usual * (1.0 + elapsed_s / LENIENCE_S)
 }
 
 #[cfg(test)]
@@ -174,6 +189,62 @@ mod tests {
             forged.weights =
                 Quantized::requantize(&Vec::from_iter(expert.weights().iter().map(|weight| -weight)));
             assert!(movement(Some(&base), &forged.encode(), 4.0) > 1.0);
+        }
+    }
+
+    fn noise_for(spec: &ModelSpec, checkpoint: &[u8]) -> Checkpoint {
+        let mut noisy = Checkpoint::decode(spec, PART, checkpoint).unwrap();
+        let weights = noisy.weights.values();
+        let size = 30.0 * root_mean_square(&weights);
+        let noise = (0..weights.len()).map(|at| size.copysign((at as f32).powi(2).sin()));
+        noisy.weights = Quantized::requantize(&Vec::from_iter(noise));
+        noisy
+    }
+
+    #[test]
+    fn noise_is_refused_however_long_its_owner_has_waited() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let mut expert = TrainablePart::initial(&spec, PART);
+        let (base, next) = (train(&mut expert, &spec, 0..40), train(&mut expert, &spec, 40..50));
+        for elapsed_s in [20.0, 300.0, 86_400.0] {
+            let movement =
+                spec.movement(PART, Some(&base), &noise_for(&spec, &next).encode(), elapsed_s, 1.0);
+            assert!(movement.unwrap() > 1.0);
+        }
+    }
+
+    #[test]
+    fn noise_is_refused_in_a_parts_first_seconds_whatever_age_it_claims() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let young = train(&mut TrainablePart::initial(&spec, PART), &spec, 0..2);
+        for (base, turnarounds) in
+            [None, Some(&young[..])].into_iter().flat_map(|base| [10.0, 1e3, 1e9].map(|age| (base, age)))
+        {
+            let mut noise = noise_for(&spec, &young);
+            noise.age.turnarounds = turnarounds;
+            assert!(spec.movement(PART, base, &noise.encode(), 10.0, 1.0).unwrap() > 1.0, "at {turnarounds}");
+        }
+    }
+
+    /// A leader checks nobody's receipts for its own parts, so an heir may begin from any checkpoint that decodes.
+    #[test]
+    fn an_heir_can_save_whatever_ages_and_bias_it_was_left() {
+        let (spec, ages) = (Arc::new(ModelSpec::tiny()), [0.0, 9.0, 1e15_f64.next_down()]);
+        for case in 0..27 {
+            let mut left = Checkpoint::initial(&spec, PART);
+            left.age = Age { seconds: ages[case % 3], turnarounds: ages[case / 3 % 3], rows: ages[case / 9] };
+            left.bias = [-8.0, 8.0][case % 2];
+            let base = left.encode();
+            let next = train(&mut TrainablePart::restore(&spec, PART, &base).unwrap(), &spec, 0..30);
+            // What an owner may claim after a minute, and after an hour.
+            let movement =
+                |(elapsed_s, rate)| spec.movement(PART, Some(&base), &next, elapsed_s, rate).unwrap();
+            let [soon, later] = [(60.0, 1.0), (3600.0, 1728.0)].map(movement);
+            assert!(
+                later <= 0.9 && (soon <= 0.9 || left.age.turnarounds > 9.0),
+                "{:?}: {soon}, {later}",
+                left.age
+            );
         }
     }
 

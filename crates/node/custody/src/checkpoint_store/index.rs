@@ -81,8 +81,11 @@ impl CopyIndex {
         let epoch_start = Version { step: 0, ..checkpoint.label.version };
         let is_superseded = |held: &mut IndexedCopy| {
             let Label { version, digest, .. } = held.label;
-            let is_before_last_save =
-                last_save.is_some_and(|last| (version, held.serial) < (last.version, last.serial));
+            // A repair saves an old version under a new serial, so an earlier attempt may be of a later version.
+            let is_before_last_save = last_save.is_some_and(|last| {
+                (version, held.serial) < (last.version, last.serial)
+                    || (version.same_epoch(last.version) && held.serial < last.serial)
+            });
             held.sender == sender
                 && version >= *since
                 && Some(digest) != copy.base()
@@ -193,6 +196,11 @@ impl CopyIndex {
         let copies = self.copies.get(&checkpoint.part).into_iter().flatten();
         let others = copies.filter(|held| (held.label, held.serial) != (checkpoint.label, *serial));
         others.filter(|held| held.sender == sender && held.label.version >= since).count()
+    }
+
+    /// Of how many parts the sender has a copy here.
+    pub fn parts_from(&self, sender: PeerId) -> usize {
+        self.copies.values().filter(|copies| copies.iter().any(|held| held.sender == sender)).count()
     }
 
     /// Those that came with the copies of the `wanted` parts.

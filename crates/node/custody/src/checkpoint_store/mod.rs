@@ -23,7 +23,7 @@ pub use bundle::{is_checkpoint_file, read_checkpoint};
 
 use crate::IMPORTED;
 use crate::checkpoint::{Digest, Label, hashing};
-use crate::limits::{COPIES_PER_SENDER_AND_PART_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK};
+use crate::limits::{BUNDLE_BYTES_MAX, COPIES_PER_SENDER_AND_PART_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK};
 use crate::receipt::Voucher;
 use crate::wire::{PartCopy, SaveStatus};
 use index::CopyIndex;
@@ -32,8 +32,8 @@ pub use read_failures::{READ_RETRY, ReadFailures};
 
 /// A sender's copies of one part, with those of abandoned branches, which only the organiser can have dropped.
 const COPIES_OF_ALL_BRANCHES_MAX: usize = 8 * COPIES_PER_SENDER_AND_PART_MAX;
-/// One sender's quota is this many checkpoints of the largest size, or the bytes below if that is more.
-const SENDER_CHECKPOINTS_MAX: u64 = 128;
+/// A sender's quota is for the parts that it has here, and this many more. It is never under the bytes below.
+const SENDER_PARTS_SPARE: usize = 32;
 const SENDER_BYTES_MIN: u64 = 128 << 20;
 /// The limit on the store when the volunteer has set none.
 pub const DISK_BYTES_DEFAULT: u64 = 8 << 30;
@@ -183,7 +183,12 @@ impl CheckpointStore {
             copies(copy.since) < COPIES_PER_SENDER_AND_PART_MAX
                 && copies(Version::default()) < COPIES_OF_ALL_BRANCHES_MAX
         };
-        let sender_bytes_max = (self.checkpoint_bytes_max * SENDER_CHECKPOINTS_MAX).max(SENDER_BYTES_MIN);
+        // A replica has confirmed that each part was the sender's, so its quota grows with what its councils gave it.
+        // A file stays while any of its copies does, so one small checkpoint can keep a whole bundle.
+        let part_bytes_max = (self.checkpoint_bytes_max * COPIES_PER_SENDER_AND_PART_MAX as u64)
+            .max(2 * BUNDLE_BYTES_MAX as u64);
+        let parts = (index.parts_from(bundle.sender) + SENDER_PARTS_SPARE) as u64;
+        let sender_bytes_max = (parts * part_bytes_max).max(SENDER_BYTES_MIN);
         let is_import = bundle.copies.iter().all(|copy| copy.checkpoint.label.version == IMPORTED);
         let fits = bundle.copies.iter().all(is_within_quota)
             && (is_import || index.bytes(Some(bundle.sender)) + bytes <= sender_bytes_max)

@@ -79,9 +79,9 @@ impl CopyHolder {
     fn is_well_formed(&self, from: PeerId, StoreCopies { offers, vouchers }: &StoreCopies) -> bool {
         let net = &self.context.directory.net;
         // An owner may have heard of a higher rate first, so that is no reason to accuse it.
-        let rate_scale_max = self.context.orders.lock().rate_scale.max(1.0);
+        let (rate, now) = (self.context.orders.lock().rate_scale, self.world().now());
         let is_checkable = |offer: &CopyOffer| match offer.training {
-            Some(training) => training.rate_scale <= rate_scale_max,
+            Some(training) => self.context.past_rates.lock().believes(rate, training, now),
             None => vouchers
                 .iter()
                 .find(|voucher| {
@@ -163,7 +163,8 @@ fn rebuild(
     let base = copy.base().map(|digest| find(digest).ok_or(BadOffer::Unusable)).transpose()?;
     if is_delta {
         let Checkpoint { part, bytes, .. } = &mut copy.checkpoint;
-        *bytes = host.patch(*part, base, bytes).ok_or(BadOffer::Unusable)?.into();
+        let whole = if bytes.is_empty() { base.map(<[u8]>::to_vec) } else { host.patch(*part, base, bytes) };
+        *bytes = whole.ok_or(BadOffer::Unusable)?.into();
     }
     if !copy.checkpoint.is_sound(host) {
         return Err(BadOffer::Unusable);

@@ -155,6 +155,30 @@ fn a_leader_that_only_records_no_saves_is_accused_and_once_named_cannot_lead() {
 }
 
 #[test]
+fn a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs() {
+    run(71, async |bed| {
+        let (swarm, liar) = rested(bed).await;
+        let (id, usurper) =
+            (swarm.life(liar).net.id(), Usurper::new(&swarm.life(liar).custody.member()).unwrap());
+        assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(true));
+        swarm.life(liar).net.serve(|_, _: crate::wire::Commit| std::future::ready(None));
+        swarm.train(true);
+        for _ in 0..5 {
+            swarm.wait(80).await;
+            let state = swarm.life(liar).custody.member().memberships[0].replica().unwrap().council_state();
+            let again = |(part, record): (_, crate::state_machine::PartRecord)| {
+                let to = record.owner.filter(|owner| owner.peer != id)?;
+                Some(crate::state_machine::Command::Assign { by: id, to, parts: vec![(part, record.epoch)] })
+            };
+            let grants = state.unwrap().records.into_iter().filter_map(again).collect();
+            swarm.machine(liar).run(usurper.propose(grants)).await;
+        }
+        let (accused, accusers) = accusations(&swarm);
+        assert!(accused == [id].into() && accusers >= 2, "{accused:?} by {accusers}");
+    });
+}
+
+#[test]
 fn a_leader_can_send_no_part_back_and_depose_no_voter() {
     run(65, async |bed| {
         let (swarm, liar) = rested(bed).await;

@@ -4,10 +4,9 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::PartOwner;
 use super::draft::Draft;
-use super::due::SaveJob;
-use super::ignored_save::IgnoredSave;
+use super::due::{SaveJob, SizeClass};
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
-use crate::receipt::{RECEIPTS_MIN, StorageReceipt};
+use crate::receipt::{CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Origin, Owner, Save, SaveBatch};
 use crate::wire::{CheckSaves, Commit, SaveToCheck};
 
@@ -28,6 +27,7 @@ impl PartOwner {
     pub(super) async fn commit(
         &self,
         council: u16,
+        size: SizeClass,
         jobs: &[SaveJob],
         drafts: &[Draft],
         mut released: Vec<(PartId, Version)>,
@@ -37,27 +37,42 @@ impl PartOwner {
         for draft in drafts {
             self.with_part(draft.part(), draft.version(), |owned| owned.submitted = Some(draft.version()));
         }
-        let (mut refusals, mut complaint) = (0, IgnoredSave::default());
+        // A new leader believes little time at first, and then twice as much as passes.
+        let doubted =
+            drafts.iter().map(Draft::claimed).max().unwrap_or_default().saturating_sub(CREDIT_MAX) / 2;
+        let mut refusals = 0;
+        self.council(council).ignored_saves[size as usize].begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation
         {
             let (leader, request) =
                 (directory.leader(council), self.request(council, generation, drafts, &released));
-            complaint.note_attempt(
-                self.world(),
+            let may_be_doubted = self.led_for(council) < doubted;
+            let polling = leader.filter(|_| self.membership(council).is_led() && !may_be_doubted);
+            let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
+                self.world().now(),
                 council,
-                leader.filter(|_| self.membership(council).is_led()),
+                polling,
             );
+            complaint.into_iter().for_each(|suspicion| self.world().suspect(suspicion));
             let Some((leader, refused)) = leader.zip(self.context.ask_leader(council, &request).await) else {
                 // `ask_leader` has already paused.
                 continue;
             };
             if self.await_record(council, generation, leader, drafts, &refused).await {
+                // That is true too when the parts have only been taken away.
+                if drafts.iter().any(|draft| self.owns(draft.part(), draft.version())) {
+                    self.council(council).ignored_saves = Default::default();
+                }
                 return CommitOutcome::Decided { released };
             }
             // Only a new epoch ends the doubt about a save that is never accepted.
-            refusals += usize::from(!refused.is_empty());
+            refusals += usize::from(!refused.is_empty() && !may_be_doubted);
             if refusals == REFUSALS_MAX {
+                let dropped = drafts
+                    .iter()
+                    .filter(|draft| refused.contains(&draft.part()) && (draft.is_behind || !draft.is_resent));
+                dropped.for_each(|draft| self.note_given_back_unsaved(draft.part()));
                 released.extend(
                     jobs.iter()
                         .filter(|job| refused.contains(&job.part))

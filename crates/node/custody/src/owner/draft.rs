@@ -7,16 +7,18 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::PartOwner;
 use super::due::SaveJob;
-use super::part::{PartPhase, SavedCheckpoint};
-use crate::Training;
+use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
+use super::setback::Hindrance;
 use crate::checkpoint::{Checkpoint, hashing};
-use crate::limits::COPIES_MIN;
+use crate::limits::{BUNDLE_PARTS_MAX, COPIES_MIN};
 use crate::receipt::Voucher;
+use crate::state_machine::Copies;
 use crate::wire::{CopyOffer, LastSave, PartCopy};
+use crate::{PartHost, PartState, Training};
 
 /// A checkpoint's movement is its distance from the last save, as a share of the most that training could have moved it
 /// (`docs/suspects.md`). Holders refuse over 1. An owner holds back over this, so that no difference in rounding
-/// between machines can get it accused. The bound grows with time, so a later save passes.
+/// between machines can get it accused. What it may claim grows with time (`allowance.rs`), so it passes later.
 const MOVEMENT_SENT_MAX: f32 = 0.9;
 
 /// A checkpoint on its way to being saved.
@@ -29,8 +31,17 @@ pub struct Draft {
     training: Training,
     pub cost: SaveCost,
     pub taken: Instant,
-    /// It is an earlier attempt, and the part has stepped since.
+    /// It is an earlier attempt or the last save, and the part has stepped since.
     pub is_behind: bool,
+    /// It is the last save, which is being sent to more holders.
+    pub is_resent: bool,
+    /// Its part's save has fewer than three live copies.
+    pub is_urgent: bool,
+    /// It claims a rate that holders who have only just joined don't believe yet.
+    pub is_stretched: bool,
+    /// How many earlier attempts running were refused, and whether a holder has refused this one.
+    pub refusals: u32,
+    pub is_refused: bool,
     pub heir: Option<PeerId>,
     /// Those who were chosen to hold it, and those of them who have synced it.
     pub asked: Vec<PeerId>,
@@ -38,12 +49,6 @@ pub struct Draft {
     /// From the holders other than this node, each in the form in which it is kept beside a copy. Those who have
     /// checked it come first.
     pub vouchers: Vec<Voucher>,
-}
-
-pub enum Drafted {
-    Ready(Box<Draft>),
-    /// The part has moved so far that a holder might refuse it.
-    HeldBack,
 }
 
 /// What one copy of a part's checkpoint costs its owner.
@@ -56,90 +61,197 @@ pub struct SaveCost {
 }
 
 impl PartOwner {
-    /// `None` if the part has gone, has nothing new to save, or gave a damaged checkpoint.
-    pub(super) async fn draft(&self, job: &SaveJob) -> Option<Drafted> {
-        let (part, host, taken) = (job.part, &self.context.host, self.world().now());
-        self.with_part(part, job.epoch_start, |owned| {
+    /// What there is to send for the job, if anything, and why the part's newest work can't be sent, if it can't.
+    pub(super) async fn draft(&self, job: &SaveJob) -> (Option<Draft>, Option<Hindrance>) {
+        if job.resends_first
+            && let Some(draft) = self.draft_saved(job).await
+        {
+            return (Some(draft), None);
+        }
+        match self.draft_newest(job).await.transpose() {
+            Ok(draft) => (draft, None),
+            Err(why) if job.may_resend => (self.draft_saved(job).await, Some(why)),
+            Err(why) => (None, Some(why)),
+        }
+    }
+
+    /// The last save again, under the next serial. It needs nothing of the host, and holders that have it are sent
+    /// no weights.
+    async fn draft_saved(&self, job: &SaveJob) -> Option<Draft> {
+        let (part, epoch, taken) = (job.part, job.epoch_start, self.world().now());
+        let saved = self.intact_save(job).await?;
+        let rollback = self.with_part(part, epoch, |owned| owned.rollback)?;
+        // A council accepts only versions of the present epoch, so an heir names the weights as it first served them.
+        let state = saved.checkpoint.clone().into_state();
+        let state = PartState { version: version_in(epoch, Some(state.version)), ..state };
+        let is_behind = self.context.host.version(part)? != state.version;
+        let checkpoint =
+            hashing(self.world(), state.bytes.len(), move || Checkpoint::new(part, state, rollback)).await;
+        let cost = SaveCost { sent_bytes: 0, work: self.world().since(taken) };
+        let draft = self.with_part(part, epoch, |owned| {
+            Draft::next(owned, job, checkpoint, Some(Bytes::new()), cost, taken)
+        })?;
+        Some(Draft { is_behind, is_resent: true, ..draft })
+    }
+
+    /// The last save. If this node's memory has damaged it, it is fetched again from a holder.
+    async fn intact_save(&self, job: &SaveJob) -> Option<SavedCheckpoint> {
+        let mut saved = self.with_part(job.part, job.epoch_start, |owned| owned.saved.clone())??;
+        let checkpoint = saved.checkpoint.clone();
+        if !hashing(self.world(), checkpoint.bytes.len(), move || checkpoint.is_intact()).await {
+            let copies = Copies { label: saved.checkpoint.label, holders: saved.holders.clone() };
+            let bytes_max = self.context.config.checkpoint_bytes_of(job.part);
+            saved.checkpoint = self.context.retriever.retrieve(job.part, &copies, bytes_max).await.ok()?;
+            self.with_part(job.part, job.epoch_start, |owned| owned.saved = Some(saved.clone()))?;
+        }
+        Some(saved)
+    }
+
+    /// `None` if the part has gone, or has nothing new to save.
+    async fn draft_newest(&self, job: &SaveJob) -> Option<Result<Draft, Hindrance>> {
+        let (part, epoch, host, taken) = (job.part, job.epoch_start, &self.context.host, self.world().now());
+        let has_failed = self.with_part(part, epoch, |owned| {
             if job.is_handover && matches!(owned.phase, PartPhase::Running) {
                 owned.phase = PartPhase::Frozen(taken);
             }
+            owned.setback.is_some()
         })?;
         let state = if job.is_handover { host.freeze(part).await } else { host.checkpoint(part).await }?;
-
-        let rate_scale = self.context.orders.lock().rate_scale;
-        let repeated = self.with_part(part, job.epoch_start, |owned| owned.to_repeat.take())?;
-        // Holders refuse a rate that the organiser has since lowered, so such an attempt is not repeated.
-        if let Some(mut draft) = repeated.filter(|draft| draft.training.rate_scale <= rate_scale.max(1.0)) {
-            (draft.asked, draft.holders, draft.vouchers) = Default::default();
-            (draft.is_behind, draft.heir) = (draft.version() != state.version, job.heir);
-            return Some(Drafted::Ready(draft));
+        // No holder can rebuild a checkpoint from the delta to a damaged base.
+        if has_failed {
+            self.intact_save(job).await;
         }
 
-        let (serial, last_save, base, base_taken, branch_start, rollback) =
-            self.with_part(part, job.epoch_start, |owned| {
-                let is_wanted = owned.epoch_start.same_epoch(state.version)
-                    && (job.is_repair || owned.is_unsaved(state.version));
-                is_wanted.then_some(())?;
-                owned.last_serial += 1;
-                let last_save = LastSave::of(
-                    owned.saved.as_ref().map(|saved| saved.checkpoint.label),
-                    owned.saved_serial,
-                );
-                Some((
-                    owned.last_serial,
-                    last_save,
-                    owned.saved.clone(),
-                    owned.saved_taken?,
-                    owned.branch_start,
-                    owned.rollback,
-                ))
-            })??;
-        let training =
-            Training { elapsed_s: taken.saturating_duration_since(base_taken).as_secs() as u32, rate_scale };
-        let (base_bytes, began) =
-            (base.as_ref().map(|base| base.checkpoint.bytes.clone()), self.world().now());
-        let movement_max = MOVEMENT_SENT_MAX;
+        let (repeated, base, base_taken, rollback) = self.with_part(part, epoch, |owned| {
+            let is_wanted =
+                epoch.same_epoch(state.version) && (job.is_repair || owned.is_unsaved(state.version));
+            let base = owned.saved.as_ref().map(|saved| saved.checkpoint.bytes.clone());
+            let repeated = owned.to_repeat.as_ref().map(|draft| draft.copy.checkpoint.clone());
+            Some((repeated, base, owned.saved_taken.filter(|_| is_wanted)?, owned.rollback))
+        })??;
+        let claims = self.claims(part, taken.saturating_duration_since(base_taken));
+        let (least, newest, movement_max) = (claims[0], state.version, MOVEMENT_SENT_MAX);
         #[cfg(feature = "hostile")]
-        let (state, movement_max) = (self.wreck(part, &state, base_bytes.as_deref(), training))
+        let (state, movement_max) = (self.wreck(part, &state, base.as_deref(), least))
             .map_or((state, movement_max), |wrecked| (wrecked, f32::INFINITY));
 
-        let (host, bytes) = (host.clone(), state.bytes.len());
+        let (host, bytes, began) = (host.clone(), state.bytes.len(), self.world().now());
         let encode = move || {
-            let checkpoint =
-                Some(Checkpoint::new(part, state, rollback)).filter(|one| one.is_sound(&*host))?;
-            let base = base_bytes.as_deref();
+            let checkpoint = repeated.unwrap_or_else(|| Checkpoint::new(part, state, rollback));
+            let (checkpoint, base) = (Some(checkpoint).filter(|one| one.is_sound(&*host))?, base.as_deref());
             let delta = host.diff(part, base, &checkpoint.bytes).filter(|delta| delta.len() < bytes);
-            let movement = host.movement(part, base, &checkpoint.bytes, training);
-            Some((checkpoint, delta.map(Bytes::from), movement))
+            let claim = least_claim(&*host, base, &checkpoint, &claims, movement_max);
+            Some((checkpoint, delta.map(Bytes::from), claim))
         };
-        let Some((checkpoint, delta, movement)) = hashing(self.world(), bytes, encode).await else {
+        let Some((checkpoint, delta, (training, movement))) = hashing(self.world(), bytes, encode).await
+        else {
             tracing::error!(
                 part = part.0,
                 "a checkpoint was damaged in memory, and is not saved; test this machine's memory"
             );
-            return None;
+            self.with_part(part, epoch, |owned| owned.to_repeat = None)?;
+            return Some(Err(Hindrance::Damaged));
         };
         let sent_bytes = delta.as_ref().map_or(bytes, Bytes::len);
         tracing::debug!(part = part.0, bytes, sent_bytes, movement, "saving");
         self.world().meter().observe("save_movement_percent", 100.0 * f64::from(movement.min(1e3)));
-        let draft = Draft {
-            copy: PartCopy { checkpoint, serial, last_save, since: branch_start },
+        let Some(training) = training else { return Some(Err(Hindrance::HeldBack)) };
+
+        let cost = SaveCost { sent_bytes, work: self.world().since(began) };
+        let draft = self.with_part(part, epoch, |owned| match owned.to_repeat.take() {
+            Some(earlier) => {
+                Draft { taken: earlier.taken, ..Draft::of(owned, job, earlier.copy, delta, cost, taken) }
+            }
+            None => Draft::next(owned, job, checkpoint, delta, cost, taken),
+        })?;
+        let (is_behind, is_stretched) = (draft.version() != newest, training.rate_scale > least.rate_scale);
+        Some(Ok(Draft { training, is_behind, is_stretched, ..draft }))
+    }
+
+    /// What this node may claim for a part whose base was taken so long ago, least first. There is always one.
+    fn claims(&self, part: PartId, unsaved: Duration) -> Vec<Training> {
+        let (context, now) = (&self.context, self.world().now());
+        let led = self.led_for(context.layout.council_of(part));
+        let rate = context.orders.lock().rate_scale;
+        context.past_rates.lock().claims(rate, unsaved, led, now)
+    }
+}
+
+/// The first of the claims by which the checkpoint's movement is small enough, and the last movement that was measured.
+fn least_claim(
+    host: &dyn PartHost,
+    base: Option<&[u8]>,
+    checkpoint: &Checkpoint,
+    claims: &[Training],
+    movement_max: f32,
+) -> (Option<Training>, f32) {
+    let mut movement = f32::INFINITY;
+    let claim = claims.iter().copied().find(|&claim| {
+        movement = host.movement(checkpoint.part, base, &checkpoint.bytes, claim);
+        movement <= movement_max
+    });
+    (claim, movement)
+}
+
+impl Draft {
+    /// The part's next attempt to save.
+    fn next(
+        owned: &mut OwnedPart,
+        job: &SaveJob,
+        checkpoint: Checkpoint,
+        delta: Option<Bytes>,
+        cost: SaveCost,
+        taken: Instant,
+    ) -> Self {
+        owned.last_serial += 1;
+        let last_save =
+            LastSave::of(owned.saved.as_ref().map(|saved| saved.checkpoint.label), owned.saved_serial);
+        let copy = PartCopy { checkpoint, serial: owned.last_serial, last_save, since: owned.branch_start };
+        Self::of(owned, job, copy, delta, cost, taken)
+    }
+
+    fn of(
+        owned: &OwnedPart,
+        job: &SaveJob,
+        copy: PartCopy,
+        delta: Option<Bytes>,
+        cost: SaveCost,
+        taken: Instant,
+    ) -> Self {
+        Self {
+            copy,
             delta,
-            base,
-            training,
-            cost: SaveCost { sent_bytes, work: self.world().since(began) },
+            base: owned.saved.clone(),
+            training: Training { elapsed_s: 0, rate_scale: 1.0 },
+            cost,
             taken,
             is_behind: false,
+            is_resent: false,
+            is_urgent: job.is_urgent,
+            is_stretched: false,
+            refusals: owned.refusals(),
+            is_refused: false,
             heir: job.heir,
             asked: Vec::new(),
             holders: Vec::new(),
             vouchers: Vec::new(),
-        };
-        Some(if movement <= movement_max { Drafted::Ready(Box::new(draft)) } else { Drafted::HeldBack })
+        }
     }
-}
 
-impl Draft {
+    /// A holder refuses a whole bundle for one of its checkpoints. So one that keeps being refused travels with
+    /// ever fewer others, and in the end alone.
+    pub fn bundle_parts_max(&self) -> usize {
+        match self.refusals {
+            0 | 1 => BUNDLE_PARTS_MAX,
+            2 => BUNDLE_PARTS_MAX / 4,
+            _ => 1,
+        }
+    }
+
+    pub fn claimed(&self) -> Duration {
+        Duration::from_secs(self.training.elapsed_s.into())
+    }
+
     pub fn part(&self) -> PartId {
         self.copy.checkpoint.part
     }

@@ -5,17 +5,21 @@ use std::time::{Duration, Instant};
 use hivemesh_ids::{PartId, PeerId, Version};
 use parking_lot::Mutex;
 
-use super::draft::SaveCost;
+use super::draft::{Draft, SaveCost};
 use super::interval::{FIXED_COST, save_interval};
 use super::part::{OwnedPart, PartPhase};
+use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
-use crate::limits::{
-    BUNDLE_BYTES_MAX, CALL_TIME, COPIES_MIN, SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX, SAVE_RETRY,
-};
+use crate::limits::{BUNDLE_BYTES_MAX, CALL_TIME, COPIES_MIN, SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX};
 use crate::scheduler::TaskKind;
 
 /// A batch of handovers is one full-size shard, or 15 of `tiny`'s experts. Four such shards together stood still for 20 s on a slow link.
 const HANDOVER_BYTES_MAX: usize = 128 << 10;
+/// So many urgent repairs of a part keep ordinary saves waiting. Further ones take turns with its newest checkpoint,
+/// so that neither a repair that can't succeed nor a leader that keeps asking for one can stop the saving of new work.
+const PRESSING_REPAIRS_MAX: u32 = 3;
+/// The most parts in a batch that have been refused again and again. Each has a call of its own to every holder.
+const OFTEN_REFUSED_MAX: usize = 32;
 
 /// Checkpoints that are too large to share a bundle are saved apart, so that the others don't wait for them.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,8 +42,8 @@ pub struct SaveQueue {
     /// When parts were last marked as due, and how long they then took to save.
     last_due: Option<Instant>,
     took: Duration,
-    /// When the last batch ended, if it failed.
-    failed: Option<Instant>,
+    /// Its batch has pressing repairs, which are still being sent.
+    is_repairing: bool,
 }
 
 /// One part's share of a batch.
@@ -52,6 +56,12 @@ pub struct SaveJob {
     pub heir: Option<PeerId>,
     /// It is to be saved again even if it has not stepped.
     pub is_repair: bool,
+    /// Its save has fewer than three live copies.
+    pub is_urgent: bool,
+    /// Its last save is to be sent again in place of a new checkpoint.
+    pub resends_first: bool,
+    /// The same, if no new checkpoint can be sent.
+    pub may_resend: bool,
 }
 
 /// Why a part that has not stepped is to be saved again.
@@ -63,10 +73,6 @@ enum Repair {
 }
 
 impl SaveQueue {
-    pub fn has_failed(&self) -> bool {
-        self.failed.is_some()
-    }
-
     /// Parts are marked together so that they share bundles, even if it takes several batches to save them.
     /// `cost` and `load` are as for [`save_interval`].
     fn mark_due(
@@ -76,7 +82,11 @@ impl SaveQueue {
         (cost, load): (Duration, f32),
         is_leaving: bool,
     ) {
-        if parts.iter().any(|(_, owned)| owned.is_due) || !parts.iter().any(|(_, owned)| owned.needs_save()) {
+        // A part that has failed stays due, perhaps for long, and the others' turns must come all the same.
+        let is_awaited = |owned: &OwnedPart| owned.is_due && owned.setback.is_none();
+        if parts.iter().any(|(_, owned)| is_awaited(owned))
+            || !parts.iter().any(|(_, owned)| owned.needs_save())
+        {
             return;
         }
         // A part that has made one step is hardly worth saving, so its first save waits like any other.
@@ -99,12 +109,29 @@ impl OwnedPart {
         }
     }
 
-    fn needs_save(&self) -> bool {
+    pub fn is_short(&self) -> bool {
+        self.has_loaded() && self.repair() == Some(Repair::AtOnce)
+    }
+
+    /// Whether ordinary saves wait for its repair.
+    fn is_pressing(&self) -> bool {
+        self.is_short() && self.repairs_begun < PRESSING_REPAIRS_MAX
+    }
+
+    pub fn needs_save(&self) -> bool {
         self.has_loaded() && (self.unsaved_since.is_some() || self.repair().is_some())
     }
 
-    fn job(&self, part: PartId, now: Instant, can_save: bool, may_freeze_unsaved: bool) -> Option<SaveJob> {
-        let may_freeze = may_freeze_unsaved || self.unsaved_since.is_none();
+    fn job(&self, part: PartId, now: Instant, can_save: bool, is_leaving: bool) -> Option<SaveJob> {
+        let is_urgent = self.is_short();
+        let is_first_repair = is_urgent && self.repairs_begun == 0;
+        if !is_first_repair && self.setback.is_some_and(|setback| now < setback.retry_at) {
+            return None;
+        }
+        // A part that can't be saved is better left running where it is than frozen for a handover. But one in bad
+        // memory will never be saved here.
+        let is_hopeful = can_save && matches!(self.hindrance(), None | Some(Hindrance::Damaged));
+        let may_freeze = is_leaving || is_hopeful || self.unsaved_since.is_none();
         let heir = match self.task {
             TaskKind::HandTo(heir) if may_freeze => Some(heir),
             _ => None,
@@ -115,13 +142,18 @@ impl OwnedPart {
             PartPhase::Frozen(_) | PartPhase::Released(_) => true,
             PartPhase::Running => heir.is_some() || (may_freeze && self.task == TaskKind::Release),
         };
-        let is_due = is_handover || (can_save && (self.is_due || self.repair() == Some(Repair::AtOnce)));
+        let is_due = is_handover || (can_save && (self.is_due || is_urgent));
+        let is_repair = self.repair().is_some();
         is_due.then_some(SaveJob {
             part,
             epoch_start: self.epoch_start,
             is_handover,
             heir,
-            is_repair: self.repair().is_some(),
+            is_repair,
+            is_urgent,
+            resends_first: is_urgent && (self.is_pressing() || self.repairs_begun.is_multiple_of(2)),
+            // A leader asks for no repair of a part that is to move, however few copies it has.
+            may_resend: is_repair || matches!(self.task, TaskKind::HandTo(_) | TaskKind::Release),
         })
     }
 }
@@ -134,41 +166,59 @@ impl PartOwner {
         size: SizeClass,
         is_leaving: bool,
     ) -> Option<Vec<SaveJob>> {
-        {
-            let CouncilParts { parts, queues, .. } = &mut *self.council(council);
-            if parts.keys().all(|&part| self.size_of(part) != size) {
-                queues[size as usize].failed = None;
-                return None;
-            }
+        if self.council(council).parts.keys().all(|&part| self.size_of(part) != size) {
+            return None;
         }
         let (context, now) = (&self.context, self.world().now());
         let workload = (self.cost_of_saving(size), self.load());
         let is_link_slow = context.link.lock().is_slow();
         let disks = self.membership(council).partners().len() + usize::from(context.store.is_writable());
+        let (can_save, is_repairing) = (disks >= COPIES_MIN, self.is_repairing());
 
         let CouncilParts { parts, queues, .. } = &mut *self.council(council);
         let queue = &mut queues[size as usize];
-        if queue.is_busy || queue.failed.is_some_and(|failed| now < failed + SAVE_RETRY) {
+        if queue.is_busy {
             return None;
         }
         let parts = parts.iter_mut().map(|(&part, owned)| (part, owned));
         let mut parts: Vec<_> = parts.filter(|&(part, _)| self.size_of(part) == size).collect();
         queue.mark_due(&mut parts, now, workload, is_leaving);
 
-        // A part that can't be saved is better left running where it is than frozen for a handover.
-        let can_save = disks >= COPIES_MIN;
-        let may_freeze_unsaved = is_leaving || (can_save && queue.failed.is_none());
-        let mut jobs: Vec<SaveJob> = parts
-            .iter()
-            .filter_map(|(part, owned)| owned.job(*part, now, can_save, may_freeze_unsaved))
-            .collect();
+        let job = |(part, owned): &(PartId, &mut OwnedPart)| {
+            Some((owned.job(*part, now, can_save, is_leaving)?, owned.is_pressing(), owned.setback))
+        };
+        let mut jobs = Vec::from_iter(parts.iter().filter_map(job));
+        // Repairs have the link to themselves, but for handovers.
+        if is_repairing || (can_save && parts.iter().any(|(_, owned)| owned.is_pressing())) {
+            jobs.retain(|(job, ..)| job.is_urgent || job.is_handover);
+        }
+        // A link that has collapsed gets rid of its parts first. Parts that have failed come last, and take turns.
+        jobs.sort_by_key(|(job, is_pressing, setback)| {
+            let is_first = if is_link_slow { job.is_handover && setback.is_none() } else { *is_pressing };
+            let retry_at = setback.filter(|_| !job.is_urgent).map(|setback| setback.retry_at);
+            (
+                !is_first,
+                !is_pressing,
+                retry_at,
+                !job.is_handover,
+                !job.is_urgent,
+                !context.layout.is_shard(job.part),
+            )
+        });
+        let mut often_refused = 0;
+        jobs.retain(|(.., setback)| {
+            let is_often_refused = setback.is_some_and(|setback| setback.refusals > 2);
+            often_refused += usize::from(is_often_refused);
+            !is_often_refused || often_refused <= OFTEN_REFUSED_MAX
+        });
+        let mut jobs = Vec::from_iter(jobs.into_iter().map(|(job, ..)| job).take(SAVE_BATCH_PARTS_MAX));
         // An heir needs the whole checkpoint, which the other holders can send it sooner than a slow link can.
         jobs.iter_mut().filter(|_| is_link_slow).for_each(|job| job.heir = None);
-        jobs.sort_by_key(|job| (!job.is_handover, !context.layout.is_shard(job.part)));
-        jobs.truncate(SAVE_BATCH_PARTS_MAX);
 
         // A part that is handed over learns nothing until its batch has ended, so that batch is small.
-        let bytes_max = match jobs.first()?.is_handover && !is_leaving {
+        let is_handover_first = jobs.first()?.is_handover;
+        jobs.retain(|job| is_handover_first || is_leaving || !job.is_handover);
+        let bytes_max = match is_handover_first && !is_leaving {
             true => HANDOVER_BYTES_MAX,
             false => SAVE_BATCH_BYTES_MAX,
         };
@@ -182,18 +232,45 @@ impl PartOwner {
             };
             had_room
         });
+        for (_, owned) in parts
+            .iter_mut()
+            .filter(|(part, owned)| owned.is_short() && jobs.iter().any(|job| job.part == *part))
+        {
+            queue.is_repairing |= owned.is_pressing();
+            owned.repairs_begun = owned.repairs_begun.saturating_add(1);
+        }
         queue.is_busy = true;
         Some(jobs)
     }
 
-    /// The `failed` parts stay due, and are tried again after a pause.
-    pub(super) fn end_batch(&self, council: u16, size: SizeClass, jobs: &[SaveJob], failed: &[PartId]) {
+    fn is_repairing(&self) -> bool {
+        self.councils.iter().any(|council| council.lock().queues.iter().any(|queue| queue.is_repairing))
+    }
+
+    /// Whether a pressing repair, of a part that is not among these drafts, waits for the link or shares it.
+    pub(super) fn is_repair_waiting(&self, council: u16, drafts: &[Draft]) -> bool {
+        let is_waiting = |(&part, owned): (&PartId, &OwnedPart)| {
+            owned.is_pressing() && drafts.iter().all(|draft| draft.part() != part)
+        };
+        self.is_repairing() || self.council(council).parts.iter().any(is_waiting)
+    }
+
+    /// A commit takes nothing of the link, and may wait long for a leader.
+    pub(super) fn note_sent(&self, council: u16, size: SizeClass) {
+        self.council(council).queues[size as usize].is_repairing = false;
+    }
+
+    /// The parts whose newest work is `still_due` are tried again, after a pause if they have had a setback.
+    pub(super) fn end_batch(&self, council: u16, size: SizeClass, jobs: &[SaveJob], still_due: &[PartId]) {
         let mut was_due = false;
-        for job in jobs.iter().filter(|job| !failed.contains(&job.part)) {
-            self.with_part(job.part, job.epoch_start, |owned| was_due |= std::mem::take(&mut owned.is_due));
+        for job in jobs.iter().filter(|job| !still_due.contains(&job.part)) {
+            self.with_part(job.part, job.epoch_start, |owned| {
+                was_due |= std::mem::take(&mut owned.is_due) && owned.setback.is_none();
+                owned.setback = None;
+            });
         }
         let queue = &mut self.council(council).queues[size as usize];
-        (queue.is_busy, queue.failed) = (false, (!failed.is_empty()).then(|| self.world().now()));
+        queue.is_busy = false;
         if let Some(last_due) = queue.last_due.filter(|_| was_due) {
             queue.took = self.world().since(last_due);
         }

@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
-use hivemesh_world::{Offence, Suspicion, World};
+use hivemesh_world::{Offence, Suspicion};
 
 /// An honest leader steps down after 30 s without a commit, and an owner gives back a part whose save has been
 /// refused for a minute (`commit.rs`). So only a leader that lies keeps a save waiting for this long.
@@ -14,31 +14,50 @@ const PATIENCE: Duration = Duration::from_secs(120);
 /// An attempt to commit takes far less. After a longer gap, the owner itself may have been asleep.
 const ATTEMPT_MAX: Duration = Duration::from_secs(45);
 
-/// Times one save's wait under one leader.
+/// A save whose parts were taken away sooner than this may have been recorded, as a handover's is.
+const WAIT_COUNTED_MIN: Duration = Duration::from_secs(10);
+/// What earlier saves waited is forgotten after so long without an attempt.
+const REMEMBERED: Duration = Duration::from_secs(600);
+
+/// Adds up the waits of the saves that one leader has left unrecorded, since it last recorded one. The end of an
+/// epoch doesn't begin the count again, because the leader can end epochs whenever it likes.
 #[derive(Default)]
 pub(super) struct IgnoredSave(Option<Wait>);
 
 struct Wait {
     leader: PeerId,
-    since: Instant,
+    /// For earlier saves, and for the present one.
+    earlier: Duration,
+    present: Option<Duration>,
     last_attempt: Instant,
 }
 
 impl IgnoredSave {
+    pub fn begin_save(&mut self) {
+        if let Some(wait) = &mut self.0 {
+            wait.earlier +=
+                wait.present.take().filter(|&waited| waited >= WAIT_COUNTED_MIN).unwrap_or_default();
+        }
+    }
+
     /// Call it before each attempt to commit, with the leader if that has just polled this node.
-    pub fn note_attempt(&mut self, world: &World, council: u16, leader: Option<PeerId>) {
-        let now = world.now();
-        let goes_on = |wait: &Wait| Some(wait.leader) == leader && now < wait.last_attempt + ATTEMPT_MAX;
-        let since = self.0.take().filter(goes_on).map_or(now, |wait| wait.since);
-        let Some(leader) = leader else { return };
-        if now < since + PATIENCE {
-            self.0 = Some(Wait { leader, since, last_attempt: now });
-            return;
+    pub fn note_attempt(&mut self, now: Instant, council: u16, leader: Option<PeerId>) -> Option<Suspicion> {
+        let goes_on = |wait: &Wait| {
+            let gap_max = if wait.present.is_some() { ATTEMPT_MAX } else { REMEMBERED };
+            Some(wait.leader) == leader && now < wait.last_attempt + gap_max
+        };
+        let waited =
+            |wait: Wait| (wait.earlier, wait.present.map(|waited| waited + (now - wait.last_attempt)));
+        let (earlier, present) = self.0.take().filter(goes_on).map(waited).unwrap_or_default();
+        let (leader, present) = (leader?, present.unwrap_or_default());
+        if earlier + present < PATIENCE || present < WAIT_COUNTED_MIN {
+            self.0 = Some(Wait { leader, earlier, present: Some(present), last_attempt: now });
+            return None;
         }
         let evidence = format!(
             "as the leader of council {council}, it polled this owner for {} s and did not record its save",
-            (now - since).as_secs()
+            (earlier + present).as_secs()
         );
-        world.suspect(Suspicion { suspect: leader, offence: Offence::SavesIgnored, part: None, evidence });
+        Some(Suspicion { suspect: leader, offence: Offence::SavesIgnored, part: None, evidence })
     }
 }

@@ -13,11 +13,12 @@ mod lease;
 mod part;
 mod replicate;
 mod save;
+mod setback;
 mod start;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, Version};
 use hivemesh_world::World;
@@ -25,10 +26,11 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Semaphore;
 
 use crate::context::Context;
-use crate::limits::{COPIES_MIN, RESTORES_AT_ONCE};
+use crate::limits::RESTORES_AT_ONCE;
 use crate::membership::{CouncilMembership, Memberships};
 use challenges::FailedChallenges;
 use due::{SaveQueue, SizeClass};
+use ignored_save::IgnoredSave;
 use lease::Lease;
 use part::OwnedPart;
 use replicate::FailedTransfers;
@@ -57,6 +59,11 @@ struct CouncilParts {
     /// One for each [`SizeClass`].
     queues: [SaveQueue; SizeClass::ALL.len()],
     failed_transfers: FailedTransfers,
+    /// The leader's rank, and when this node learned of it.
+    led_since: Option<((u32, u64), Instant)>,
+    ignored_saves: [IgnoredSave; SizeClass::ALL.len()],
+    /// When each of these parts was last given back with steps that could not be saved.
+    given_back_unsaved: BTreeMap<PartId, Instant>,
 }
 
 impl PartOwner {
@@ -125,20 +132,11 @@ impl PartOwner {
         version.is_some_and(|version| owned.is_unsaved(version))
     }
 
-    /// Why the council's parts can't be saved, in words for a person.
-    pub fn save_trouble(&self, council: u16) -> Option<String> {
-        let missing = (COPIES_MIN - 1).saturating_sub(self.membership(council).partners().len());
-        let CouncilParts { parts, queues, .. } = &*self.council(council);
-        if parts.is_empty() {
-            None
-        } else if missing > 0 {
-            Some(format!(
-                "nothing can be saved until three nodes with room on their disks have joined: {missing} more must come"
-            ))
-        } else {
-            let has_failed = queues.iter().any(SaveQueue::has_failed);
-            has_failed.then(|| "the last save did not reach three nodes; it is being tried again".into())
-        }
+    /// How long this node has known the council's present leader.
+    fn led_for(&self, council: u16) -> Duration {
+        let rank = self.context.directory.rank(council);
+        let led_since = self.council(council).led_since.filter(|&(known, _)| Some(known) == rank);
+        led_since.map_or(Duration::ZERO, |(_, since)| self.world().since(since))
     }
 
     fn world(&self) -> &World {

@@ -7,8 +7,12 @@ use hivemesh_trust::Endorsement;
 use hivemesh_world::Task;
 
 use super::draft::{Draft, SaveCost};
+use super::setback::Setback;
 use crate::checkpoint::{Checkpoint, Digest};
 use crate::scheduler::TaskKind;
+
+/// No training takes so many steps, and no epoch as many again.
+const STEP_BELIEVED_MAX: u64 = 1 << 52;
 
 /// It is dropped when the epoch ends, and an epoch that has ended never comes back, whatever a leader says.
 pub struct OwnedPart {
@@ -43,6 +47,12 @@ pub struct OwnedPart {
     pub has_failed_holder: bool,
     /// A checkpoint that reached too few holders, and is to be sent again as it is.
     pub to_repeat: Option<Box<Draft>>,
+    /// How its last attempt to save failed, if it did.
+    pub setback: Option<Setback>,
+    /// Since when its leader has asked for an urgent repair.
+    pub short_since: Option<Instant>,
+    /// The urgent repairs that were begun since its newest work was last saved.
+    pub repairs_begun: u32,
 }
 
 pub enum PartPhase {
@@ -98,6 +108,9 @@ impl OwnedPart {
             is_due: false,
             has_failed_holder: false,
             to_repeat: None,
+            setback: None,
+            short_since: None,
+            repairs_begun: 0,
         }
     }
 
@@ -106,6 +119,14 @@ impl OwnedPart {
     }
 
     pub fn is_unsaved(&self, version: Version) -> bool {
-        version.step != self.saved.as_ref().map_or(0, |saved| saved.checkpoint.label.version.step)
+        let saved = self.saved.as_ref().map(|saved| saved.checkpoint.label.version);
+        version.step != version_in(self.epoch_start, saved).step
     }
+}
+
+/// The version that the weights of the `saved` one, or the initial ones, have in an epoch. A step is its owner's word, so
+/// an heir counts afresh from one that is absurd. The epoch is higher, so the version rises all the same.
+pub fn version_in(epoch: Version, saved: Option<Version>) -> Version {
+    let believed = saved.filter(|saved| saved.same_epoch(epoch) || saved.step <= STEP_BELIEVED_MAX);
+    Version { step: believed.map_or(0, |saved| saved.step), ..epoch }
 }

@@ -9,7 +9,8 @@ use hivemesh_ids::PeerId;
 
 use super::PartOwner;
 use super::draft::Draft;
-use crate::limits::{BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
+use super::setback::Hindrance;
+use crate::limits::{BUNDLE_BYTES_MAX, COPIES_MIN, TRANSFER_BYTES_PER_S_MIN};
 use crate::receipt::{StorageReceipt, Voucher};
 use crate::retrieve::transfer_time;
 use crate::wire::{CopyOffer, StoreCopies, StoreReply};
@@ -21,6 +22,10 @@ const MARKS_MAX: u8 = 2;
 const STRAGGLER_WAIT: Duration = Duration::from_millis(2500);
 /// How often a save that is under way looks whether its holders still answer: a round trip.
 const HOLDERS_CHECKED_EVERY: Duration = Duration::from_secs(1);
+/// An ordinary batch that has not got its copies in this time is broken off if a repair is waiting.
+const GIVES_WAY_AFTER: Duration = Duration::from_secs(5);
+/// Repairs that take this long for each further copy make only three.
+const SPARING_FROM: Duration = Duration::from_secs(3);
 /// A partner whose transfers have failed is asked last for this long.
 const PARTNER_BACKOFF: Duration = Duration::from_secs(60);
 
@@ -33,11 +38,20 @@ type Transfer = (PeerId, Vec<usize>);
 
 impl PartOwner {
     /// Sends each holder its share in few bundles, and notes in the drafts who has synced what. If so many fail or fall
-    /// silent that a checkpoint would be short of three copies, it asks spares.
-    pub(super) async fn replicate(&self, council: u16, drafts: &mut [Draft]) {
+    /// silent that a checkpoint would be short of three copies, it asks spares. Returns whether it gave way to a repair.
+    pub(super) async fn replicate(&self, council: u16, drafts: &mut [Draft], may_give_way: bool) -> bool {
         let (context, world, candidates) = (&self.context, self.world(), self.candidate_holders(council));
-        let mut unsent =
-            plan_transfers(drafts, &candidates, |draft| context.layout.copies_wanted(draft.part()));
+        // Where one more copy of each takes long, every part gets its third before any gets a fourth.
+        let resent = drafts.iter().filter(|draft| draft.is_resent && draft.is_urgent);
+        let resent_bytes: usize = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum();
+        let is_sparing =
+            resent_bytes as u64 > context.directory.net.uplink_bytes_per_s() * SPARING_FROM.as_secs();
+        let mut unsent = plan_transfers(drafts, &candidates, |draft| {
+            match is_sparing && draft.is_resent && draft.is_urgent {
+                true => COPIES_MIN,
+                false => context.layout.copies_wanted(draft.part()),
+            }
+        });
         let bases = unsent
             .iter()
             .flat_map(|(peer, places)| places.iter().map(|&place| drafts[place].extra_bytes_for(*peer)));
@@ -58,7 +72,7 @@ impl PartOwner {
             }
             match world.before(deadline.min(world.now() + HOLDERS_CHECKED_EVERY), sending.next()).await {
                 // A holder has signed for a bundle.
-                Some(Some((peer, places, Some(voucher)))) => {
+                Some(Some((peer, places, Ok(voucher)))) => {
                     for (place, entry) in places.into_iter().zip(&voucher.receipt.entries) {
                         let Draft { holders, vouchers, .. } = &mut drafts[place];
                         holders.push(peer);
@@ -71,7 +85,12 @@ impl PartOwner {
                     unanswered.entry(peer).and_modify(|bundles| *bundles -= 1);
                 }
                 // It has refused, or the call has failed.
-                Some(Some((peer, _, None))) => _ = refusers.insert(peer),
+                Some(Some((peer, places, Err(why)))) => {
+                    places
+                        .into_iter()
+                        .for_each(|place| drafts[place].is_refused |= why == Hindrance::Refused);
+                    refusers.insert(peer);
+                }
                 // Nobody has answered lately, so it is time to look for holders that have fallen silent.
                 None if world.now() < deadline => {}
                 // Nothing is left on its way, or the time is up.
@@ -79,7 +98,11 @@ impl PartOwner {
             }
             // The batch was sized for a link that has since collapsed, and the handover of its shards waits behind it.
             if !was_slow && context.link.lock().is_slow() {
-                return;
+                return false;
+            }
+            let is_long = !has_enough && world.since(began) >= GIVES_WAY_AFTER;
+            if may_give_way && is_long && self.is_repair_waiting(council, drafts) {
+                return true;
             }
             if !has_enough && drafts.iter().all(|draft| draft.holders.len() >= COPIES_MIN) {
                 (deadline, has_enough) = (world.now() + straggler_wait(drafts, world.since(began)), true);
@@ -110,6 +133,7 @@ impl PartOwner {
                 );
             }
         }
+        false
     }
 
     /// This node and then the partners that its leader has named. Those that have been failing come last.
@@ -166,20 +190,21 @@ impl PartOwner {
         holder: PeerId,
         [first, with_bases]: [StoreCopies; 2],
         timeout: Duration,
-    ) -> Option<Voucher> {
+    ) -> Result<Voucher, Hindrance> {
         let directory = &self.context.directory;
         let omits_base = |offer: &CopyOffer| {
             offer.training.is_some() && offer.copy.base().is_some() && offer.base.is_none()
         };
-        let mut reply = directory.call(holder, &first, timeout).await.ok()?;
+        let mut reply = directory.call(holder, &first, timeout).await.or(Err(Hindrance::Unreached))?;
         if reply == StoreReply::NeedsBase && first.offers.iter().any(omits_base) {
-            reply = directory.call(holder, &with_bases, timeout).await.ok()?;
+            reply = directory.call(holder, &with_bases, timeout).await.or(Err(Hindrance::Unreached))?;
         }
-        let StoreReply::Signed(signature, certificate) = reply else { return None };
+        let StoreReply::Signed(signature, certificate) = reply else { return Err(Hindrance::Refused) };
         let receipt = StorageReceipt { holder, entries: first.receipt_entries(), signature };
         // One false receipt would make the leader refuse the whole batch.
         Some(Voucher { receipt, certificate: certificate.map(|boxed| *boxed) })
             .filter(|voucher| holder == self.context.id() || voucher.is_from_a_member(&directory.net))
+            .ok_or(Hindrance::Unreached)
     }
 }
 
@@ -210,7 +235,9 @@ fn plan_transfers(
             }
             drafts[place].asked.push(peer);
             let has_room = |bundle: &&mut Vec<usize>| {
-                bundle.len() < BUNDLE_PARTS_MAX
+                let parts_max = drafts[place].bundle_parts_max();
+                bundle.len() < parts_max
+                    && bundle.iter().all(|&other| drafts[other].bundle_parts_max() == parts_max)
                     && bytes_of(drafts, bundle) + bytes_of(drafts, &[place]) <= BUNDLE_BYTES_MAX
             };
             let bundles = bundles.entry(peer).or_default();

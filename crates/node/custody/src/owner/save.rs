@@ -4,16 +4,18 @@
 //! call waits for a save only while its part's checkpoint is taken. [`Member`](crate::member::Member) calls
 //! [`PartOwner::tick`] every 0.4 s to look for new versions, and [`PartOwner::save`] does the rest in order.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_ids::{PartId, Version};
 
-use super::PartOwner;
 use super::commit::CommitOutcome;
-use super::draft::{Draft, Drafted};
+use super::draft::Draft;
 use super::due::{SaveJob, SizeClass};
 use super::part::{PartPhase, SavedCheckpoint};
+use super::setback::Hindrance;
+use super::{CouncilParts, PartOwner};
 use crate::checkpoint::Checkpoint;
 use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 
@@ -21,7 +23,8 @@ use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 /// the owner sends the last one again, instead of filling its holders' quotas with new ones.
 const ATTEMPTS_MAX: u32 = 2;
 const _: () = assert!((ATTEMPTS_MAX as usize) < COPIES_PER_SENDER_AND_PART_MAX);
-/// A part that is frozen for a handover, and still can't be saved after this long, is given back unsaved.
+/// A part that is frozen for a handover, and still can't be saved after this long, is given back unsaved. One that
+/// is held back is not, since that passes.
 const FROZEN_MAX: Duration = Duration::from_secs(45);
 
 impl PartOwner {
@@ -31,35 +34,53 @@ impl PartOwner {
         for size in SizeClass::ALL {
             // 2. Wait until a save is worth its cost (`due.rs`, `interval.rs`). One batch of each size runs at a time.
             if let Some(jobs) = self.begin_batch(council, size, is_leaving) {
-                self.world().spawn(self.clone().save(council, size, jobs));
+                self.world().spawn(self.clone().save(council, size, jobs, is_leaving));
             }
         }
     }
 
-    async fn save(self: Arc<Self>, council: u16, size: SizeClass, jobs: Vec<SaveJob>) {
+    async fn save(self: Arc<Self>, council: u16, size: SizeClass, jobs: Vec<SaveJob>, is_leaving: bool) {
         // 3. Take a checkpoint of each part, and work out its delta from the last save (`draft.rs`).
-        let (mut drafts, mut failed) = (Vec::new(), Vec::new());
+        let (mut drafts, mut failed) = (Vec::new(), BTreeMap::new());
         for job in &jobs {
-            match self.draft(job).await {
-                Some(Drafted::Ready(draft)) => drafts.push(*draft),
-                Some(Drafted::HeldBack) if job.is_handover || job.is_repair => failed.push(job.part),
-                // Any other part waits for its next turn, so that it doesn't delay the rest.
-                Some(Drafted::HeldBack) | None => {}
-            }
+            let (draft, hindrance) = self.draft(job).await;
+            drafts.extend(draft);
+            failed.extend(hindrance.map(|why| (job.part, why)));
         }
 
         // 4. Send them to holders (`replicate.rs`). Each checks them, syncs them and signs a receipt (`holder/store.rs`).
-        self.replicate(council, &mut drafts).await;
+        let may_give_way = jobs.iter().all(|job| !job.is_urgent && !job.is_handover);
+        let gave_way = self.replicate(council, &mut drafts, may_give_way).await;
+        self.note_sent(council, size);
+        let mut still_due = Vec::new();
         for draft in drafts.extract_if(.., |draft| !draft.can_be_committed()) {
-            failed.push(draft.part());
+            let why = match (draft.is_refused, draft.is_stretched) {
+                (true, true) => Hindrance::HeldBack,
+                (true, false) => Hindrance::Refused,
+                (false, _) => Hindrance::Unreached,
+            };
+            if !gave_way {
+                failed.entry(draft.part()).or_insert(why);
+            }
+            still_due.push(draft.part());
             self.keep_for_next_attempt(draft);
         }
+        for job in &jobs {
+            if let Some(&why) = failed.get(&job.part) {
+                self.with_part(job.part, job.epoch_start, |owned| {
+                    owned.note_setback(why, self.world().now())
+                });
+                still_due.push(job.part);
+            }
+        }
+        still_due.extend(drafts.iter().filter(|draft| draft.is_resent && draft.is_behind).map(Draft::part));
 
         // 5. Show the receipts to the leader (`commit.rs`), which checks them and puts the save in the Raft log
         //    (`replica/commit.rs`). It counts as saved once that entry is committed and the state machine accepts it.
-        let released = self.parts_to_release(&jobs, &drafts, &failed);
+        let released = self.parts_to_release(&jobs, &drafts, &failed, is_leaving);
         if !(drafts.is_empty() && released.is_empty())
-            && let CommitOutcome::Decided { released } = self.commit(council, &jobs, &drafts, released).await
+            && let CommitOutcome::Decided { released } =
+                self.commit(council, size, &jobs, &drafts, released).await
         {
             // 6. The next delta starts from this save, and holders drop the one before when they are sent it.
             drafts.iter().for_each(|draft| self.note_saved(draft));
@@ -67,18 +88,24 @@ impl PartOwner {
                 self.with_part(part, epoch, |owned| owned.phase = PartPhase::Released(self.world().now()));
             }
         }
-        self.end_batch(council, size, &jobs, &failed);
+        self.end_batch(council, size, &jobs, &still_due);
     }
 
     /// Brings the parts' leases up to date, and notes when each first has something to save.
     pub fn refresh(self: &Arc<Self>, council: u16) {
         self.update_leases(council);
-        let (now, parts) = (self.world().now(), &mut self.council(council).parts);
+        let (now, rank) = (self.world().now(), self.context.directory.rank(council));
+        let CouncilParts { parts, led_since, .. } = &mut *self.council(council);
+        *led_since = led_since.filter(|&(known, _)| Some(known) == rank).or(rank.map(|rank| (rank, now)));
         for (&part, owned) in parts.iter_mut().filter(|(_, owned)| owned.has_loaded()) {
             let has_stepped =
                 || self.context.host.version(part).is_some_and(|version| owned.is_unsaved(version));
             if owned.unsaved_since.is_none() && has_stepped() {
                 owned.unsaved_since = Some(now);
+            }
+            owned.short_since = owned.is_short().then(|| owned.short_since.unwrap_or(now));
+            if !owned.needs_save() {
+                (owned.setback, owned.repairs_begun) = (None, 0);
             }
         }
     }
@@ -86,7 +113,9 @@ impl PartOwner {
     fn keep_for_next_attempt(&self, draft: Draft) {
         self.with_part(draft.part(), draft.version(), |owned| {
             let is_last_attempt = draft.copy.serial - owned.saved_serial >= ATTEMPTS_MAX;
-            owned.to_repeat = is_last_attempt.then(|| Box::new(draft));
+            if !draft.is_resent {
+                owned.to_repeat = is_last_attempt.then(|| Box::new(draft));
+            }
         });
     }
 
@@ -95,17 +124,28 @@ impl PartOwner {
         &self,
         jobs: &[SaveJob],
         drafts: &[Draft],
-        failed: &[PartId],
+        failed: &BTreeMap<PartId, Hindrance>,
+        is_leaving: bool,
     ) -> Vec<(PartId, Version)> {
-        // A frozen part learns nothing, so in the end it goes as it would in a crash: from its last save.
-        let is_overdue = |job: &SaveJob| {
-            let is_long_frozen = |phase: &PartPhase| matches!(phase, PartPhase::Frozen(since) if self.world().since(*since) >= FROZEN_MAX);
-            self.with_part(job.part, job.epoch_start, |owned| is_long_frozen(&owned.phase)) == Some(true)
+        // A frozen part learns nothing, so in the end it goes as it would in a crash: from its last save. A node that
+        // leaves keeps trying instead, since it must not say that it has handed over steps that it dropped.
+        let is_given_up = |job: &SaveJob, why: Hindrance| {
+            let overdue = self.with_part(job.part, job.epoch_start, |owned| {
+                let is_long_frozen = matches!(owned.phase, PartPhase::Frozen(since) if self.world().since(since) >= FROZEN_MAX);
+                let is_released = matches!(owned.phase, PartPhase::Released(_));
+                (is_long_frozen || is_released).then_some(owned.unsaved_since.is_some())
+            });
+            let Some(drops_steps) = overdue.flatten() else { return false };
+            let may_go = !drops_steps || !(is_leaving || why == Hindrance::HeldBack);
+            if may_go && drops_steps {
+                self.note_given_back_unsaved(job.part);
+            }
+            may_go
         };
         let is_behind =
             |job: &SaveJob| drafts.iter().any(|draft| draft.is_behind && draft.part() == job.part);
         let may_go =
-            |job: &SaveJob| if failed.contains(&job.part) { is_overdue(job) } else { !is_behind(job) };
+            |job: &SaveJob| failed.get(&job.part).map_or(!is_behind(job), |&why| is_given_up(job, why));
         jobs.iter()
             .filter(|job| job.is_handover && may_go(job))
             .map(|job| (job.part, job.epoch_start))
@@ -116,15 +156,20 @@ impl PartOwner {
         let Checkpoint { part, label, .. } = draft.copy.checkpoint;
         let has_stepped = self.context.host.version(part).is_some_and(|version| version > label.version);
         self.with_part(part, label.version, |owned| {
-            if let Some(since) =
-                std::mem::replace(&mut owned.unsaved_since, has_stepped.then_some(draft.taken))
-            {
-                self.world().meter().observe("unsaved_age_s", self.world().since(since).as_secs_f64());
+            if !draft.is_resent {
+                if let Some(since) =
+                    std::mem::replace(&mut owned.unsaved_since, has_stepped.then_some(draft.taken))
+                {
+                    self.world().meter().observe("unsaved_age_s", self.world().since(since).as_secs_f64());
+                }
+                (owned.saved_taken, owned.cost, owned.repairs_begun) =
+                    (Some(draft.taken), Some(draft.cost), 0);
             }
             let (checkpoint, holders) = (draft.copy.checkpoint.clone(), draft.holders.clone());
             (owned.saved, owned.saved_serial) =
                 (Some(SavedCheckpoint { checkpoint, holders }), draft.copy.serial);
-            (owned.saved_taken, owned.cost) = (Some(draft.taken), Some(draft.cost));
+            // An attempt with a lower serial can no longer be committed.
+            owned.to_repeat = None;
             (owned.has_failed_holder, owned.proof.must_show_origin) = (false, false);
         });
     }

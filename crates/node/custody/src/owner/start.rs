@@ -8,7 +8,7 @@ use futures::future::join;
 use hivemesh_ids::{PartId, Version};
 
 use super::PartOwner;
-use super::part::{OwnedPart, PartPhase, SavedCheckpoint};
+use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
 use crate::limits::RESTORE_RETRY;
 use crate::scheduler::{PartTask, TaskKind};
 
@@ -99,7 +99,7 @@ impl PartOwner {
             self.world().sleep(RESTORE_RETRY).await;
         };
         let state = saved.as_ref().map(|saved| saved.checkpoint.clone().into_state());
-        let version = Version { step: state.as_ref().map_or(0, |state| state.version.step), ..epoch };
+        let version = version_in(epoch, state.as_ref().map(|state| state.version));
         if let Err(error) = context.host.install(part, version, state).await {
             tracing::warn!(part = part.0, %error, "can't run a part; the council will pass it on");
             return None;

@@ -152,7 +152,7 @@ impl Replica {
                 behind: BTreeSet::new(),
                 snapshots: Snapshots::default(),
                 announced: None,
-                receipts: ReceiptCheck::default(),
+                receipts: ReceiptCheck::new(self.world().now()),
                 ticks: 0,
                 next_entry: Vec::new(),
                 entry_bytes: 0,

@@ -1,0 +1,183 @@
+//! Work that can't be saved at once. It is saved in the end, it holds up nothing else, and people are told.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use crate::swarm::{Swarm, seconds};
+
+impl Swarm {
+    fn order_rate(&mut self, rate: f32) {
+        self.orders.rate_scale = rate;
+        self.up().into_iter().for_each(|node| self.life(node).custody.set_orders(self.orders));
+    }
+
+    /// The part trains as at this rate for a moment, and then the run is paused. Returns the step that it reached.
+    async fn stray(&self, (part, owner): (PartId, usize), rate: f32) -> u64 {
+        *self.life(owner).host.hurried.lock() = Some((part, rate));
+        self.wait(5).await;
+        self.train(false);
+        self.wait(2).await;
+        self.served()[&part].0.step
+    }
+
+    async fn save_step(&self, part: PartId, step: u64, limit_s: u64) {
+        self.until("its last step is saved", limit_s, |swarm| swarm.saved(part).unwrap().step >= step).await;
+    }
+
+    fn has_no_trouble(&self) -> bool {
+        self.up().into_iter().all(|node| self.life(node).custody.status().troubles.is_empty())
+    }
+}
+
+#[test]
+fn work_done_at_a_rate_that_was_then_lowered_is_saved_at_once() {
+    run(240, async |bed| {
+        let mut swarm = Swarm::training(bed, 8, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        swarm.order_rate(10.0);
+        swarm.wait(20).await;
+        swarm.order_rate(3.0);
+        swarm.order_rate(1.0);
+        let step = swarm.stray((part, owner), 10.0).await;
+        swarm.save_step(part, step, 30).await;
+    });
+}
+
+#[test]
+fn work_at_a_rate_that_no_holder_heard_of_is_saved_in_the_end_and_named_meanwhile() {
+    run(241, async |bed| {
+        let mut swarm = Swarm::training(bed, 8, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        for rate_scale in [10.0, 1.0] {
+            swarm.orders.rate_scale = rate_scale;
+            swarm.life(owner).custody.set_orders(swarm.orders);
+        }
+        let step = swarm.stray((part, owner), 10.0).await;
+        swarm.wait(200).await;
+        assert!(swarm.saved(part).unwrap().step < step, "a rate was believed on the owner's word alone");
+        assert!(swarm.has_trouble(owner, &format!("work on part {} has been unsaved", part.0)));
+
+        // Neither a repair nor an election costs it the time that it has waited.
+        let leader = swarm.voters()[0];
+        let holder = swarm.holders(part).into_iter().find(|one| ![owner, leader].contains(one)).unwrap();
+        swarm.kill(&[leader]);
+        swarm.wait(400).await;
+        swarm.kill(&[holder]);
+        swarm.save_step(part, step, 800).await;
+        swarm.wait(30).await;
+        assert_eq!(swarm.history(part).steps_dropped(), 0);
+        assert!(swarm.has_no_trouble());
+    });
+}
+
+#[test]
+fn a_part_that_holders_refuse_does_not_keep_the_rest_of_its_bundle_unsaved() {
+    run(242, async |bed| {
+        let swarm = Swarm::training(bed, 8, 50).await;
+        let (part, owner) = swarm.ordinary_part();
+        for node in swarm.up().into_iter().filter(|&node| node != owner) {
+            *swarm.life(node).host.rejecting.lock() = Some(part);
+        }
+        swarm.wait(60).await;
+        for _ in 0..3 {
+            let others = swarm.parts().filter(|&other| other != part);
+            let before = Vec::from_iter(others.map(|other| (other, swarm.saved(other))));
+            let are_saved = |swarm: &Swarm| before.iter().all(|&(other, saved)| swarm.saved(other) > saved);
+            swarm.until("every other part is saved again", 45, are_saved).await;
+        }
+        assert!(swarm.has_trouble(owner, &format!("work on part {} has been unsaved", part.0)));
+    });
+}
+
+#[test]
+fn a_part_that_is_held_back_is_handed_over_only_with_all_its_steps() {
+    run(243, async |bed| {
+        let swarm = Swarm::training(bed, 8, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        let step = swarm.stray((part, owner), 2.0).await;
+        swarm.life(owner).custody.set_parts_max(Some(0));
+        let has_moved = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
+        swarm.until("it has a new owner", 600, has_moved).await;
+        assert_eq!(swarm.served()[&part].0.step, step);
+    });
+}
+
+#[test]
+fn an_owner_with_work_that_is_held_back_does_not_say_that_it_has_handed_over() {
+    run(244, async |bed| {
+        let swarm = Swarm::training(bed, 8, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        swarm.stray((part, owner), 10.0).await;
+        assert_eq!(swarm.machine(owner).run(swarm.life(owner).custody.leave()).await, Some(false));
+    });
+}
+
+#[test]
+fn a_part_in_bad_memory_moves_on_from_its_last_save_and_its_owner_says_so() {
+    run(245, async |bed| {
+        let swarm = Swarm::training(bed, 8, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        *swarm.life(owner).host.flipping.lock() = Some(part);
+        swarm.wait(80).await;
+        assert!(swarm.has_trouble(owner, "damaged in this machine's memory"));
+        swarm.life(owner).custody.set_parts_max(Some(0));
+        let has_moved = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
+        swarm.until("it has a new owner", 90, has_moved).await;
+        assert!(swarm.has_trouble(owner, &format!("part {} could not be saved for a handover", part.0)));
+    });
+}
+
+#[test]
+fn an_heir_that_can_save_nothing_new_repairs_the_save_that_it_began_from() {
+    run(246, async |bed| {
+        let swarm = Swarm::training(bed, 16, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        for node in swarm.up() {
+            *swarm.life(node).host.flipping.lock() = Some(part);
+        }
+        swarm.wait(10).await;
+        let (step, mut gone) = (swarm.saved(part).unwrap().step, owner);
+        for _ in 0..5 {
+            swarm.kill(&[gone]);
+            swarm.wait(60).await;
+            assert!(swarm.live_copies(part) >= 3 && swarm.saved(part).unwrap().step == step);
+            gone = swarm.owner(part);
+        }
+    });
+}
+
+/// A round of its saves takes that link two minutes, and one more copy of each part takes 40 s.
+#[test]
+fn on_a_slow_link_repair_goes_ahead_of_ordinary_saves() {
+    run(247, async |bed| {
+        let mut swarm = Swarm::new(bed, 82);
+        (swarm.config.checkpoint_bytes, swarm.config.retention.tiers) = ((2_000_000, 2000), Vec::new());
+        swarm.grow(8).await;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).host.makes_deltas.store(true, Relaxed));
+        swarm.settle(120).await;
+        swarm.train(true);
+        swarm.save_all(600).await;
+        let (part, owner) = swarm.ordinary_part();
+        let own = Vec::from_iter(swarm.parts().filter(|&other| other.0 < 80 && swarm.owner(other) == owner));
+        swarm.life(owner).host.makes_deltas.store(false, Relaxed);
+        swarm.machine(owner).set_mbps(5.0, 50.0);
+        let before = swarm.saved(part);
+        swarm.until("a slow round has begun", 900, |swarm| swarm.saved(part) > before).await;
+
+        let leader = swarm.voters()[0];
+        let mut gone = swarm.holders(part);
+        gone.retain(|holder| ![owner, leader].contains(holder));
+        swarm.kill(&gone[..2]);
+        let short = own.iter().filter(|&&part| swarm.live_copies(part) < 3).count();
+        let are_repaired = |swarm: &Swarm| own.iter().all(|&part| swarm.live_copies(part) >= 3);
+        let took = swarm.until("they are repaired", 900, are_repaired).await;
+        // One copy of each at 5 Mbps, half as much again, and time to find the holders dead.
+        let allowed = seconds(short as u64 * 16 / 5 * 3 / 2 + 25);
+        assert!(
+            short >= 5 && took <= allowed,
+            "{short} parts took {took:?}, where the link allows {allowed:?}"
+        );
+    });
+}

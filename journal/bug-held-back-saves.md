@@ -1,0 +1,23 @@
+# An honest checkpoint was held back for ever, and nothing repaired the last save
+
+**How it showed.** After `order rate 10`, `rate 1` and `pause`, every node had work unsaved for good, and machines that
+died one at a time took 56 experts with them. Eighty steps from Python on features that were not centred did the same to
+one expert. Its owner's other parts then went unsaved too, `leave` dropped its steps, and `status` said nothing.
+
+**Causes.** The bound on a save's movement grew with steps and not with time. It allowed steps of 3 learning rates, where
+whitening gives up to 5.8, and judged old work by today's rate. Repair was only ever a new save. A part that failed stayed
+due, and no other was marked while one was. A holder refuses a whole bundle for one checkpoint.
+
+**Fix.** [custody.md](../docs/custody.md#saves) and [suspects.md](../docs/suspects.md) have the rules. An urgent repair
+sends the saved checkpoint, and fetches that again if memory has damaged it. Failures belong to parts and not to the
+queue. What an owner may claim grows without end. We kept that growth in the claim, and out of `ModelSpec::movement`, so
+that noise with a true age and rate is refused however long it waits.
+
+Two things had to follow. Holders drop a failed attempt once a higher serial is saved, though its version is later. And a
+repair doesn't use up the time that the leader has credited to the part.
+
+**Tests.** `stories/unsaved.rs`; `a_save_is_copied_again_though_...` and `one_part_that_cannot_be_saved_...` in
+`stories/durability.rs`; `honest_training_can_always_be_saved_in_the_end`; `noise_is_refused_however_long_its_owner_has_waited`.
+
+**Cost.** The bound is 2.2 times as wide for a part that has been unsaved for a minute, and a lowered rate is believed for
+10 more minutes. A part that is frozen for a handover and then held back takes no gradients until it passes.

@@ -1,0 +1,13 @@
+# An owner of over 134 MB stopped saving
+
+**How it showed.** Three nodes with nearly empty disks never saved 160 parts of a model of 200 MB.
+
+**Cause.** Each disk took at most 128 checkpoints or 128 MiB from one sender, and all of an owner's parts go to the same
+partners.
+
+**Fix.** The quota grows with the number of the sender's parts on that disk, each of which a replica has confirmed as the
+sender's. Half of the disk's limit would only have moved the bug to larger owners.
+
+**Test.** `three_nodes_with_room_save_a_model_of_450_mb`.
+
+**Cost.** A hostile owner can take four checkpoints' room for each part that it has been given, with no other cap.
