@@ -185,3 +185,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Repair waited behind ordinary saves on a slow link](bug-slow-repair.md)
 - [A new leader believed any claim of time, and a young part any age](bug-claims-of-time.md)
 - [A leader that recorded no saves was never accused](bug-ignored-saves.md)
+- [One member had honest members named for a week](bug-framed-members.md)

@@ -37,6 +37,10 @@ const LENIENCE_S: f64 = 120.0;
 const AGEING_SLACK: f64 = 16.0;
 /// Younger parts, in turnarounds, change too much from one save to the next to be compared with it.
 const COMPARED_FROM: f64 = 32.0;
+/// A difference is too small to accuse anybody of if its square is this share of what the initial weights give.
+const NEGLIGIBLE: f32 = 0.25;
+/// The step that is served is its owner's word, so no more are believed than come between two saves.
+const DRIFT_STEPS_MAX: u64 = 128;
 const ROWS_COMPARED_MAX: usize = 8;
 
 /// What an owner answered to one forward call.
@@ -130,6 +134,35 @@ impl ModelSpec {
             (sizes - 2.0 * dot(&expected, &served)) / sizes.max(f32::MIN_POSITIVE)
         } else {
             1.0
+        })
+    }
+
+    /// Whether gradients could have made an answer differ so from a `checkpoint` that is `steps` away. A trainer can
+    /// push weights that nobody else trains toward zero, where any step makes them unrelated, or swing them about.
+    pub fn is_drift(&self, part: PartId, checkpoint: &[u8], answer: &Served, steps: u64) -> Option<bool> {
+        let saved = Checkpoint::decode(self, part, checkpoint).ok()?;
+        let (weights, initial) = (saved.weights.values(), self.initial_weights(part).values());
+        let squares = |left: &[f32], right: &[f32]| -> f32 {
+            left.iter().zip(right).map(|(left, right)| (left - right).powi(2)).sum()
+        };
+        Some(match answer {
+            Served::Shard { weights: served } => {
+                let served = served.dequantize_row(weights.len()).ok()?;
+                let per_turnaround = Hyperparameters::of(self, part).steps_per_turnaround;
+                let turnarounds = steps.min(DRIFT_STEPS_MAX) as f64 / f64::from(per_turnaround);
+                let bounds = self.movement_bounds(part, &weights, saved.age, turnarounds, 1.0);
+                let reach: f32 = bounds.map(|(own, bound)| own.len() as f32 * bound * bound).sum();
+                squares(&weights, &served) <= reach.max(NEGLIGIBLE * dot(&initial, &initial))
+            }
+            Served::Expert { input, output } => {
+                let mut rows = input.dequantize(self.expert_width).ok()?;
+                rows.truncate(ROWS_COMPARED_MAX * self.expert_width);
+                let [expected, usual] =
+                    [&weights, &initial].map(|weights| Expert::new(self, weights).forward(&rows));
+                let mut served = output.dequantize(self.expert_width).ok()?;
+                served.resize(expected.len(), 0.0);
+                squares(&expected, &served) <= NEGLIGIBLE * dot(&usual, &usual)
+            }
         })
     }
 }

@@ -99,10 +99,15 @@ impl SpotCheck {
             return None;
         }
         let is_learning = !self.trainer.experts_left_out().contains(&part);
-        let compare = move || spec.disagreement(part, &bytes, &answer, is_learning);
-        let disagreement = world.compute(compare).await?;
+        let compare = move || {
+            let disagreement = spec.disagreement(part, &bytes, &answer, is_learning)?;
+            let is_drift =
+                || spec.is_drift(part, &bytes, &answer, served.step.abs_diff(saved.step)) == Some(true);
+            Some((disagreement, disagreement > DISAGREEMENT_MAX && !is_drift()))
+        };
+        let (disagreement, is_mismatch) = world.compute(compare).await?;
         world.meter().observe("served_disagreement_percent", 100.0 * f64::from(disagreement));
-        (disagreement > DISAGREEMENT_MAX).then_some(SaveMismatch { owner, served, saved, disagreement })
+        is_mismatch.then_some(SaveMismatch { owner, served, saved, disagreement })
     }
 }
 

@@ -23,6 +23,9 @@ pub const EVIDENCE_BYTES_MAX: usize = 256;
 pub const SNAPSHOTS_CITED_MAX: usize = 8;
 /// Longer than an organiser is away. After it the swarm relies on a suspect again, unless it is accused anew.
 const LIFETIME_S: u64 = 7 * 24 * 3600;
+/// A shard's owner can make honest trainers' gradients false, so that charge lapses soon. A trainer that does lie is
+/// accused again within a minute, and its gradients are bounded meanwhile.
+const FALSE_GRADIENTS_LIFETIME_S: u64 = 20 * 60;
 /// An attack has been going on for a while when it is noticed.
 const NOTICED_WITHIN_S: u64 = 600;
 
@@ -108,7 +111,8 @@ impl SignedAccusation {
     }
 
     fn is_current(&self, now_s: u64) -> bool {
-        self.accusation.unix_s.abs_diff(now_s) < LIFETIME_S
+        let is_weak = self.accusation.suspicion.offence == Offence::FalseGradients;
+        self.accusation.unix_s.abs_diff(now_s) < if is_weak { FALSE_GRADIENTS_LIFETIME_S } else { LIFETIME_S }
     }
 }
 
