@@ -56,3 +56,31 @@ def test_the_example_learns_and_is_short():
     losses = [float(loss) for loss in re.findall(r"step \d+: ([\d.]+) bits", output)]
     assert losses[0] > 7.5 and max(losses[-3:]) < 4
     assert len(example.read_text().splitlines()) < 100
+
+
+def test_no_gradient_is_applied_over_32_versions_late():
+    """After its one real gradient a trainer has only zeros to send, and another moves the shard 40 versions on."""
+    with (
+        hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=1024) as local,
+        hivemesh.connect(local.invite) as first,
+        hivemesh.connect(local.invite) as second,
+    ):
+        ours, theirs = (nn.Parameter(torch.zeros(1024)) for _ in range(2))
+        shared, other = SharedParameters(first, [ours]), SharedParameters(second, [theirs])
+
+        def pull():
+            return eventually(lambda: first.pull("trunk.0"))
+
+        def step(shared):
+            version = pull().version
+            shared.pull()
+            shared.step(tokens=4096)
+            eventually(lambda: pull().version != version)
+            return pull()
+
+        ours.grad = torch.randn(1024) / 4096
+        taken = step(shared)
+        while (before := step(other)).version.step < taken.version.step + 40:
+            pass
+        assert taken.values.any() and (before.values == taken.values).all()
+        assert (step(shared).values == taken.values).all()

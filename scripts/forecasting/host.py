@@ -7,7 +7,7 @@ from statistics import median_high
 from .clock import Queue
 from .figures import BIAS_GAIN_PER_S, EXPERT_STEP_S
 from .model import EXPERT_PARAMS, expert_call_s
-from .rust import CLIENT, CUSTODY, HOST, MODEL, PROTOCOL, TRAIN
+from .rust import CUSTODY, HOST, MODEL, PROTOCOL, TRAIN
 
 # Going back repeats the first half of going forward, and then does twice its work.
 WORK_SHARE = {"forward": 2 / 7, "backward": 5 / 7}
@@ -97,7 +97,7 @@ class Host:
 
     def attraction(self):
         """How often its experts are chosen, beside those of a host with room."""
-        return exp(self.bias - CLIENT.PRESSURE_PENALTY * self.pressure() ** 2)
+        return exp(self.bias)
 
     def keep_up(self):
         while True:
@@ -111,7 +111,7 @@ class Host:
             self.waiting *= (kept := 0.5 ** (1 / HOST.USAGE_HALF_LIFE))
             self.usage = {caller: used * kept for caller, used in self.usage.items() if used * kept >= 16}
             self.median_usage = median_high(self.usage.values() or [0.0])
-            # Over a minute or so, the bias makes the load follow the appetite, whatever the penalty is.
+            # Over a minute or so, the bias makes the load follow the appetite.
             self.bias += BIAS_GAIN_PER_S * log(
                 (1 - PROTOCOL.PRESSURE_RELIEF * self.pressure()) / self.attraction()
             )

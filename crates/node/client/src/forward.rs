@@ -196,7 +196,7 @@ impl Client {
         Forward {
             client: self.id(),
             first_number: 0,
-            fair_rows: 0.0,
+            fair_rows: Vec::new(),
             swarm_tokens: self.swarm_tokens().map(|tokens| tokens as f32),
             reply_bits: self.bits.replies,
             items: Vec::new(),
@@ -218,15 +218,20 @@ impl Client {
             request.bookmarks = self.shared.trust.lock().bookmarks();
             request.bookmarks.truncate(BOOKMARKS_MAX);
         }
+        let is_pull =
+            request.items.first().is_some_and(|item| matches!(item.input, ForwardInput::Pull { .. }));
+        // A message that is held back loses its rows and their fair rows together, or the host would seem passed over.
+        if !is_pull {
+            request.fair_rows = self.shared.owners.lock().take_fair_rows(host);
+        }
         let sent =
             self.shared.throttle.admit(host, reply_bytes, self.world().now()).ok_or(CallError::Busy)?;
-        let reply =
-            if request.items.first().is_some_and(|item| matches!(item.input, ForwardInput::Pull { .. })) {
-                self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
-            } else {
-                request.fair_rows = self.shared.owners.lock().note_call(host, self.world().now());
-                self.net().call_expecting(host, &request, reply_bytes, deadline).await
-            };
+        let reply = if is_pull {
+            self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
+        } else {
+            self.shared.owners.lock().note_call(host, self.world().now());
+            self.net().call_expecting(host, &request, reply_bytes, deadline).await
+        };
         let reply = reply.map_err(CallError::from);
         sent.ended(&reply, self.world().now(), || self.net().is_silent(host));
         let ForwardReply { results, notice } = reply.inspect_err(|error| {

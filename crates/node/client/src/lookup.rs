@@ -138,6 +138,21 @@ impl Client {
         self.shared.owners.lock().hosts_answering()
     }
 
+    /// Says what the swarm had counted earlier. [`Self::swarm_tokens`] falls below that only if it is sure.
+    pub fn set_tokens_before(&self, tokens: u64) {
+        self.shared.owners.lock().tokens_before = tokens;
+    }
+
+    /// How many experts [`Self::swarm_tokens`] can only guess at, since they have no owner.
+    pub fn experts_uncounted(&self) -> usize {
+        self.shared.owners.lock().uncounted(self.spec())
+    }
+
+    /// Says whether a part has ever learned, by its council's word. That holds until an owner tells of it.
+    pub fn note_has_learned(&self, part: PartId, has_learned: bool) {
+        self.shared.owners.lock().note_has_learned(part, has_learned);
+    }
+
     /// The tokens that the whole swarm has trained on. `None` until [`Self::watch_all`] has found most experts.
     pub fn swarm_tokens(&self) -> Option<u64> {
         self.shared.owners.lock().swarm_tokens
@@ -157,10 +172,10 @@ impl Client {
         self.net().round_trip(host).filter(|_| !self.net().is_silent(host))
     }
 
-    /// Says that a gate chose these visits (an expert and its rows) among `available` experts. Hosts
+    /// Says that a gate chose these visits (an expert and its rows) among the experts in `routes`. Hosts
     /// balance their experts' biases by it, so call it before sending them.
-    pub fn count_visits(&self, visits: impl Iterator<Item = (PartId, usize)>, available: usize) {
-        self.shared.owners.lock().count_visits(visits, available);
+    pub fn count_visits(&self, visits: impl Iterator<Item = (PartId, usize)>, routes: &Routes) {
+        self.shared.owners.lock().count_visits(self.spec(), visits, routes);
     }
 
     /// The rows counted by [`Self::count_visits`], for each expert.

@@ -3,17 +3,17 @@
 //! Any member can claim any part in the DHT, so a claim is believed only once its host has shown the ownership
 //! certificate.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::ModelSpec;
+use hivemesh_model::{ModelSpec, Routes};
 use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice};
 
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
 use crate::directory::OwnershipClaim;
-use crate::token_count::total_rows;
+use crate::token_count::{ExpertRows, total_rows};
 
 /// A host that has had no call for this long gets a keepalive. That keeps the connection open, and lets an expert
 /// that nobody chooses find out and raise its bias.
@@ -30,8 +30,11 @@ pub(crate) const BLOCK_FOR: Duration = Duration::from_secs(2);
 pub(crate) const BLOCK_IMPOSTOR_FOR: Duration = Duration::from_secs(60);
 /// The most hosts that are blocked, or unresponsive, for one part. At most two honest hosts claim a part.
 const HOSTS_MARKED_MAX: usize = 8;
-/// Taken off the gate's scores for a host that is refusing work. A guess: about twice their spread.
-const PRESSURE_PENALTY: f32 = 3.0;
+/// A layer whose median bias is this has its fair rows divided by e, which brings all its biases down together. Only
+/// their differences steer the gate, so nothing else would keep them from drifting to their limit.
+const CENTRING_BIAS: f32 = 2.0;
+/// The most that this changes fair rows, as a logarithm. Hosts hear of it at different times, so it must act slowly.
+const CENTRING_MAX: f32 = 1.5;
 
 /// A small set of hosts, in which each expires at its own time.
 #[derive(Clone, Default)]
@@ -69,7 +72,11 @@ struct PartEntry {
     bias: f32,
     /// What its owner last reported. It is kept while the part has no owner.
     rows_learned: Option<f32>,
+    /// What its council has said, if it has been asked. A part that has always waited for room has not.
+    has_learned: Option<bool>,
     discount: BiasDiscount,
+    /// The rows that it would have had from this client so far, on an idle host, had the gate spread them evenly.
+    fair_rows: f64,
     visits: u64,
 }
 
@@ -82,6 +89,15 @@ impl PartEntry {
     /// Whoever owned the part before this has been deposed.
     fn newest_epoch(&self) -> Version {
         epoch_of(self.highest_seen).max(self.proven.map(|(_, epoch)| epoch).unwrap_or_default())
+    }
+
+    fn rows(&self) -> ExpertRows {
+        match (self.rows_learned, self.has_learned) {
+            (Some(rows), _) => ExpertRows::Reported(rows),
+            (None, Some(false)) => ExpertRows::Untrained,
+            (None, None) if self.claims.is_empty() => ExpertRows::Unowned,
+            (None, _) => ExpertRows::Unheard,
+        }
     }
 
     fn is_unproven(&self, claim: &OwnershipClaim) -> bool {
@@ -98,19 +114,18 @@ struct HostEntry {
     /// The parts that it claims and has not proven, and when we last asked it to.
     unproven: Vec<PartId>,
     challenged_at: Option<Instant>,
-    /// `OwnerCache::fair_rows` when we last told it.
-    fair_rows_told: Option<f64>,
+    /// By layer, the fair rows that it has yet to be told of. They add up only while the gate may choose its experts.
+    fair_rows_untold: BTreeMap<u8, f32>,
 }
 
 pub struct OwnerCache {
     parts: Vec<PartEntry>,
     /// Only hosts with a claim, so never more than the DHT keeps.
     hosts: BTreeMap<PeerId, HostEntry>,
-    /// The rows that an expert on an idle host would have had from this client so far, had the gate spread them
-    /// evenly.
-    fair_rows: f64,
     /// The tokens that the swarm has trained on, as of the last [`Self::count_tokens`].
     pub swarm_tokens: Option<u64>,
+    /// What the swarm is known to have counted before.
+    pub tokens_before: u64,
 }
 
 fn epoch_of(version: Version) -> Version {
@@ -122,8 +137,8 @@ impl OwnerCache {
         Self {
             parts: vec![PartEntry::default(); parts as usize],
             hosts: BTreeMap::new(),
-            fair_rows: 0.0,
             swarm_tokens: None,
+            tokens_before: 0,
         }
     }
 
@@ -188,12 +203,13 @@ impl OwnerCache {
         claims.iter().find(|claim| (claim.host, claim.epoch) == proven && now < claim.expires).copied()
     }
 
-    /// The part's owner and selection bias, if the gate may choose it.
+    /// The part's owner and selection bias, if the gate may choose it. A host under pressure sheds load by its
+    /// experts' own biases alone: they are saved, and would learn to cancel anything that only trainers added.
     pub fn available(&self, part: PartId, now: Instant) -> Option<(PeerId, f32)> {
         let host = self.owner(part, now)?;
-        let entry = self.hosts.get(&host).filter(|entry| entry.answers)?;
-        let PartEntry { bias, discount, .. } = self.parts[part.0 as usize];
-        Some((host, discount.discounted(bias, self.fair_rows) - PRESSURE_PENALTY * entry.pressure.powi(2)))
+        self.hosts.get(&host).filter(|entry| entry.answers)?;
+        let PartEntry { bias, discount, fair_rows, .. } = self.parts[part.0 as usize];
+        Some((host, discount.discounted(bias, fair_rows)))
     }
 
     pub fn hosts_answering(&self) -> usize {
@@ -268,19 +284,45 @@ impl OwnerCache {
         }
     }
 
-    /// Counts a trainer's rows, spread over `experts` that the gate could choose.
-    pub fn count_visits(&mut self, visits: impl Iterator<Item = (PartId, usize)>, experts: usize) {
-        // Shares are relative to the mean appetite. Otherwise, when every host is under pressure, every bias would
-        // sink to its limit.
-        let answering = self.hosts.values().filter(|entry| entry.answers);
-        let (sum, count) = answering
-            .fold((0.0, 0), |(sum, count), entry| (sum + HostNotice::appetite(entry.pressure), count + 1));
-        let mean_appetite = if count == 0 { 1.0 } else { f64::from(sum) / f64::from(count) };
-        for (part, rows) in visits {
-            if let Some(entry) = self.parts.get_mut(part.0 as usize) {
-                entry.visits += rows as u64;
-                entry.discount.count(rows, entry.bias, self.fair_rows);
-                self.fair_rows += rows as f64 / experts.max(1) as f64 / mean_appetite;
+    /// Counts a trainer's rows, which its gate spread over the experts in `routes`.
+    pub fn count_visits(
+        &mut self,
+        spec: &ModelSpec,
+        visits: impl Iterator<Item = (PartId, usize)>,
+        routes: &Routes,
+    ) {
+        let mut by_layer = BTreeMap::<usize, usize>::new();
+        for (part, rows) in visits.filter(|&(part, _)| spec.is_expert(part)) {
+            let entry = &mut self.parts[part.0 as usize];
+            entry.visits += rows as u64;
+            entry.discount.count(rows, entry.bias, entry.fair_rows);
+            *by_layer.entry(spec.layer_of(part)).or_default() += rows;
+        }
+        for (layer, rows) in by_layer {
+            let experts = spec.experts_in(layer).map(PartId).filter(|&expert| routes.has(layer, expert));
+            self.share_out(layer as u8, rows as f32, experts.collect());
+        }
+    }
+
+    /// Divides a layer's rows among the `experts` that could have had them, by their hosts' appetites. The shares
+    /// add up to the rows, so that some routing can give every expert its own.
+    fn share_out(&mut self, layer: u8, rows: f32, experts: Vec<PartId>) {
+        let (mut appetites, mut biases, mut hosts) = (0.0, Vec::new(), BTreeSet::new());
+        for entry in experts.iter().map(|expert| &self.parts[expert.0 as usize]) {
+            let host = entry.proven.map(|(host, _)| host);
+            let pressure = host.and_then(|host| self.hosts.get(&host)).map_or(0.0, |host| host.pressure);
+            appetites += HostNotice::appetite(pressure);
+            biases.push(entry.bias);
+            hosts.extend(host);
+        }
+        biases.sort_by(f32::total_cmp);
+        let Some(median_bias) = biases.get(biases.len() / 2) else { return };
+        let (share, centring) =
+            (rows / appetites, (-median_bias / CENTRING_BIAS).clamp(-CENTRING_MAX, CENTRING_MAX).exp());
+        experts.iter().for_each(|expert| self.parts[expert.0 as usize].fair_rows += f64::from(share));
+        for host in hosts {
+            if let Some(entry) = self.hosts.get_mut(&host) {
+                *entry.fair_rows_untold.entry(layer).or_default() += share * centring;
             }
         }
     }
@@ -289,11 +331,15 @@ impl OwnerCache {
         self.parts.iter().map(|entry| entry.visits)
     }
 
-    /// Notes a forward message to `host`, and returns the fair rows since the last one.
-    pub fn note_call(&mut self, host: PeerId, now: Instant) -> f32 {
-        let Some(entry) = self.hosts.get_mut(&host) else { return 0.0 };
-        entry.called_at = Some(now);
-        entry.fair_rows_told.replace(self.fair_rows).map_or(0.0, |told| (self.fair_rows - told) as f32)
+    /// Notes a forward message to `host`.
+    pub fn note_call(&mut self, host: PeerId, now: Instant) {
+        self.hosts.entry(host).and_modify(|entry| entry.called_at = Some(now));
+    }
+
+    /// Each layer's fair rows since this was last asked.
+    pub fn take_fair_rows(&mut self, host: PeerId) -> Vec<(u8, f32)> {
+        let untold = self.hosts.get_mut(&host).into_iter().flat_map(|entry| &mut entry.fair_rows_untold);
+        untold.map(|(&layer, rows)| (layer, std::mem::take(rows))).collect()
     }
 
     /// A host's notice counts only for the parts that it owns.
@@ -302,12 +348,12 @@ impl OwnerCache {
             entry.answers = true;
             entry.pressure = f32::from(notice.pressure) / 255.0;
         }
-        for &(part, bias) in &notice.biases {
+        for (&(part, bias), rows) in notice.biases.iter().zip(&notice.rows_learned) {
             if let Some(entry) = self.parts.get_mut(part.0 as usize)
                 && entry.proven.is_some_and(|(owner, _)| owner == host)
             {
                 entry.bias = f32::from(bias) * HostNotice::BIAS_UNIT;
-                entry.rows_learned = Some(notice.rows_learned.max(0.0));
+                entry.rows_learned = Some(rows.max(0.0));
             }
         }
     }
@@ -315,8 +361,25 @@ impl OwnerCache {
     /// A token counts by the share of its visits to experts that they learned from.
     pub fn count_tokens(&mut self, spec: &ModelSpec) {
         let experts = &self.parts[..spec.experts() as usize];
-        let rows = total_rows(experts.iter().filter_map(|entry| entry.rows_learned).collect(), experts.len());
-        self.swarm_tokens = rows.map(|rows| (rows / (spec.layers * spec.top_k) as f64) as u64);
+        let rows_per_token = (spec.layers * spec.top_k) as f64;
+        let rows = total_rows(
+            &Vec::from_iter(experts.iter().map(PartEntry::rows)),
+            self.tokens_before as f64 * rows_per_token,
+        );
+        self.swarm_tokens = rows.map(|rows| (rows / rows_per_token) as u64);
+    }
+
+    /// How many experts only their councils can tell of. Zero until some other has been heard of.
+    pub fn uncounted(&self, spec: &ModelSpec) -> usize {
+        let experts = &self.parts[..spec.experts() as usize];
+        let has_begun = experts.iter().any(|entry| entry.rows_learned.is_some());
+        experts.iter().filter(|entry| has_begun && entry.rows() == ExpertRows::Unowned).count()
+    }
+
+    pub fn note_has_learned(&mut self, part: PartId, has_learned: bool) {
+        if let Some(entry) = self.parts.get_mut(part.0 as usize) {
+            entry.has_learned = Some(has_learned);
+        }
     }
 
     pub fn note_no_reply(&mut self, host: PeerId) {
@@ -360,25 +423,79 @@ impl OwnerCache {
 mod tests {
     use super::*;
 
-    /// What each of two hosts, with an expert each, takes for its fair share of 1,000 rows.
-    fn shares(pressures: [u8; 2]) -> [f32; 2] {
-        let (mut owners, now) = (OwnerCache::new(2), Instant::now());
-        let hosts = [0, 1].map(|number| PeerId([number; 32]));
-        let claim = |host| vec![OwnershipClaim { host, epoch: Version::default(), expires: now }];
-        owners.set_claims(hosts.map(claim).into());
-        for (host, pressure) in hosts.into_iter().zip(pressures) {
-            owners.note_notice(host, &HostNotice { pressure, ..HostNotice::default() });
-            owners.note_call(host, now);
+    /// Layer 0 has experts 0 to 3, and layer 1 has 4 and 5. Host 0 has the even ones, and host 1 the odd.
+    struct Bench {
+        spec: ModelSpec,
+        owners: OwnerCache,
+        now: Instant,
+    }
+
+    impl Bench {
+        fn new(pressures: [u8; 2], bias: f32) -> Self {
+            let spec = ModelSpec { grid: vec![3, 2], ..ModelSpec::tiny().with_layers(2) };
+            let (mut owners, now, epoch) = (OwnerCache::new(6), Instant::now(), Version::default());
+            let (host, expires) = (|part: u32| PeerId([part as u8 % 2; 32]), now + KEEPALIVE_INTERVAL);
+            owners.set_claims(
+                (0..6).map(|part| vec![OwnershipClaim { host: host(part), epoch, expires }]).collect(),
+            );
+            for part in 0..6 {
+                owners.prove(PartId(part), host(part), epoch);
+                let (pressure, biases) = (
+                    pressures[part as usize % 2],
+                    vec![(PartId(part), (bias / HostNotice::BIAS_UNIT) as i16)],
+                );
+                owners.note_notice(
+                    host(part),
+                    &HostNotice { pressure, biases, rows_learned: vec![0.0], ..HostNotice::default() },
+                );
+            }
+            Self { spec, owners, now }
         }
-        owners.count_visits([(PartId(0), 1000)].into_iter(), 2);
-        let appetite = |place: usize| HostNotice::appetite(f32::from(pressures[place]) / 255.0);
-        [0, 1].map(|place| (owners.note_call(hosts[place], now) * appetite(place)).round())
+
+        fn biases(&self) -> Vec<Option<f32>> {
+            (0..6).map(|part| Some(self.owners.available(PartId(part), self.now)?.1)).collect()
+        }
+
+        /// What each host takes for an expert's share in each layer, of so many rows to each expert.
+        fn shares(&mut self, rows: [usize; 6]) -> [Vec<f32>; 2] {
+            let mut routes = Routes::empty(&self.spec);
+            (0..).zip(self.biases()).for_each(|(part, bias)| routes.set(PartId(part), bias));
+            self.owners.count_visits(&self.spec, (0..).map(PartId).zip(rows), &routes);
+            [0, 1].map(|host| PeerId([host; 32])).map(|host| {
+                let appetite = HostNotice::appetite(self.owners.hosts[&host].pressure);
+                self.owners.take_fair_rows(host).iter().map(|(_, rows)| (rows * appetite).round()).collect()
+            })
+        }
+    }
+
+    const EVEN: [usize; 6] = [250, 250, 250, 250, 500, 500];
+
+    #[test]
+    fn hosts_fair_shares_add_up_to_each_layers_rows_however_pressed_they_all_are() {
+        assert_eq!(Bench::new([0, 0], 0.0).shares(EVEN), [[250.0, 500.0]; 2]);
+        assert_eq!(Bench::new([200, 200], 0.0).shares(EVEN), [[250.0, 500.0]; 2]);
+        assert_eq!(Bench::new([0, 255], 0.0).shares(EVEN), [[455.0, 909.0], [45.0, 91.0]]);
     }
 
     #[test]
-    fn hosts_fair_shares_add_up_to_the_rows_sent_however_pressed_they_all_are() {
-        assert_eq!(shares([0, 0]), [500.0; 2]);
-        assert_eq!(shares([200, 200]), [500.0; 2]);
-        assert_eq!(shares([0, 255]), [909.0, 91.0]);
+    fn a_host_has_no_share_of_the_rows_that_were_sent_while_it_was_left_out() {
+        let mut bench = Bench::new([0, 0], 0.0);
+        bench.owners.note_no_reply(PeerId([1; 32]));
+        assert_eq!(bench.shares([500, 0, 500, 0, 1000, 0]), [vec![500.0, 1000.0], vec![]]);
+        bench.owners.note_notice(PeerId([1; 32]), &HostNotice::default());
+        assert_eq!(bench.shares(EVEN), [[250.0, 500.0]; 2]);
+    }
+
+    #[test]
+    fn the_gate_goes_by_the_saved_biases_whatever_the_pressure_and_the_size_of_a_batch() {
+        let mut bench = Bench::new([0, 255], 0.5);
+        bench.shares(EVEN.map(|rows| 10 * rows));
+        assert_eq!(bench.biases(), [Some(0.5); 6]);
+    }
+
+    #[test]
+    fn biases_that_have_drifted_together_are_brought_back() {
+        let [high, low] = [1.0, -1.0].map(|bias| Bench::new([0, 0], bias).shares(EVEN)[0][0]);
+        assert!(high < 200.0 && low > 300.0, "{high} and {low}, where each got 250");
     }
 }

@@ -18,7 +18,8 @@ use std::time::Duration;
 use hivemesh_custody::PartState;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Bits;
-use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Refusal};
+use hivemesh_protocol::STALENESS_MAX;
+use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, BackwardReply, Payload, Refusal};
 use hivemesh_world::history::Op;
 use hivemesh_world::{Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
@@ -118,7 +119,8 @@ impl Host {
         checks.into_iter().map(accept).collect()
     }
 
-    /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough.
+    /// Promise 4: a ticket can be spent once, and only while its gradient is fresh enough. That goes for all
+    /// that a push carries of earlier ones.
     fn spend_ticket(
         &self,
         part: &Part,
@@ -133,6 +135,10 @@ impl Host {
             return Err(Refusal::Busy);
         }
         let staleness = state.staleness(item.version)?;
+        if matches!(&item.gradient, Payload::Shard(push) if staleness + u64::from(push.residual_age) > STALENESS_MAX)
+        {
+            return Err(Refusal::Stale);
+        }
         let ticket =
             self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
         let member = self.net.member_behind(caller);

@@ -1,6 +1,8 @@
 //! Load balancing at a host: it counts each expert's rows against its fair share, and every forward reply has a
 //! notice of the experts' routing biases and of the host's pressure.
 
+use std::collections::BTreeMap;
+
 use hivemesh_ids::PartId;
 use hivemesh_protocol::calls::{BIASES_MAX, Forward, HostNotice};
 use hivemesh_trust::Bookmark;
@@ -18,18 +20,25 @@ impl Host {
     /// Counts the message's rows and fair rows toward each expert's next bias. Only trainers send fair rows, so
     /// probes and storms don't move the biases.
     pub(crate) fn count_demand(&self, message: &Forward) {
-        if !(message.fair_rows > 0.0 && message.fair_rows.is_finite()) {
+        if message.fair_rows.is_empty() {
             return;
         }
-        let wanted = message.fair_rows.min(FAIR_ROWS_MAX) * HostNotice::appetite(self.pressure());
-        for (_, OwnedPart { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
+        let appetite = HostNotice::appetite(self.pressure());
+        let by_layer =
+            BTreeMap::from_iter(message.fair_rows.iter().map(|&(layer, rows)| (usize::from(layer), rows)));
+        for (&id, OwnedPart { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
+            let Some(rows) =
+                by_layer.get(&self.spec.layer_of(id)).filter(|rows| **rows > 0.0 && rows.is_finite())
+            else {
+                continue;
+            };
             let mut summary = part.summary.lock();
             // A part that already has some is waiting for its step.
             if summary.fair_rows == 0.0 {
                 summary.counting_since = self.world.now();
                 part.work.notify_one();
             }
-            summary.fair_rows += wanted;
+            summary.fair_rows += rows.min(FAIR_ROWS_MAX) * appetite;
         }
         for item in &message.items {
             if let (Some(part), Some(input)) = (self.part(item.part), item.input.rows()) {
@@ -57,14 +66,9 @@ impl Host {
         for (&id, held) in experts.cycle().skip(first).take(count.min(BIASES_MAX)) {
             let summary = held.part.summary.lock();
             biases.push((id, (summary.bias / HostNotice::BIAS_UNIT) as i16));
-            rows_learned.push(summary.rows_learned);
+            rows_learned.push(summary.rows_learned as f32);
         }
-        HostNotice {
-            rows_learned: winsorised_mean(rows_learned) as f32,
-            biases,
-            certificates,
-            pressure: (self.pressure() * 255.0) as u8,
-        }
+        HostNotice { rows_learned, biases, certificates, pressure: (self.pressure() * 255.0) as u8 }
     }
 
     /// From 0 to 1: the higher of the queues' delay and the link's use. A full downlink shows in no queue of ours,
@@ -74,13 +78,4 @@ impl Host {
             ((self.net.link_used() - LINK_USED_EASY) / (LINK_USED_FULL - LINK_USED_EASY)).clamp(0.0, 1.0);
         self.admission.lock().pressure().max(for_link) as f32
     }
-}
-
-/// An expert's count of rows comes from its earlier owners. In a plain mean, one false count would raise that of all
-/// of its heir's experts, and a liar with heirs on half of the hosts would set the swarm's count.
-fn winsorised_mean(mut rows: Vec<f64>) -> f64 {
-    const MEDIANS_MAX: f64 = 4.0;
-    rows.sort_by(f64::total_cmp);
-    let Some(median) = rows.get(rows.len() / 2) else { return 0.0 };
-    rows.iter().map(|one| one.min(MEDIANS_MAX * median)).sum::<f64>() / rows.len() as f64
 }

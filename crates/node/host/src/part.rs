@@ -197,11 +197,9 @@ impl Part {
         let elapsed = world.since(state.stepped_at);
         let (rows, fair_rows, counting_since) = {
             let mut summary = self.summary.lock();
-            (
-                std::mem::take(&mut summary.rows),
-                std::mem::take(&mut summary.fair_rows),
-                summary.counting_since,
-            )
+            // Steps overlap, so one message may bring the fair rows for the next one's rows too. Those then wait.
+            let rows = if summary.fair_rows > 0.0 { std::mem::take(&mut summary.rows) } else { 0.0 };
+            (rows, std::mem::take(&mut summary.fair_rows), summary.counting_since)
         };
         if fair_rows > 0.0 {
             // The first message after a pause says nothing of the load during it.

@@ -2,6 +2,9 @@
 //!
 //! A size is a root mean square, relative to the upper quartile of the layer's answers to the same batch. A fifth of
 //! the hosts can't move that quartile far.
+//!
+//! An export has no filter, so honest experts must stay within it. Nothing in the loss opposes a large output, since
+//! the next norm hides its size, so a penalty does (`journal/bug-large-experts.md`).
 
 use std::collections::BTreeMap;
 
@@ -16,14 +19,22 @@ const MEAN_RATIO_MAX: f32 = 4.0;
 /// The largest size of a single output. It leaves room for rare tokens, because dropping an honest output would train
 /// a different function from the one that is saved.
 const SINGLE_RATIO_MAX: f32 = 16.0;
+/// Outputs up to this size have no penalty. Nearly all are, even without one.
+const UNPENALIZED_RATIO_MAX: f32 = 2.0;
 /// With fewer answers than this, a liar's may be the quartile.
 const ANSWERS_MIN: usize = 4;
 const SIZE_EMA_RATE: f32 = 0.1;
 
-fn upper_quartile(sizes: impl Iterator<Item = f32>) -> Option<f32> {
+pub(crate) fn upper_quartile(sizes: impl Iterator<Item = f32>) -> Option<f32> {
     let mut sizes: Vec<f32> = sizes.filter(|size| size.is_normal()).collect();
     let place = (sizes.len() >= ANSWERS_MIN).then(|| (sizes.len() - 1) * 3 / 4)?;
     Some(*sizes.select_nth_unstable_by(place, f32::total_cmp).1)
+}
+
+/// The size of the gradient that shrinks an output of this size, as a share of a usual token's gradient. It is all of
+/// that where the filter begins, so that no gain in the loss can hold an expert there.
+pub(crate) fn penalty_share(ratio: f32) -> f32 {
+    ((ratio - UNPENALIZED_RATIO_MAX) / (MEAN_RATIO_MAX - UNPENALIZED_RATIO_MAX)).clamp(0.0, 1.0).powi(2)
 }
 
 /// Scales down those of a layer's input gradients that are too large. Each comes with its size, and the larger an
@@ -46,24 +57,31 @@ impl OutputFilter {
         self.0.iter().filter(|(_, mean)| **mean > MEAN_RATIO_MAX).map(|(&part, _)| part).collect()
     }
 
-    /// Leaves out huge outputs, and those of experts that are steadily too large, as if they had not answered. Their tokens'
-    /// other experts then take their place, and they get no gradient, so their weights stay as they were.
-    pub fn drop_outliers(&mut self, spec: &ModelSpec, outputs: &mut [Option<(PartId, Vec<f32>)>]) {
-        let mut layers = BTreeMap::<usize, Vec<_>>::new();
-        for output in outputs {
+    /// Leaves out huge outputs, and those of experts that are steadily too large, as if they had not answered. Their
+    /// tokens' other experts then take their place. Returns what it took from each place, for [`Pass::shrink`].
+    ///
+    /// [`Pass::shrink`]: crate::Pass::shrink
+    pub fn drop_outliers(
+        &mut self,
+        spec: &ModelSpec,
+        outputs: &mut [Option<(PartId, Vec<f32>)>],
+    ) -> Vec<Option<Vec<f32>>> {
+        let (mut layers, mut dropped) = (BTreeMap::<usize, Vec<_>>::new(), vec![None; outputs.len()]);
+        for (place, output) in outputs.iter().enumerate() {
             if let Some((part, rows)) = output {
-                let (part, size) = (*part, root_mean_square(rows));
-                layers.entry(spec.layer_of(part)).or_default().push((part, size, output));
+                layers.entry(spec.layer_of(*part)).or_default().push((*part, root_mean_square(rows), place));
             }
         }
         for layer in layers.into_values() {
             let Some(quartile) = upper_quartile(layer.iter().map(|&(_, size, _)| size)) else { continue };
-            for (part, size, output) in layer {
+            for (part, size, place) in layer {
                 let mean = self.0.entry(part).or_insert(1.0);
                 *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
-                output.take_if(|_| *mean > MEAN_RATIO_MAX || size > SINGLE_RATIO_MAX * quartile);
+                let is_outlier = *mean > MEAN_RATIO_MAX || size > SINGLE_RATIO_MAX * quartile;
+                dropped[place] = outputs[place].take_if(|_| is_outlier).map(|(_, rows)| rows);
             }
         }
+        dropped
     }
 }
 

@@ -16,9 +16,9 @@ use crate::matrix::{add_scaled, dot, scale};
 /// still weigh less than the rest.
 const MEDIANS_MAX: f32 = 3.0;
 /// With fewer, there is no majority to compare a member with.
-const MEMBERS_MIN: usize = 3;
+pub(crate) const MEMBERS_MIN: usize = 3;
 /// Twice the planned swarm. The gradients of any more are not counted.
-const MEMBERS_MAX: usize = 8192;
+pub(crate) const MEMBERS_MAX: usize = 8192;
 /// The share of a member's totals that is left after a period.
 const TOTALS_DECAY: f32 = 0.8;
 /// A member that has been silent for this many periods is left out of the medians.
@@ -37,6 +37,11 @@ const AGREEMENT_EMA_RATE: f32 = 0.1;
 /// A member loses one median of its allowance for each standard error by which its agreement is below the median's,
 /// or below this if that is less. So one whose gradients are merely unlike the others' keeps about one median.
 const AGREEMENT_EXPECTED_MAX: f32 = 2.0;
+/// The agreement of what counted is the noisier, so this many standard errors of its shortfall are forgiven.
+const COUNTED_AGREEMENT_SLACK: f32 = 1.0;
+/// A member that counts for nothing is still judged, once in a period, as if it had contributed this share of the
+/// median member's norm. Otherwise an honest one could never recover.
+const JUDGED_SHARE_MIN: f32 = 0.3;
 /// A member is reported once its agreement and the median's are each this far from zero, on opposite sides.
 const Z_SCORE_MIN: f32 = 3.0;
 
@@ -61,13 +66,18 @@ struct Medians {
     norm: f32,
     tokens: f32,
     agreement: f32,
+    counted_agreement: f32,
 }
 
 #[derive(Default)]
 struct Contributor {
     norm: DecayingTotals,
     tokens: DecayingTotals,
+    /// Each of its gradients has an equal say in this, which shows a plain liar soonest.
     agreement: Agreement,
+    /// Each has a say by how much of it counted, and only time makes it fade. So no flood of gradients that agree,
+    /// but are tiny or beyond the allowance, can hide one that doesn't.
+    counted_agreement: Agreement,
     last_period: Option<u32>,
 }
 
@@ -117,17 +127,21 @@ impl Influence {
         let length = |vector| dot(vector, vector).sqrt();
         let unit = length(contribution.direction).recip();
         let follows_another = self.last_member.replace(id) != Some(id);
+        let cosine = unit * dot(contribution.direction, &self.reference) / length(&self.reference);
         if self.medians.is_some() || follows_another {
-            member
-                .agreement
-                .add(unit * dot(contribution.direction, &self.reference) / length(&self.reference));
+            member.agreement.add(cosine, true);
         }
 
         let share = match self.medians.as_ref() {
             None if self.active > 1 && member.agreement.z_score() < -Z_SCORE_MIN => NOTHING,
             None => Counted { weight: 1.0, tokens: contribution.tokens },
             Some(medians) => {
+                let per_period = (1.0 - TOTALS_DECAY) * medians.norm;
+                let least = if is_first { JUDGED_SHARE_MIN * per_period } else { 0.0 };
                 let allowed = member.medians_allowed(medians);
+                let judged = member.norm.room(allowed * medians.norm).max(least).min(contribution.norm);
+                member.counted_agreement.add(cosine * judged / per_period, is_first);
+                let allowed = member.medians_allowed(medians).min(allowed);
                 let weight = (member.norm.room(allowed * medians.norm) / contribution.norm).min(1.0);
                 Counted {
                     weight,
@@ -164,7 +178,9 @@ impl Influence {
     /// Whether the member's gradients oppose the others' so steadily that chance is no explanation.
     pub fn is_reversing(&self, id: PeerId) -> bool {
         self.medians.as_ref().is_some_and(|medians| medians.agreement > Z_SCORE_MIN)
-            && self.members.get(&id).is_some_and(|member| member.agreement.z_score() < -Z_SCORE_MIN)
+            && self.members.get(&id).is_some_and(|member| {
+                member.agreement.z_score().min(member.counted_agreement.z_score()) < -Z_SCORE_MIN
+            })
     }
 
     fn end_period(&mut self) {
@@ -181,6 +197,7 @@ impl Influence {
             norm: median(|member| member.norm.offered),
             tokens: median(|member| member.tokens.offered),
             agreement: median(|member| member.agreement.z_score()),
+            counted_agreement: median(|member| member.counted_agreement.z_score()),
         });
         (self.period, self.period_steps, self.heard, self.active) =
             (period.wrapping_add(1), 0, 0, active.len());
@@ -194,8 +211,9 @@ impl Influence {
 
 impl Contributor {
     fn medians_allowed(&self, medians: &Medians) -> f32 {
-        let shortfall = medians.agreement.min(AGREEMENT_EXPECTED_MAX) - self.agreement.z_score();
-        MEDIANS_MAX - shortfall.clamp(0.0, MEDIANS_MAX)
+        let shortfall = |median: f32, own: &Agreement| median.min(AGREEMENT_EXPECTED_MAX) - own.z_score();
+        let counted = shortfall(medians.counted_agreement, &self.counted_agreement) - COUNTED_AGREEMENT_SLACK;
+        MEDIANS_MAX - shortfall(medians.agreement, &self.agreement).max(counted).clamp(0.0, MEDIANS_MAX)
     }
 }
 
@@ -206,9 +224,9 @@ impl DecayingTotals {
 }
 
 impl Agreement {
-    fn add(&mut self, cosine: f32) {
-        if cosine.is_normal() {
-            let kept = 1.0 - AGREEMENT_EMA_RATE;
+    fn add(&mut self, cosine: f32, fades: bool) {
+        if (cosine * cosine).is_normal() {
+            let kept = if fades { 1.0 - AGREEMENT_EMA_RATE } else { 1.0 };
             self.sum = kept * self.sum + cosine;
             self.squares = kept * kept * self.squares + cosine * cosine;
         }
@@ -310,6 +328,30 @@ mod tests {
         for (factor, claimed, pushes) in [(200.0, 200.0, 1), (1.0, 1e6, 1), (1.0, 1.0, 50)] {
             let (_, [honest, liar]) = counted(0.3, factor, claimed, pushes);
             assert!(honest.0 > 0.99 && liar.0.max(liar.1) < 1.1 * MEDIANS_MAX, "{honest:?} {liar:?}");
+        }
+    }
+
+    #[test]
+    fn no_flood_of_gradients_that_agree_hides_a_reversed_one() {
+        // The size of those that agree, and how many come before the reversed one and after it.
+        for (size, before, after) in [(1e-4, 50, 0), (1e-4, 1, 50), (1.0, 0, 50), (0.02, 10, 10)] {
+            let (mut influence, _) = counted(0.3, 1.0, 1.0, 1);
+            let (mut rng, mut along) = (ChaCha8Rng::seed_from_u64(3), 0.0);
+            let mut push = |id: u8, factor: f32| {
+                let direction = Vec::from_iter((0..64).map(|_| factor * (0.3 + rng.random_range(-1.0..1.0))));
+                let contribution =
+                    Contribution { norm: factor.abs(), tokens: factor.abs(), direction: &direction };
+                factor * influence.weigh(PeerId([id; 32]), contribution).weight
+            };
+            for _ in 0..200 {
+                (0..HONEST).for_each(|id| _ = push(id, 1.0));
+                let lies = [vec![size; before], vec![-3.0], vec![size; after]].concat();
+                along += lies.into_iter().map(|factor| push(HONEST, factor)).sum::<f32>() / 200.0;
+            }
+            assert!(
+                along > -0.3,
+                "with {before} and {after} of {size}, it counted as {along} honest members"
+            );
         }
     }
 

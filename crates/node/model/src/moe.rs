@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use hivemesh_ids::PartId;
 
-use crate::clipping::clip;
+use crate::clipping::{clip, penalty_share, upper_quartile};
 use crate::matrix::{add_scaled, dot, root_mean_square};
 use crate::{ModelSpec, Routes};
 
@@ -35,6 +35,10 @@ struct ExpertCall {
     /// For each row, its token, and the weight of the reply in that token's output.
     rows: Vec<(usize, f32)>,
     reply: Option<Vec<f32>>,
+    /// In place of a reply, one that was too large to use.
+    left_out: Option<Vec<f32>>,
+    /// The size of the gradient that was sent for the reply.
+    sent_norm: f32,
 }
 
 impl MoeLayer {
@@ -58,7 +62,13 @@ impl MoeLayer {
             let gathered =
                 rows.iter().map(|&(token, _)| &x[token * width..][..width]).collect::<Vec<_>>().concat();
             (
-                ExpertCall { columns: spec.score_columns(part), rows, reply: None },
+                ExpertCall {
+                    columns: spec.score_columns(part),
+                    rows,
+                    reply: None,
+                    left_out: None,
+                    sent_norm: 0.0,
+                },
                 ExpertRows { part, rows: gathered },
             )
         };
@@ -83,6 +93,14 @@ impl MoeLayer {
         }
     }
 
+    /// Takes, for each visit, the reply that was kept from `mix` for its size, if any.
+    pub fn shrink(&mut self, left_out: &mut impl Iterator<Item = Option<Vec<f32>>>) {
+        for call in &mut self.calls {
+            call.left_out =
+                left_out.next().flatten().filter(|reply| reply.len() == call.rows.len() * self.width);
+        }
+    }
+
     /// `[tokens, width]`
     pub fn mixed(&self) -> &[f32] {
         &self.mixed
@@ -104,15 +122,29 @@ impl MoeLayer {
         }
     }
 
-    /// For each visit that was answered, the gradient of its reply.
-    pub fn reply_gradients(&self, d_mixed: &[f32]) -> impl Iterator<Item = Option<Vec<f32>>> {
-        self.calls.iter().map(move |call| {
-            let mut dy = Vec::with_capacity(call.reply.as_ref()?.len());
+    /// For each visit that was answered, the gradient of its reply, with the penalty on one that is too large. A reply
+    /// that was left out gets the penalty alone, which brings an honest expert back within the filter.
+    pub fn reply_gradients(&mut self, d_mixed: &[f32], penalizes: bool) -> Vec<Option<Vec<f32>>> {
+        let (width, usual) = (self.width, root_mean_square(d_mixed));
+        let size =
+            |call: &ExpertCall| Some(root_mean_square(call.reply.as_ref().or(call.left_out.as_ref())?));
+        let sizes: Vec<Option<f32>> = self.calls.iter().map(size).collect();
+        let quartile = upper_quartile(sizes.iter().flatten().copied()).filter(|_| penalizes);
+        let gradient = |(call, size): (&mut ExpertCall, Option<f32>)| {
+            let (reply, size) = (call.reply.as_ref().or(call.left_out.as_ref())?, size?);
+            let mut dy = Vec::with_capacity(reply.len());
+            // The weights of a reply that was left out are zero.
             for &(token, weight) in &call.rows {
-                dy.extend(d_mixed[token * self.width..][..self.width].iter().map(|value| weight * value));
+                dy.extend(d_mixed[token * width..][..width].iter().map(|value| weight * value));
             }
-            Some(dy)
-        })
+            let share = quartile.map_or(0.0, |quartile| penalty_share(size / quartile));
+            if share > 0.0 {
+                add_scaled(&mut dy, share * usual / size, reply);
+            }
+            call.sent_norm = dot(&dy, &dy).sqrt();
+            (call.reply.is_some() || share > 0.0).then_some(dy)
+        };
+        self.calls.iter_mut().zip(sizes).map(gradient).collect()
     }
 
     /// The gradient of the gate's scores.
@@ -132,20 +164,17 @@ impl MoeLayer {
         d_scores
     }
 
-    /// Takes one input gradient for each visit, and returns the gradient of `x`.
-    pub fn input_gradient(
-        &self,
-        d_mixed: &[f32],
-        returned: &mut impl Iterator<Item = Option<Vec<f32>>>,
-    ) -> Vec<f32> {
-        let fits = |call: &ExpertCall, rows: &Vec<f32>| rows.len() == call.rows.len() * self.width;
+    /// Takes one input gradient for each visit, and returns the gradient of `x`. Experts that were left out add nothing.
+    pub fn input_gradient(&self, returned: &mut impl Iterator<Item = Option<Vec<f32>>>) -> Vec<f32> {
+        let fits = |call: &ExpertCall, rows: &Vec<f32>| {
+            call.reply.as_ref().is_some_and(|reply| rows.len() == reply.len())
+        };
         let mut returned: Vec<_> =
             self.calls.iter().map(|call| returned.next().flatten().filter(|rows| fits(call, rows))).collect();
         // Tokens' gradients differ far more than experts do, so each is measured against what was sent for it.
-        let sizes: Vec<f32> = d_mixed.chunks(self.width).map(root_mean_square).collect();
         clip(self.calls.iter().zip(&mut returned).filter_map(|(call, rows)| {
-            let sent: f32 = call.rows.iter().map(|&(token, weight)| (weight * sizes[token]).powi(2)).sum();
-            rows.as_mut().map(|rows| ((dot(rows, rows) / sent.max(f32::MIN_POSITIVE)).sqrt(), rows))
+            rows.as_mut()
+                .map(|rows| (dot(rows, rows).sqrt() / call.sent_norm.max(f32::MIN_POSITIVE.sqrt()), rows))
         }));
 
         let mut dx = vec![0.0; self.mixed.len()];

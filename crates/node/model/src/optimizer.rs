@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::hyperparameters::{self, Hyperparameters, NESTEROV_WEIGHT, SECOND_MOMENT_HORIZON, WEIGHT_DECAY};
-use crate::layout::Block;
+use crate::layout::{Block, Weight};
 use crate::matrix::{add_scaled, dot, root_mean_square, scale, update_ema};
 use crate::muon::orthogonalize;
 use crate::preconditioner::Preconditioner;
@@ -128,7 +128,8 @@ impl Optimizer {
         for matrix in &mut self.matrices {
             let range = start..start + matrix.block.len();
             let learning_rate = lr_factor * self.hyper.learning_rate(&matrix.block, turnarounds);
-            if matrix.block.columns > 1 {
+            // Adam's steps don't add up to zero, so the head's bias would sink for ever, and its 8 bits grow coarse.
+            if matrix.block.columns > 1 || matches!(matrix.block.weight, Weight::HeadBias) {
                 scale(&mut self.master[range.clone()], 1.0 - lr_factor * WEIGHT_DECAY);
             }
             matrix.step(&mut self.master[range.clone()], &gradient[range.clone()], ema_rates, learning_rate);

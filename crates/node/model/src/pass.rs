@@ -20,6 +20,7 @@ use crate::{Batch, DequantizeError, ExpertRows, Quantized, Routes, Trunk};
 pub struct Pass {
     transformer: Transformer,
     requires_grad: bool,
+    penalizes: bool,
     /// The layers of each round that has gone forward and not yet come back.
     rounds: Vec<Vec<Layer>>,
     /// The residual stream on the way forward, and its gradient on the way back.
@@ -44,7 +45,12 @@ impl Pass {
     /// For a pass that ends at `loss`, and so keeps no activations.
     pub fn forward_only(trunk: &Trunk, batch: Batch) -> Self {
         let transformer = Transformer { trunk: trunk.clone(), batch, gradients: Default::default() };
-        Self { transformer, requires_grad: false, rounds: Vec::new(), residual: Vec::new() }
+        Self { transformer, requires_grad: false, penalizes: true, rounds: Vec::new(), residual: Vec::new() }
+    }
+
+    /// Makes the gradients those of the loss alone, with no penalty on experts' large outputs.
+    pub fn without_penalty(self) -> Self {
+        Self { penalizes: false, ..self }
     }
 
     /// Takes in newer weights for a stage that has not begun.
@@ -79,6 +85,14 @@ impl Pass {
         round.iter_mut().for_each(|layer| layer.moe.mix(&mut outputs));
     }
 
+    /// After `combine`, takes the outputs that were kept from it for their size, in the same order. Their experts get
+    /// a gradient that only makes them smaller.
+    pub fn shrink(&mut self, left_out: Vec<Option<Vec<f32>>>) {
+        let mut left_out = left_out.into_iter();
+        let round = self.rounds.last_mut().expect("shrink follows combine");
+        round.iter_mut().for_each(|layer| layer.moe.shrink(&mut left_out));
+    }
+
     /// The mean loss, in nats a token.
     pub fn loss(&mut self) -> f32 {
         let h = self.final_norm(0);
@@ -94,8 +108,8 @@ impl Pass {
     /// What to send back to each expert of the latest round that is left, in the order of its
     /// visits; `None` for those that gave no output.
     pub fn output_gradients(&mut self) -> Vec<Option<Vec<f32>>> {
-        let round = self.rounds.last().expect("a round is left to go back through");
-        round.iter().flat_map(|layer| layer.moe.reply_gradients(&layer.d_mixed)).collect()
+        let round = self.rounds.last_mut().expect("a round is left to go back through");
+        round.iter_mut().flat_map(|layer| layer.moe.reply_gradients(&layer.d_mixed, self.penalizes)).collect()
     }
 
     /// Takes the gradients of those experts' inputs, and goes back through the round. One that is
@@ -103,10 +117,8 @@ impl Pass {
     pub fn backward(&mut self, input_gradients: Vec<Option<Vec<f32>>>) {
         let mut input_gradients = input_gradients.into_iter();
         let round = self.rounds.pop().expect("a round is left to go back through");
-        let d_inputs: Vec<_> = round
-            .iter()
-            .map(|layer| layer.moe.input_gradient(&layer.d_mixed, &mut input_gradients))
-            .collect();
+        let d_inputs: Vec<_> =
+            round.iter().map(|layer| layer.moe.input_gradient(&mut input_gradients)).collect();
         for (layer, d_x) in round.into_iter().zip(d_inputs).rev() {
             let (activations, d_scores) = (
                 layer.activations.expect("the pass is for learning"),

@@ -108,7 +108,8 @@ impl ModelSpec {
     }
 
     /// How an owner's answer differs from what `checkpoint` gives: 0 if not at all, and about 1 if they are unrelated.
-    /// `None` if they can't be compared, as a young part can't be while it `is_learning`.
+    /// `None` if they can't be compared, as a young part can't be while it `is_learning`, or while it is left out and
+    /// shrinking.
     pub fn disagreement(
         &self,
         part: PartId,
@@ -128,6 +129,9 @@ impl ModelSpec {
             }
         };
         served.resize(expected.len(), 0.0);
+        if saved.age.turnarounds < COMPARED_FROM && dot(&served, &served) < dot(&expected, &expected) {
+            return None;
+        }
         let sizes = dot(&expected, &expected) + dot(&served, &served);
         // Only enormous weights make the sizes overflow.
         Some(if sizes.is_finite() {
@@ -296,5 +300,12 @@ mod tests {
         assert!(disagreement(&saved, &expert).unwrap() < 0.2);
         assert!(disagreement(&saved, &TrainablePart::initial(&spec, PartId(1))).unwrap() > 0.8);
         assert_eq!(disagreement(&young, &expert), None);
+
+        let saved_output = TrainablePart::restore(&spec, PART, &young).unwrap().forward(&input);
+        let [shrunk, loud] = [0.1, 10.0].map(|factor| {
+            let output = quantize(&Vec::from_iter(saved_output.iter().map(|y| factor * y)));
+            spec.disagreement(PART, &young, &Served::Expert { input: quantize(&input), output }, false)
+        });
+        assert!(shrunk.is_none() && loud.unwrap() > 0.5);
     }
 }

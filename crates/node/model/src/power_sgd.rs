@@ -1,5 +1,6 @@
 //! Compresses a shard's gradient to two low-rank factors, with error feedback, as in PowerSGD (Vogels et al., 2019).
 
+use hivemesh_ids::Version;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -8,9 +9,11 @@ use crate::matrix::{add_matmul, add_scaled, dot, flush_denormal, matmul, scale, 
 use crate::quantized::{MAGNITUDE_MAX, max_abs};
 use crate::{Bits, DequantizeError, Quantized};
 
-/// The share of the residual that is added to the next gradient. It is under 1, so that little of a push is older
-/// than the 32 versions of staleness that an owner allows.
+/// The share of the residual that is added to the next gradient. It is under 1, since old gradients mislead.
 const RESIDUAL_DECAY: f32 = 0.97;
+/// A residual is cleared once any of it is this many versions older than the next gradient. That is half of the
+/// staleness that an owner allows, and the rest is for the push's own delay.
+const RESIDUAL_AGE_MAX: u8 = 16;
 
 /// Exact enough that a row with no gradient, such as an unused token's embedding, gets none.
 const LEFT_BITS: Bits = Bits::Eight;
@@ -26,6 +29,8 @@ const VECTOR_ROW: usize = 64;
 pub struct ShardGradient {
     /// How many tokens the gradient sums over.
     pub tokens: u32,
+    /// How many versions before its ticket's the oldest of it was computed. The owner counts that as staleness.
+    pub residual_age: u8,
     numbers: Encoding,
 }
 
@@ -39,7 +44,7 @@ enum Encoding {
 
 impl ShardGradient {
     pub fn whole(gradient: Quantized, tokens: u32) -> Self {
-        Self { tokens, numbers: Encoding::Whole(gradient) }
+        Self { tokens, residual_age: 0, numbers: Encoding::Whole(gradient) }
     }
 
     /// Compresses a matrix with so many `columns` to about `bytes`. It is only quantized if that is small enough, or
@@ -73,7 +78,7 @@ impl ShardGradient {
         let right = matmul(view(&left, rows), matrix);
         let (left, right) =
             (Quantized::new(&left, rows, LEFT_BITS), Quantized::new(&right, columns, RIGHT_BITS));
-        Self { tokens, numbers: Encoding::LowRank { left, right } }
+        Self { tokens, residual_age: 0, numbers: Encoding::LowRank { left, right } }
     }
 
     /// The whole gradient, if it is `len` numbers that are finite and of a sane size.
@@ -131,17 +136,40 @@ pub struct ErrorFeedback {
     columns: usize,
     /// In bfloat16, since there is one for every weight of the trunk.
     residual: Vec<u16>,
+    /// The version that the oldest gradient in the residual was computed from.
+    oldest: Version,
+    age_max: u8,
 }
 
 impl ErrorFeedback {
     /// For a shard whose matrix has so many `columns`.
     pub fn new(columns: usize) -> Self {
-        Self { columns, residual: Vec::new() }
+        Self { columns, residual: Vec::new(), oldest: Version::default(), age_max: RESIDUAL_AGE_MAX }
+    }
+
+    /// Says how many more versions late the last push could have been. A slow trainer then keeps its residual for
+    /// less long, so that its pushes aren't refused for it.
+    pub fn note_versions_to_spare(&mut self, versions: u8) {
+        self.age_max = (versions - versions / 4).min(RESIDUAL_AGE_MAX);
     }
 
     /// Compresses the sum of the residual and a gradient over `tokens` to about `bytes`. A sum that no owner would
     /// accept gives `None` and clears the residual, since it would spoil every later push too.
-    pub fn compress(&mut self, mut gradient: Vec<f32>, tokens: u32, bytes: usize) -> Option<ShardGradient> {
+    /// `version` is that of the weights which the gradient was computed from.
+    pub fn compress(
+        &mut self,
+        mut gradient: Vec<f32>,
+        version: Version,
+        tokens: u32,
+        bytes: usize,
+    ) -> Option<ShardGradient> {
+        let is_recent =
+            version.same_epoch(self.oldest) && version.step.abs_diff(self.oldest.step) <= self.age_max.into();
+        if !is_recent {
+            self.residual.clear();
+        }
+        // Steps overlap, so this gradient may be the older.
+        self.oldest = if self.residual.is_empty() { version } else { self.oldest.min(version) };
         self.residual.resize(gradient.len(), 0);
         let widen = |residual: u16| f32::from_bits(u32::from(residual) << 16);
         let residual = &mut self.residual;
@@ -150,7 +178,7 @@ impl ErrorFeedback {
             .zip(&*residual)
             .for_each(|(value, &residual)| *value += RESIDUAL_DECAY * widen(residual));
         if max_abs(&gradient).partial_cmp(&MAGNITUDE_MAX).is_none_or(|order| order.is_gt()) {
-            residual.fill(0);
+            residual.clear();
             return None;
         }
         let push = ShardGradient::compress(bytes, &gradient, self.columns, tokens);
@@ -160,6 +188,6 @@ impl ErrorFeedback {
             .iter_mut()
             .zip(gradient)
             .for_each(|(residual, value)| *residual = (flush_denormal(value).to_bits() >> 16) as u16);
-        Some(push)
+        Some(ShardGradient { residual_age: (version.step - self.oldest.step) as u8, ..push })
     }
 }

@@ -89,10 +89,13 @@ impl Routes {
         }
     }
 
-    /// How many experts are present.
-    pub fn present(&self) -> usize {
-        let leaves = self.layers.iter().filter_map(|tree| tree.levels.last());
-        leaves.flat_map(|level| &level.best_bias).filter(|&&bias| bias != ABSENT).count()
+    pub fn has(&self, layer: usize, expert: PartId) -> bool {
+        let tree = &self.layers[layer];
+        let bias = expert
+            .0
+            .checked_sub(tree.first_expert)
+            .and_then(|leaf| tree.levels.last()?.best_bias.get(leaf as usize));
+        bias.is_some_and(|&bias| bias != ABSENT)
     }
 
     /// One token's `top_k` experts, best first, or all that are present if there are fewer.

@@ -135,7 +135,7 @@ impl TrainablePart {
         let (mut row_weights, mut norm, mut dy_sum) = (Vec::new(), 0.0, vec![0.0; width]);
         for (x, dy) in x.chunks(width).zip(dy.chunks(width)) {
             let size = root_mean_square(x).powi(2) * root_mean_square(dy);
-            let row_weight = self.outliers.weight(size);
+            let row_weight = self.outliers.weight(member, size);
             if row_weight > 0.0 {
                 norm += row_weight * size;
                 add_scaled(&mut dy_sum, row_weight, dy);
@@ -172,7 +172,7 @@ impl TrainablePart {
     /// as the shard, and is said to be a sum over `tokens`.
     pub fn add_gradient_from(&mut self, member: PeerId, gradient: &[f32], tokens: u32) {
         let (size, tokens) = (root_mean_square(gradient), tokens as f32);
-        let weight = self.outliers.weight(size / tokens);
+        let weight = self.outliers.weight(member, size / tokens);
         let contribution = Contribution { norm: weight * size, tokens: weight * tokens, direction: gradient };
         let share = self.influence.weigh(member, contribution);
         if share.weight > 0.0 {
@@ -203,9 +203,11 @@ impl TrainablePart {
     pub fn step(&mut self, timing: StepTiming) {
         self.factors.add_to(&mut self.gradient, &self.spec);
         self.influence.note_step();
+        self.outliers.note_step();
         let rows = std::mem::take(&mut self.gradient_rows);
         if rows == 0.0 {
-            return;
+            // A member may have had allowance for norm and none for tokens. Kept, that would count at some later step.
+            return self.gradient.fill(0.0);
         }
         self.time_per_row = timing.elapsed / (rows as u32).max(1);
         scale(&mut self.gradient, rows.recip());

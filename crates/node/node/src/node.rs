@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::order_gossip::OrderGossip;
 use crate::profile::AskProfile;
-use crate::progress::{Evaluator, Progress, ScoreGossip};
+use crate::progress::{Evaluator, Progress, ScoreGossip, count};
 use crate::run_source::LoadedRun;
 use crate::spot_check::SpotCheck;
 use crate::suspects::Suspects;
@@ -156,6 +156,7 @@ impl Node {
         let suspects =
             Suspects::start(net.clone(), dht.clone(), custody.clone(), host.clone(), archive.clone());
         if let Some(trainer) = trainer.clone() {
+            world.spawn(count::find_untrained(client.clone(), archive.clone()));
             world.spawn(
                 SpotCheck { client: client.clone(), archive, trainer, suspects: suspects.clone() }.run(),
             );
@@ -185,6 +186,13 @@ impl Node {
         if let Some(curve) = node.0.curve.clone() {
             let Self(inner) = &node;
             inner.net.world().spawn(curve.clone().gossip());
+            if inner.trainer.is_some() {
+                inner.net.world().spawn(count::follow_curve(
+                    inner.client.clone(),
+                    curve.clone(),
+                    inner.orders.clone(),
+                ));
+            }
             let scorer =
                 Evaluator { node: node.clone(), curve, identity: config.identity, held_out: config.held_out };
             inner.net.world().spawn(scorer.run());

@@ -14,6 +14,8 @@ pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 pub const ITEMS_MAX: usize = 1024;
 /// A host with more experts than this reports their biases in turn.
 pub const BIASES_MAX: usize = 128;
+/// The most that a model may have.
+pub const LAYERS_MAX: usize = 256;
 /// Half an hour of a shard's steps in Open Loom's run.
 pub const DELTAS_MAX: usize = 1024;
 /// Checking this many takes a caller about 15 to 30 ms.
@@ -26,9 +28,11 @@ pub struct Forward {
     pub client: ClientId,
     /// The first item's call number; the others follow on.
     pub first_number: u64,
-    /// The rows that an idle host's expert would have had from this trainer since its last message to this
-    /// host, had the gate gone by appetites alone. Summed over trainers, it tells a host which experts are in demand.
-    pub fair_rows: f32,
+    /// For each layer in which this host has experts, the rows that an idle host's expert would have had from this
+    /// trainer since its last message to this host, had the gate gone by appetites alone. Summed over trainers, it
+    /// tells a host which experts are in demand. Empty from a caller that has no gate.
+    #[serde(deserialize_with = "at_most::<LAYERS_MAX, _, _>")]
+    pub fair_rows: Vec<(u8, f32)>,
     /// The tokens that the swarm has trained on, if the caller follows enough experts to know.
     pub swarm_tokens: Option<f32>,
     /// Experts answer at this precision, or at that of the rows that they were sent if it is lower.
@@ -97,8 +101,9 @@ pub struct HostNotice {
     /// Each expert's selection bias, in [`HostNotice::BIAS_UNIT`]s.
     #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
     pub biases: Vec<(PartId, i16)>,
-    /// How many rows those experts have learned from since they were made, on average.
-    pub rows_learned: f32,
+    /// How many rows those experts have learned from since they were made, in the same order.
+    #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
+    pub rows_learned: Vec<f32>,
     /// From 0 (idle) to 255 (refusing work).
     pub pressure: u8,
     /// Those of the ownership certificates wanted that it holds, each with a version of its epoch.

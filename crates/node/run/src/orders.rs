@@ -285,6 +285,11 @@ impl OrderSet {
         }
     }
 
+    /// When the last rollback was ordered, by the organiser's calendar.
+    pub fn rolled_back_unix_s(&self) -> Option<u64> {
+        Some(self.newest.get(&Subject::Rollback)?.stamp % (1 << TIME_BITS) / 1000)
+    }
+
     /// A rollback's number is its order's stamp.
     pub fn snapshot_orders(&self) -> SnapshotOrders {
         let mut orders = SnapshotOrders { rate_scale: self.rate_scale(), ..SnapshotOrders::default() };

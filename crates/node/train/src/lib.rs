@@ -173,7 +173,7 @@ impl Trainer {
         Some(nats / tokens / std::f32::consts::LN_2).filter(|bits| bits.is_finite())
     }
 
-    /// The experts whose outputs are steadily too large. They get no gradients from this trainer.
+    /// The experts whose outputs are steadily too large. This trainer's gradients only shrink them.
     pub fn experts_left_out(&self) -> Vec<PartId> {
         self.shared.output_filter.lock().too_large()
     }

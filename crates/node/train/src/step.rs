@@ -68,7 +68,7 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     trainer.note_step(tokens, nats, world.since(began));
 }
 
-/// The batch's mean loss in nats. No gradient is sent, and unlike a step it leaves out no expert that will answer.
+/// The batch's mean loss in nats. No gradient is sent, and unlike a step it waits for every expert that will answer.
 pub async fn score(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> f32 {
     let mut step = Step::new(trainer, &batch);
     let mut pass = exchange.begin_forward_only(batch);
@@ -106,17 +106,16 @@ impl<'a> Step<'a> {
     async fn dispatch(&mut self, mut pass: Pass) -> (Pass, Vec<(PartId, Quantized)>) {
         let (client, bits) = (&self.trainer.client, self.trainer.client.spec().precision().input);
         let (width, routes) = (client.spec().expert_width, client.routes());
-        let available = routes.present();
-        let (pass, calls): (_, Vec<_>) = self
+        let (pass, calls, routes): (_, Vec<_>, _) = self
             .compute(move || {
                 let visits = pass.dispatch(&routes).into_iter();
                 let calls =
                     visits.map(|visit| (visit.part, Quantized::new(&visit.rows, width, bits))).collect();
-                (pass, calls)
+                (pass, calls, routes)
             })
             .await;
 
-        client.count_visits(calls.iter().map(|(part, input)| (*part, input.rows(width))), available);
+        client.count_visits(calls.iter().map(|(part, input)| (*part, input.rows(width))), &routes);
         (pass, calls)
     }
 
@@ -159,8 +158,9 @@ impl<'a> Step<'a> {
             };
             let (mut outputs, tickets): (Vec<_>, _) =
                 answers.into_iter().map(read).map(Option::unzip).unzip();
-            trainer.output_filter.lock().drop_outliers(trainer.client.spec(), &mut outputs);
+            let left_out = trainer.output_filter.lock().drop_outliers(trainer.client.spec(), &mut outputs);
             pass.combine(outputs.into_iter().map(|output| Some(output?.1)).collect());
+            pass.shrink(left_out);
             (pass, tickets)
         })
         .await

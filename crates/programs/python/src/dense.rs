@@ -71,6 +71,7 @@ impl DenseParameters {
             let ticket = shard.ticket.take()?;
             let push = shard.feedback.compress(
                 gradient[shard.range.clone()].to_vec(),
+                ticket.version,
                 tokens,
                 shard.range.len() / 2,
             )?;

@@ -71,8 +71,7 @@ impl ForwardCalls {
                     chosen.entry(expert).or_default().push(token * top_k + rank);
                 }
             }
-            client
-                .count_visits(chosen.iter().map(|(expert, slots)| (*expert, slots.len())), routes.present());
+            client.count_visits(chosen.iter().map(|(expert, slots)| (*expert, slots.len())), &routes);
             let call = |(expert, slots): (&PartId, &Vec<usize>)| {
                 let input = gather(&rows, width, slots.iter().map(|slot| slot / top_k));
                 (*expert, Quantized::new(&input, width, *bits))

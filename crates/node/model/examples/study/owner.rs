@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use hivemesh_ids::Version;
 use hivemesh_model::{Quantized, StepTiming, TrainablePart};
 
 const STALENESS_MAX: u64 = 32;
@@ -13,6 +14,12 @@ const STALENESS_MAX: u64 = 32;
 pub struct Ticket {
     version: u64,
     issued_s: f64,
+}
+
+impl Ticket {
+    pub fn version(self) -> Version {
+        Version { step: self.version, ..Version::default() }
+    }
 }
 
 pub struct Owner {

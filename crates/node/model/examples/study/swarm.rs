@@ -223,8 +223,10 @@ impl<'a> Swarm<'a> {
         let shards = trainer.shards.iter_mut().zip(self.spec.shard_shares());
         for ((part, gradient), (shard, share)) in pass.take_gradients().zip(shards) {
             let bytes = self.timing.pushed_bytes.map_or(usize::MAX, |bytes| (bytes * share) as usize);
-            if let Some(push) = shard.feedback.compress(gradient, self.timing.tokens as u32, bytes)
-                && let Some(ticket) = shard.ticket.take().filter(|_| !self.rng.random_bool(self.timing.lost))
+            if let Some(ticket) = shard.ticket.take()
+                && let Some(push) =
+                    shard.feedback.compress(gradient, ticket.version(), self.timing.tokens as u32, bytes)
+                && !self.rng.random_bool(self.timing.lost)
             {
                 self.pushes.push((self.now_s + PUSH_S, part, ticket, push));
             }

@@ -75,7 +75,7 @@ proptest! {
         let part = PartId(spec.experts() + shard.index(spec.shards() as usize) as u32);
         let (mut trainable, len) = (TrainablePart::initial(&spec, part), spec.shard_len(part));
         let columns = spec.shard_columns()[(part.0 - spec.experts()) as usize];
-        let (mut weights, gradient) = (trainable.quantized().clone(), ErrorFeedback::new(columns).compress(crate::noise(&mut crate::rng(1), len), 1, bytes).unwrap());
+        let (mut weights, gradient) = (trainable.quantized().clone(), ErrorFeedback::new(columns).compress(crate::noise(&mut crate::rng(1), len), Default::default(), 1, bytes).unwrap());
         if let Ok(gradient) = postcard::from_bytes::<ShardGradient>(&damage.done_to(postcard::to_stdvec(&gradient)?))
             && let Ok(values) = gradient.decompress(len)
         {
@@ -108,7 +108,8 @@ proptest! {
         let [vocab, width, layers, heads, head_width, expert_width, expert_hidden, top_k, rounds] = sizes[..] else { unreachable!() };
         let spec = ModelSpec { vocab, width, layers, heads, head_width, expert_width, expert_hidden, top_k, rounds, grid, ..ModelSpec::tiny() };
         if spec.validate().is_ok() {
-            prop_assert_eq!(Routes::full(&spec).present(), spec.experts() as usize);
+            let routes = Routes::full(&spec);
+            prop_assert!((0..spec.experts()).map(PartId).all(|expert| routes.has(spec.layer_of(expert), expert)));
             prop_assert!(spec.shard_parts().all(|shard| spec.shard_len(shard) > 0));
         }
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hivemesh_ids::Version;
 use hivemesh_model::{Bits, Delta, ErrorFeedback, ModelSpec, Quantized, StepTiming, TrainablePart};
 
 use crate::{TIMING, dot, moved, noise, rng};
@@ -64,7 +65,8 @@ fn a_push_fits_its_bytes_and_captures_a_low_rank_gradient_at_any_scale() {
             );
         }
         gradient[100 * columns..].fill(0.0);
-        let push = ErrorFeedback::new(columns).compress(gradient.clone(), 1, 2600).unwrap();
+        let push =
+            ErrorFeedback::new(columns).compress(gradient.clone(), Version::default(), 1, 2600).unwrap();
         let sent = push.decompress(rows * columns).unwrap();
         let miss = moved(&gradient, -1.0, &sent);
         assert!(
@@ -73,7 +75,8 @@ fn a_push_fits_its_bytes_and_captures_a_low_rank_gradient_at_any_scale() {
         );
         assert!(sent[100 * columns..].iter().all(|&value| value == 0.0));
     }
-    let nothing = ErrorFeedback::new(columns).compress(vec![0.0; rows * columns], 1, 2600).unwrap();
+    let nothing =
+        ErrorFeedback::new(columns).compress(vec![0.0; rows * columns], Version::default(), 1, 2600).unwrap();
     assert!(nothing.decompress(rows * columns).unwrap().iter().all(|&value| value == 0.0));
 }
 
@@ -81,12 +84,35 @@ fn a_push_fits_its_bytes_and_captures_a_low_rank_gradient_at_any_scale() {
 fn error_feedback_delivers_what_one_push_cannot_and_drops_a_bad_gradient() {
     let (len, mut feedback) = (32 * 256, ErrorFeedback::new(256));
     let gradient = noise(&mut rng(5), len);
-    assert!(feedback.compress(vec![f32::NAN; len], 1, 600).is_none());
-    let mut push = || feedback.compress(gradient.clone(), 1, 600).unwrap().decompress(len).unwrap();
+    assert!(feedback.compress(vec![f32::NAN; len], Version::default(), 1, 600).is_none());
+    let mut push =
+        || feedback.compress(gradient.clone(), Version::default(), 1, 600).unwrap().decompress(len).unwrap();
     let cosine = |sent: &[f32]| dot(sent, &gradient) / (dot(sent, sent) * dot(&gradient, &gradient)).sqrt();
     let first = push();
     let all = (0..60).fold(first.clone(), |sum, _| moved(&sum, 1.0, &push()));
     assert!(cosine(&first) < 0.5 && cosine(&all) > 0.98, "{} and then {}", cosine(&first), cosine(&all));
+}
+
+#[test]
+fn a_push_carries_nothing_of_another_epoch_and_says_how_old_the_rest_is() {
+    let (len, version) = (32 * 256, |generation, epoch, step| Version { generation, epoch, step });
+    // After one real gradient there are only zeros, so whatever is sent is of that one.
+    let later_pushes = |to_spare: u8, versions: &[Version]| {
+        let mut feedback = ErrorFeedback::new(256);
+        feedback.note_versions_to_spare(to_spare);
+        feedback.compress(noise(&mut rng(5), len), version(0, 1, 100), 1, 600).unwrap();
+        let age = |&version| {
+            let push = feedback.compress(vec![0.0; len], version, 1, 600).unwrap();
+            push.decompress(len).unwrap().iter().any(|&value| value != 0.0).then_some(push.residual_age)
+        };
+        Vec::from_iter(versions.iter().map(age))
+    };
+    let steps = [104, 102, 116, 117, 118, 140].map(|step| version(0, 1, step));
+    assert_eq!(later_pushes(32, &steps), [Some(4), Some(2), Some(16), None, None, None]);
+    assert_eq!(later_pushes(8, &steps[..3]), [Some(4), Some(2), None]);
+    for other_epoch in [version(0, 2, 101), version(1, 1, 101)] {
+        assert_eq!(later_pushes(32, &[other_epoch, version(0, 1, 102)]), [None, None]);
+    }
 }
 
 #[test]

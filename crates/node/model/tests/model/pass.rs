@@ -36,7 +36,7 @@ impl Bench {
         for (part, weights) in self.spec.shard_parts().zip(&self.shards) {
             trunk.load_shard(part, Quantized::new(weights, weights.len(), Bits::Full).into()).unwrap();
         }
-        let mut pass = Pass::begin(&trunk, batch.clone());
+        let mut pass = Pass::begin(&trunk, batch.clone()).without_penalty();
         let answer = |visit: &ExpertRows| {
             (Some(visit.part) != self.failing)
                 .then(|| amplified(self.experts[visit.part.0 as usize].forward(&visit.rows)))

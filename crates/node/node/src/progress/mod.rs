@@ -1,5 +1,6 @@
 //! How far a run has come: its tokens, its held-out loss and its expected end. `docs/progress.md` has the design.
 
+pub(crate) mod count;
 mod evaluator;
 mod gossip;
 mod scores;

@@ -109,6 +109,30 @@ fn the_organiser_can_start_a_run_that_has_too_little_room() {
 }
 
 #[test]
+fn experts_that_wait_for_room_are_not_in_the_count_of_tokens() {
+    for members in [3, 5] {
+        run(2, move |bed| async move {
+            let mut swarm = Swarm::found(&bed, run_file(), allowance(8), small_steps()).await;
+            swarm.grow_to(members).await;
+            swarm.watch(30).await;
+            let (machine, guest) = swarm.guest().await;
+            machine.run(guest.give(&swarm.organiser, Order::Start)).await;
+            swarm.members[0].node.set_training(true);
+            swarm.watch(120).await;
+            swarm.members[0].node.set_training(false);
+            swarm.watch(45).await;
+            let (running, trained) = (swarm.running().0.len(), swarm.trained_tokens());
+            let counted = swarm.members[0].node.progress().tokens;
+            assert!(
+                running < EXPERTS
+                    && counted.is_some_and(|counted| trained / 2 < counted && counted <= trained),
+                "{running} experts run, and {counted:?} of {trained} tokens are counted"
+            );
+        });
+    }
+}
+
+#[test]
 fn after_a_mass_departure_parts_wait_on_disk_in_three_copies_and_come_back_with_newcomers() {
     run(3, |bed| async move {
         let mut swarm = Swarm::found(&bed, run_file(), allowance(6), small_steps()).await;

@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use hivemesh_client::{Answer, CallError, CallPacer, Client, Gradient, Payload, Replies, ShardPull, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::{Batch, Bits, ErrorFeedback, Pass, Quantized, Trunk};
+use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::trunk::{DELTA_BYTES_PER_S, is_sent_whole};
 use parking_lot::Mutex;
 
@@ -269,8 +270,12 @@ impl TrunkExchange {
             let bytes = (bytes as f64 * shard.share) as usize;
             #[cfg(feature = "hostile")]
             let (gradient, tokens) = crate::attack::push(exchange.client.world(), gradient, tokens);
-            let mut payload =
-                Payload::Shard(shard.feedback.lock().compress(gradient, tokens as u32, bytes)?);
+            let mut payload = Payload::Shard(shard.feedback.lock().compress(
+                gradient,
+                ticket.version,
+                tokens as u32,
+                bytes,
+            )?);
             exchange.bad_gradients.spoil(&mut payload, shard.len, shard.len);
             Some(Gradient { ticket, payload })
         };
@@ -286,8 +291,18 @@ impl TrunkExchange {
             let mut results =
                 self.client.backward_paced(Some(&self.pacer), pushes.clone()).all().await.into_iter();
             pushes.retain(|push| {
+                let result = results.next();
+                let staleness = match &result {
+                    Some(Ok(ack)) => Some(ack.staleness),
+                    Some(Err(CallError::Stale)) => Some(u8::MAX),
+                    _ => None,
+                };
+                if let Some(staleness) = staleness {
+                    let to_spare = (STALENESS_MAX as u8).saturating_sub(staleness);
+                    self.shards[&push.ticket.part].feedback.lock().note_versions_to_spare(to_spare);
+                }
                 matches!(
-                    results.next(),
+                    result,
                     Some(Err(CallError::Busy
                         | CallError::Congested
                         | CallError::Starved

@@ -163,7 +163,7 @@ fn a_member_and_all_its_pure_clients_have_one_vote_on_the_count_of_tokens() {
             let forward = Forward {
                 client: swarm.members[3].client.id(),
                 first_number: 0,
-                fair_rows: 0.0,
+                fair_rows: Vec::new(),
                 swarm_tokens: Some(tokens),
                 reply_bits: Bits::Four,
                 items: Vec::new(),
@@ -199,7 +199,7 @@ fn the_first_message_after_a_pause_does_not_move_a_bias_for_the_whole_pause() {
         let passing_over = Forward {
             client: caller.client.id(),
             first_number: 0,
-            fair_rows: 1.0,
+            fair_rows: vec![(0, 1.0)],
             swarm_tokens: None,
             reply_bits: Bits::Four,
             items: Vec::new(),
@@ -231,7 +231,7 @@ fn a_host_outlives_items_that_no_honest_caller_sends() {
         let forward = Forward {
             client: caller.client.id(),
             first_number: u64::MAX,
-            fair_rows: f32::NAN,
+            fair_rows: vec![(0, f32::NAN), (u8::MAX, 1.0)],
             swarm_tokens: Some(f32::NAN),
             reply_bits: Bits::One,
             items: items.into(),
