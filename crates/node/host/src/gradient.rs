@@ -86,7 +86,7 @@ impl Host {
         calls: Vec<QueuedBackward>,
     ) -> Vec<Result<Accepted, Refusal>> {
         let (now, width, mut gradients) = (self.world.now(), self.spec.expert_width, Vec::new());
-        let check = |call| self.spend_ticket(part, &state, call).map(|gradient| gradients.push(gradient));
+        let check = |call| self.spend_ticket(part, &mut state, call).map(|gradient| gradients.push(gradient));
         let checks: Vec<Result<(), Refusal>> = calls.into_iter().map(check).collect();
         if gradients.is_empty() {
             return checks.into_iter().filter_map(Result::err).map(Err).collect();
@@ -124,7 +124,7 @@ impl Host {
     fn spend_ticket(
         &self,
         part: &Part,
-        state: &TrainingState,
+        state: &mut TrainingState,
         call: QueuedBackward,
     ) -> Result<CheckedGradient, Refusal> {
         let QueuedBackward { caller, item, reply_bits } = call;
@@ -134,14 +134,18 @@ impl Host {
         if state.is_full() {
             return Err(Refusal::Busy);
         }
-        let staleness = state.staleness(item.version)?;
+        let (member, staleness) = (self.net.member_behind(caller), state.staleness(item.version));
+        if matches!((&staleness, &item.gradient), (Err(Refusal::Stale), Payload::Shard(push)) if push.tokens > 0)
+        {
+            state.note_stale_push(member, self.world.now());
+        }
+        let staleness = staleness?;
         if matches!(&item.gradient, Payload::Shard(push) if staleness + u64::from(push.residual_age) > STALENESS_MAX)
         {
             return Err(Refusal::Stale);
         }
         let ticket =
             self.tickets_for(item.part).lock().spend(item.ticket, caller, item.part, item.version)?;
-        let member = self.net.member_behind(caller);
         if self.refused_trainers.lock().contains(&member) {
             return Err(Refusal::Invalid);
         }

@@ -18,6 +18,7 @@ mod part_host;
 mod reported_tokens;
 mod serve;
 mod tickets;
+mod turnaround;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};

@@ -20,13 +20,10 @@ use crate::admission::USAGE_HALF_LIFE;
 use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
 use crate::tickets::TicketRecord;
+use crate::turnaround::Turnaround;
 
 /// Gradients beyond this many in one step are refused: two from each of the callers that we plan for.
 const PENDING_GRADIENTS_MAX: usize = 8192;
-/// The turnaround until gradients have shown it: the round trip of a far caller.
-const TURNAROUND_GUESS: Duration = Duration::from_millis(1200);
-/// For each gradient.
-const TURNAROUND_EMA_RATE: f32 = 0.05;
 const STEP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// An expert that nobody chooses steps this often all the same, so that its bias can rise.
 const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
@@ -109,8 +106,7 @@ pub struct TrainingState {
     log: Option<DeltaLog>,
     pending: Vec<(CallId, Version)>,
     pending_visits: u64,
-    /// An EMA of the time from a forward call to its gradient.
-    turnaround: Duration,
+    turnaround: Turnaround,
     stepped_at: Instant,
 }
 
@@ -153,7 +149,7 @@ impl Part {
             log,
             pending: Vec::new(),
             pending_visits: 0,
-            turnaround: TURNAROUND_GUESS,
+            turnaround: Turnaround::default(),
             stepped_at: now,
         };
         Self {
@@ -221,6 +217,7 @@ impl Part {
         state.version = parent.next();
         state.weights = state.trainable.fingerprint();
         state.stepped_at = world.now();
+        state.turnaround.note_step(state.stepped_at);
         if let (Some(log), Some(before)) = (&mut state.log, before) {
             log.push(Delta::between(&before, state.trainable.quantized()), state.weights);
             world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));
@@ -327,10 +324,8 @@ impl TrainingState {
                 _ => return Err(Refusal::Invalid),
             };
             if is_nonzero {
-                // Capped, so that one slow caller can't slow the part's steps for everyone.
-                let took = now.saturating_duration_since(gradient.ticket.issued).min(self.turnaround * 8);
-                self.turnaround =
-                    self.turnaround.mul_f32(1.0 - TURNAROUND_EMA_RATE) + took.mul_f32(TURNAROUND_EMA_RATE);
+                let took = now.saturating_duration_since(gradient.ticket.issued);
+                self.turnaround.note_gradient(gradient.member, took, now);
             }
             self.pending.push((gradient.ticket.call, gradient.ticket.version));
             self.pending_visits += accumulated.visits;
@@ -351,9 +346,18 @@ impl TrainingState {
         self.pending.len() >= PENDING_GRADIENTS_MAX
     }
 
+    /// A push that is stale took at least this long. If most members' are, the part must step more slowly.
+    pub fn note_stale_push(&mut self, member: PeerId, now: Instant) {
+        self.turnaround.note_delay(member, self.step_interval() * STALENESS_MAX as u32, now);
+    }
+
     /// Steps are paced by the turnaround, since stepping faster would only make everyone's gradients staler.
+    fn step_interval(&self) -> Duration {
+        self.trainable.step_interval(self.turnaround.get()).max(STEP_INTERVAL_MIN)
+    }
+
     pub fn step_due(&self) -> Instant {
-        let interval = self.trainable.step_interval(self.turnaround).max(STEP_INTERVAL_MIN);
+        let interval = self.step_interval();
         self.stepped_at + if self.has_pending() { interval } else { interval.max(IDLE_STEP_INTERVAL) }
     }
 
