@@ -17,6 +17,9 @@ const USUAL_GRADIENT_FIRST: f32 = 1.0;
 /// The usual size never rises above this, whatever is sent. An expert's gradient grows as the cube of the numbers
 /// sent, and at 1e18 the optimizer's second moments overflow and turn the weights to NaN.
 const USUAL_GRADIENT_MAX: f32 = 1e6;
+/// Each of several members sends only its share of the gradients, so its estimate takes as much larger steps, up to
+/// this. The median evens out their noise.
+const SPEED_UP_MAX: usize = 4;
 /// A member is forgotten after so many of the part's steps without a gradient from it.
 const REMEMBERED_STEPS: u32 = 64;
 
@@ -54,8 +57,9 @@ impl OutlierWeights {
             self.find_usual();
         }
         let weight = (OUTLIER_RATIO_MAX * self.usual / size).min(1.0).powi(2);
+        let fall = FALL.powi(self.members.len().min(SPEED_UP_MAX) as i32);
         if let Some(own) = self.members.get_mut(&member) {
-            let factor = if size > own.quartile { FALL.powi(3) } else { FALL.recip() };
+            let factor = if size > own.quartile { fall.powi(3) } else { fall.recip() };
             *own = Sizes { quartile: (own.quartile * factor).min(USUAL_GRADIENT_MAX), silent_steps: 0 };
         }
         // Among more, no one gradient moves the median far, and it is found again at each step.
