@@ -159,6 +159,12 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
+- [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
+- [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
+- [Gradients were applied over 32 versions late](bug-late-gradients.md): and what clearing the residual costs.
+- [The head's bias sank for ever](bug-sinking-bias.md): it had no weight decay.
+- [One trainer's flood made the others count for nothing](bug-floods.md): three estimates went by gradients, and not by members.
+- [The count of tokens was wrong, and dipped](bug-count-of-tokens.md): with experts that wait for room, move or restart.
 - [Members that left and came back were locked out](bug-skipped-certificates.md)
 - [A council destroyed its own majority](bug-council-removes-its-majority.md)
 - [An import stalled when a snapshot fell due](bug-import-and-snapshot.md)

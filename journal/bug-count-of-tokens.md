@@ -1,0 +1,18 @@
+# The count of tokens was wrong, and dipped
+
+**How it showed.** With experts waiting for room, a run ended at 643,491 tokens when it had learned from 481,170, or had no count and never ended. Late in a run, a crash
+lowered the count by hours of training, and that took every point off the curve. On one seed a finished run trained again after a blackout.
+
+**The causes.** An expert that had not been heard of counted as average, though it might never have run. A host reported one mean for all its experts, which is wrong
+while they move. And after a restart the count was a guess from the first experts to be heard of.
+
+**The fix.** A host reports each expert's rows. A trainer that finds experts without an owner asks the councils once which have ever been saved, and counts the rest as zero. And the count
+falls below the curve's last only when every expert is accounted for and their rows add up to less. That is lifted for ten minutes after a rollback is ordered.
+
+The last rule also covers room that comes late. When most experts are new, the bound of four medians cuts the old ones' rows. The count then stands still, where it would have
+fallen, and is exact again once the new experts have a third of the rows that the old ones had.
+
+**Tests.** `experts_that_wait_for_room_are_not_in_the_count_of_tokens` counted 844 of 848 tokens with 21 of 48 experts running, and 829 of 864 with 35.
+`a_crash_late_in_a_long_run_takes_no_old_points_off_the_curve` used to keep none of 32. `token_count.rs` has the rules' own tests.
+
+**What it costs.** A reply has 4 more bytes for each of its host's experts, up to 128. A Python client doesn't ask the councils, so a run that only they train still counts waiting experts as average.

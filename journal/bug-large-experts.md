@@ -1,0 +1,22 @@
+# The export got worse in a calm run
+
+**How it showed.** On five honest nodes the export went from 1.81 bits to 2.34 in the second half of an hour, while trainers saw 1.7.
+
+**The cause.** Nothing in the loss opposes a large output, since the next norm hides its size. Some experts grew past four times their layer's upper
+quartile. Trainers then left them out and sent them no gradient, so they froze. The export has no filter, and kept them.
+
+**The fix.** A trainer adds a gradient that shrinks an answer of over twice the quartile. It grows with the square of the excess, and at the filter's threshold it is
+as large as a usual token's whole gradient, so no gain in the loss can hold an expert there. An expert that is left out gets that gradient alone, and its input
+gradient is ignored. So one from an old export comes back by itself, and until it has, the export differs from what trainers see. Noise doesn't shrink, so a
+`garbage` host stays left out, and was named and sidelined after 74 s. A young expert that answers with less than its save gives is not compared with it, since it may be shrinking.
+
+**Tests.** `honest_experts_never_grow_past_the_trainers_filter` is the quick form of the long run. Without the penalty, four experts were left out after 300 turnarounds,
+and the export was 0.031 worse. `an_expert_that_is_far_outside_the_filter_comes_back` stayed 0.22 worse. `an_honest_expert_that_has_grown_large_is_either_trained_or_not_in_the_saved_model`
+has real hosts. The test of finite differences now asks for the loss's gradient without the penalty.
+
+**The long run.** `scripts/long-run.py` trains for 300 million tokens on five processes. Eight times it sets the rate to 0, and compares the export with the trainers' own
+score of the same text. It also compares the export's means over the quarters. It was started before the last two changes of [the flood's fix](bug-floods.md).
+Its first comparison, at 38 million tokens, gave trainers 1.697 and the export 1.685.
+
+**What it costs.** A host whose answers are noise gets gradients of noise until it is sidelined, where its experts used to stand still. Rows that only shrink an expert
+count as learned. Nothing was run at `loom`'s size, where an answer is a row or two, so that single large rows are penalized.
