@@ -24,5 +24,8 @@ had last seen the council at three was then shown a chain that went round all th
 `a_small_swarm_goes_on_after_its_members_have_left_and_come_back` failed before and pass. `trust/src/tests.rs` has the
 client's case, the second cause, a chain that skips, and random councils. `wandering.rs` draws comings and goings.
 
+On real processes, 1.0.0-rc.1 locked a volunteer out after one night of leaving and joining, and this version locked
+nobody out. Started on the folders of that failed run, it took the volunteer back within 90 s.
+
 **Cost.** Four bytes or so for each abridged chain, and a certificate or two more each time that a council shrinks under
 three. A member with a skipping chain heals only once two signers that it knows have signed a later certificate.

@@ -319,8 +319,9 @@ impl Swarm {
         self.settle_with(limit_s, false).await
     }
 
-    /// A leader that has used up its quota of saved parts can give itself no more, so after many changes it may own none.
-    pub async fn settle_with(&self, limit_s: u64, leader_may_idle: bool) -> Duration {
+    /// A leader has a quota of parts, and a member that has had many lately is given no new ones. So after many changes a
+    /// node may own none. If `voters_may_idle`, it is enough that such a node votes.
+    pub async fn settle_with(&self, limit_s: u64, voters_may_idle: bool) -> Duration {
         let settled = |swarm: &Self| {
             let (up, leaders, served) = (swarm.up(), swarm.leaders(), swarm.served());
             let is_whole = |replica: &ReplicaStatus| {
@@ -331,7 +332,10 @@ impl Swarm {
                 replica.settled && replica.voters.iter().all(|&peer| runs(peer) || may_stay(peer))
             };
             let mut owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
-            owners.extend(leaders.iter().map(|&(leader, _)| leader).filter(|_| leader_may_idle));
+            let votes = |node: &&usize| {
+                swarm.life(**node).custody.status().replicas.iter().any(|replica| replica.votes)
+            };
+            owners.extend(up.iter().filter(|node| voters_may_idle && votes(node)));
             leaders.len() == usize::from(swarm.config.councils)
                 && leaders.iter().all(|(_, replica)| is_whole(replica))
                 && served.len() == swarm.parts().count()
