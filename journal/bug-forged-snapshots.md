@@ -18,6 +18,8 @@ room for snapshots with copies that never expired.
 - A Raft snapshot that no replica can judge was taken on trust, and a leader can bring that about by leaving voters on
   probation. Its signers and catalog must now be some other replica's.
 - A council that is founded anew took any member's word for old snapshots. It now takes two, or its founder's.
+  Each copy is kept with the signature of the leader that asked for it, so one surviving holder is still enough. Our first
+  rule took any lone copy after 30 s, which let a liar fill in a part whose holders had all gone.
 
 **Options.** Followers could check a change when they append it. But a rule such as "not too late" is true when an entry is
 made and false when the next follower catches up, which would stall honest councils. Pinning each part's label at `Begin`
@@ -25,9 +27,12 @@ would leave a hole whenever its holders had just dropped that save.
 
 A log of 1.0.0-rc.1 is applied by the old rules up to the first seconded change, so its replicas don't diverge.
 
-**Tests.** The four in `hostile/last_resort.rs` that first showed it pass. `hostile/snapshots.rs` has the variations.
+**Tests.** The four in `hostile/last_resort.rs` that first showed it pass. `hostile/snapshots.rs` has the variations. Those of
+the true copies, the Raft snapshot and the lone copy were seen to fail with their rules switched off.
 
-**Cost.** A round trip to a replica for each call that makes copies and for each listing, and two for each change.
+**Cost.** A round trip to a replica for each call that makes copies and for each listing, and two for each change. Each
+copy is about 100 bytes longer, and more with a personal invite's certificate. One that 1.0.0-rc.1 made has no signature, so after a
+recovery it needs a second holder.
 
 **What is left.** A leader can leave parts out of the snapshots that fall due while it leads, and ruin its own share of
 the parts in them. It can overstate the number of copies. The node on which the organiser recovers is believed.

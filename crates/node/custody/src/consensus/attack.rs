@@ -17,6 +17,20 @@ impl<M: StateMachine> RaftNode<M> {
         self.process_ready();
     }
 
+    /// An answer that bears a later term, which makes the leader step down.
+    pub fn unseat_leader(&self) -> Option<RaftMessage> {
+        let (from, to, term) = (self.id(), self.raw_node.raft.leader_id, self.term() + 1);
+        let body = MessageBody::HeartbeatResponse;
+        (![raft::INVALID_ID, from].contains(&to)).then_some(RaftMessage {
+            from,
+            to,
+            life: 0,
+            log_trust: LogTrust::Sure,
+            term,
+            body,
+        })
+    }
+
     /// Proposes a change of configuration without asking whether it is allowed.
     pub fn depose_all_others(&mut self) {
         let voters = self.state().into_iter().flat_map(|(configuration, _)| configuration.voters());

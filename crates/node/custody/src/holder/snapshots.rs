@@ -15,6 +15,7 @@ use crate::limits::{
     AUDIT_EVERY, BUNDLE_PARTS_MAX, CALL_TIME, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX, MEMBERS_MAX,
     SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
 };
+use crate::receipt::Voucher;
 use crate::snapshots::calendar::{own_date_s, recent_date_s};
 use crate::snapshots::wire::{AskContents, CheckItems, Contents, Holdings, Keep, Kept, Standing};
 use crate::snapshots::{Header, Item, SNAPSHOT_COPIES, SnapshotId};
@@ -31,8 +32,10 @@ const EXPIRY_RETRY: Duration = Duration::from_secs(4);
 impl CopyHolder {
     /// Answers once every item that could be had is synced. `None` while an earlier call is still being worked on.
     pub async fn keep_snapshot_items(&self, from: PeerId, request: Keep) -> Option<Kept> {
-        let (context, Keep { council, headers, mut items, mut surplus, contacts, known }) =
-            (&self.context, request);
+        let (
+            context,
+            Keep { council, headers, mut items, vouchers, mut unproven, mut surplus, contacts, known },
+        ) = (&self.context, request);
         let lock = self.snapshot_copying.get(usize::from(council));
         let _copying = lock.filter(|_| context.directory.leader(council) == Some(from))?.try_lock().ok()?;
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
@@ -54,12 +57,17 @@ impl CopyHolder {
         let standings = self.standings(council, from, &headers, asked).map(Arc::new).shared();
         let mut jobs = Vec::new();
         for (item, sources) in items {
-            jobs.push(self.keep_item(headers.get(&item.id)?, item, sources, standings.clone()));
+            let header = headers.get(&item.id)?;
+            let entries = [item.receipt_entry(header)];
+            let voucher = vouchers.iter().find(|voucher| voucher.receipt.entries == entries);
+            jobs.push(self.keep_item((header, voucher), item, sources, standings.clone()));
         }
         let at_once = (SAVE_BATCH_BYTES_MAX / largest.max(1)).clamp(1, BUNDLE_PARTS_MAX);
         futures::stream::iter(jobs).buffer_unordered(at_once).count().await;
         let holdings = self.snapshots.holdings(is_the_councils);
+        unproven.truncate(SAVE_BATCH_PARTS_MAX);
         Some(Kept {
+            vouchers: self.snapshots.vouchers(&unproven),
             has_room: has_room(),
             holdings: Some(holdings).filter(|holdings| Some(holdings.hash()) != known),
         })
@@ -93,7 +101,7 @@ impl CopyHolder {
     /// Takes the checkpoint from this node's own disk if it is there, and otherwise from one of the `holders`.
     async fn keep_item(
         &self,
-        header: &Header,
+        (header, voucher): (&Header, Option<&Voucher>),
         item: Item,
         mut holders: Vec<PeerId>,
         standings: impl Future<Output = Arc<BTreeMap<Item, Standing>>>,
@@ -120,7 +128,7 @@ impl CopyHolder {
             }
         };
         if let Some(checkpoint) = checkpoint {
-            self.snapshots.put(header.clone(), checkpoint).await;
+            self.snapshots.put(header.clone(), checkpoint, voucher.cloned()).await;
         }
     }
 

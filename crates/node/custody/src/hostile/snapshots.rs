@@ -8,12 +8,14 @@ use hivemesh_testbed::run;
 use hivemesh_trust::{Endorsement, Statement};
 
 use super::claims::{call, forgery};
+use super::holders::made_up_voucher;
 use super::last_resort::{
     council_state, count_forged, export, list, order_snapshot, reader, remove, serve_forgeries,
     try_every_order, usurp, with_snapshot,
 };
 use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
+use crate::receipt::Voucher;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{Holdings, Keep, Kept, List, Proposal, Second};
 use crate::snapshots::{Change, Header, Item, statement};
@@ -31,10 +33,18 @@ fn now_s(swarm: &Swarm) -> u64 {
 
 /// The liar tells whoever asks that it holds these.
 fn claim_to_hold(swarm: &Swarm, liar: usize, headers: Vec<Header>, items: Vec<Item>) {
+    let vouch = |item: &Item| {
+        let entries = vec![item.receipt_entry(headers.iter().find(|header| header.id == item.id)?)];
+        let own = Voucher::sign(&swarm.life(liar).net, entries.clone());
+        Some(if item.part.0.is_multiple_of(2) { own } else { made_up_voucher(swarm, liar, entries) })
+    };
+    let vouchers: Vec<_> = items.iter().filter_map(vouch).collect();
     let holdings = move || Holdings { headers: headers.clone(), items: items.clone() };
     let (net, kept) = (&swarm.life(liar).net, holdings.clone());
     net.serve(move |_, _: AskHeld| std::future::ready(Held { holdings: holdings(), ..Held::default() }));
-    net.serve(move |_, _: Keep| std::future::ready(Some(Kept { has_room: true, holdings: Some(kept()) })));
+    net.serve(move |_, _: Keep| {
+        std::future::ready(Some(Kept { has_room: true, holdings: Some(kept()), vouchers: vouchers.clone() }))
+    });
 }
 
 /// Those of the proposals that any other voter signs.
@@ -287,6 +297,46 @@ fn voters_that_have_all_just_restarted_take_no_false_catalog_in_a_raft_snapshot(
                 let state = replica.and_then(|replica| replica.council_state());
                 assert!(state.is_none_or(|state| state.catalog.snapshots[&id] == before.snapshots[&id]));
             }
+        }
+    });
+}
+
+#[test]
+fn a_council_that_is_founded_anew_takes_a_snapshots_last_copy_of_a_part_but_not_one_that_is_made_up() {
+    run(407, async |bed| {
+        let (mut swarm, id, states) = with_snapshot(bed).await;
+        let (leader, organiser) = (swarm.voters()[0], reader(&swarm));
+        let liar = swarm.up().into_iter().find(|&node| node != leader && node != organiser).unwrap();
+        let forgeries = serve_forgeries(&swarm, liar);
+        // Two parts have no copy left, and each of the others has one.
+        let others = Vec::from_iter(swarm.up().into_iter().filter(|&node| node != liar));
+        swarm.kill(&others);
+        let mut left = Vec::new();
+        for part in swarm.parts() {
+            let prefix = format!("snapshot-{id}-{}-", part.0);
+            let has_it = |&node: &usize| {
+                ![leader, organiser].contains(&node) && !swarm.machine(node).disk().names(&prefix).is_empty()
+            };
+            let last = others.iter().copied().find(has_it).filter(|_| part.0 >= 2);
+            for &node in others.iter().filter(|&&node| Some(node) != last) {
+                swarm.machine(node).disk().remove_where(|name| name.starts_with(&prefix));
+            }
+            left.extend(last.map(|_| part));
+        }
+        let items = forgeries.values().map(|one| Item { id, part: one.part, label: one.label }).collect();
+        claim_to_hold(&swarm, liar, vec![header(id, 1.0)], items);
+        for &node in &others {
+            swarm.restart(node).await;
+        }
+        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(120).await;
+
+        let (machine, archive) = (swarm.machine(organiser), &swarm.life(organiser).archive);
+        let snapshot = machine.run(archive.open_snapshot(id)).await.unwrap().unwrap();
+        assert_eq!(left.len(), 26);
+        for part in swarm.parts() {
+            let fetched = machine.run(snapshot.fetch(part, 2000)).await.unwrap().ok().flatten();
+            assert_eq!(fetched.as_ref(), left.contains(&part).then(|| &states[&part]), "{part:?}");
         }
     });
 }

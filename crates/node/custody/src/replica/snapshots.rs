@@ -11,10 +11,13 @@ use hivemesh_trust::{Endorsement, Statement};
 
 use super::{Replica, ReplicaState};
 use crate::limits::{AUDIT_EVERY, SAVE_RETRY};
+use crate::receipt::Voucher;
 use crate::retrieve::transfer_time;
 use crate::snapshots::calendar::recent_date_s;
-use crate::snapshots::wire::{Keep, List, Listed, Proposal, Second, Seconded};
-use crate::snapshots::{Change, Elsewhere, Planner, Rules, SNAPSHOT_COPIES, SnapshotOrders, View, statement};
+use crate::snapshots::wire::{Keep, Kept, List, Listed, Proposal, Second, Seconded};
+use crate::snapshots::{
+    Change, Elsewhere, Item, Planner, Rules, SNAPSHOT_COPIES, SnapshotOrders, View, statement,
+};
 use crate::state_machine::{Command, CouncilState};
 use crate::wire::Recorded;
 use crate::{Archive, CustodyConfig};
@@ -78,12 +81,22 @@ impl Replica {
                     self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED),
                 );
             }
-            let keep =
-                Keep { council: self.council, contacts: self.directory.contacts(sources), ..call.keep };
+            let vouch = |(item, _): &(Item, _)| {
+                let header = call.keep.headers.iter().find(|header| header.id == item.id)?;
+                Some(Voucher::sign(&self.directory.net, vec![item.receipt_entry(header)]))
+            };
+            let (vouchers, contacts) =
+                (items.iter().filter_map(vouch).collect(), self.directory.contacts(sources));
+            let keep = Keep { council: self.council, vouchers, contacts, ..call.keep };
             let (replica, term) = (self.clone(), raft.established_term());
             self.world().spawn(async move {
-                let reply =
+                let net = &replica.directory.net;
+                let mut reply =
                     replica.directory.call(call.peer, &keep, transfer_time(bytes)).await.ok().flatten();
+                if let Some(Kept { vouchers, .. }) = &mut reply {
+                    vouchers.truncate(keep.unproven.len());
+                    vouchers.retain(|one| one.receipt.holder != call.peer && one.is_from_a_member(net));
+                }
                 let ReplicaState { raft, leader_state, .. } = &mut *replica.state.lock();
                 if let Some(leader_state) = leader_state.as_mut().filter(|_| raft.established_term() == term)
                 {

@@ -24,8 +24,9 @@ pub use retention::{Retention, RetentionError, Tier};
 pub use rules::Rules;
 pub use store::{SnapshotStore, is_snapshot_file, read_snapshot_file};
 
-use crate::checkpoint::Label;
+use crate::checkpoint::{Digest, Label};
 use crate::codec::encode;
+use crate::receipt::ReceiptEntry;
 
 /// With only three copies, nearly half of the week-old snapshots of a full-size run would have a hole.
 pub const SNAPSHOT_COPIES: usize = 5;
@@ -105,6 +106,14 @@ pub struct Item {
 }
 
 impl Item {
+    /// What a leader signs when it asks for a copy. The holder can then show, after the council has lost its catalog,
+    /// that the copy is not its own invention.
+    pub fn receipt_entry(&self, header: &Header) -> ReceiptEntry {
+        let hash = blake3::hash(&encode(&(header, self)));
+        let digest = Digest(std::array::from_fn(|byte| hash.as_bytes()[byte]));
+        ReceiptEntry { digest, serial: 0, base: None, elapsed_s: None }
+    }
+
     /// An order of its holders. One gives up a spare copy only for holders that come before it, so the first never do.
     pub fn rank(&self, holder: PeerId) -> [u8; 32] {
         blake3::hash(&encode(&(self, holder))).into()

@@ -15,7 +15,8 @@ use super::wire::Holdings;
 use super::{Header, Item};
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::CheckpointStore;
-use crate::codec::encode;
+use crate::codec::{decode, encode};
+use crate::receipt::Voucher;
 
 const PREFIX: &str = "snapshot-";
 const FORMAT: Format<SnapshotFile> = Format::new("snapshot", 1);
@@ -31,12 +32,16 @@ struct FileEntry {
     bytes: u64,
     /// `None` while it is being written.
     holds: Option<(Header, Item)>,
+    voucher: Option<Voucher>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct SnapshotFile {
     header: Header,
     checkpoint: Checkpoint,
+    /// The word of the leader that asked for the copy. It follows the rest, and files of 1.0.0-rc.1 end without it.
+    #[serde(skip)]
+    voucher: Option<Voucher>,
 }
 
 pub fn is_snapshot_file(name: &str) -> bool {
@@ -50,7 +55,23 @@ pub fn read_snapshot_file(name: &str, content: &[u8]) -> Option<Checkpoint> {
 
 impl SnapshotFile {
     fn read(name: &str, content: &[u8]) -> Option<Self> {
-        FORMAT.decode(content).ok().filter(|file| file.name() == name && file.checkpoint.is_intact())
+        let (version, body) = FORMAT.split(content).ok()?;
+        let parse = |body: &[u8]| {
+            let (file, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
+            Some(Self { voucher: decode(rest), ..file })
+        };
+        let file = FORMAT.read_body(version, body, parse).ok();
+        file.filter(|file| file.name() == name && file.checkpoint.is_intact())
+    }
+
+    fn to_bytes(&self) -> Bytes {
+        let mut content = FORMAT.encode(self);
+        content.extend(self.voucher.iter().flat_map(encode));
+        content.into()
+    }
+
+    fn entry(&self, bytes: u64) -> FileEntry {
+        FileEntry { bytes, holds: Some(self.summary()), voucher: self.voucher.clone() }
     }
 
     /// It ends in a hash, which vouches for the header as the digest does for the checkpoint.
@@ -100,18 +121,24 @@ impl SnapshotStore {
         holdings
     }
 
+    pub fn vouchers(&self, wanted: &[Item]) -> Vec<Voucher> {
+        let is_wanted =
+            |entry: &&FileEntry| entry.holds.as_ref().is_some_and(|(_, item)| wanted.contains(item));
+        self.files.lock().values().filter(is_wanted).filter_map(|entry| entry.voucher.clone()).collect()
+    }
+
     /// Syncs a checkpoint, which must be intact, if there is room for it.
-    pub async fn put(&self, header: Header, checkpoint: Checkpoint) {
-        let file = SnapshotFile { header, checkpoint };
-        let (name, content) = (file.name(), Bytes::from(FORMAT.encode(&file)));
+    pub async fn put(&self, header: Header, checkpoint: Checkpoint, voucher: Option<Voucher>) {
+        let file = SnapshotFile { header, checkpoint, voucher };
+        let (name, content) = (file.name(), file.to_bytes());
         let bytes = content.len() as u64;
         if self.files.lock().contains_key(&name) || !self.store.has_room_for_snapshot(bytes) {
             return;
         }
         // Its room is taken before the write, since several may be under way.
-        self.enter(name.clone(), Some(FileEntry { bytes, holds: None }));
+        self.enter(name.clone(), Some(FileEntry { bytes, holds: None, voucher: None }));
         match self.world.disk().replace(&name, content).await {
-            Ok(()) => self.enter(name, Some(FileEntry { bytes, holds: Some(file.summary()) })),
+            Ok(()) => self.enter(name, Some(file.entry(bytes))),
             Err(error) => {
                 tracing::info!(%error, "can't write a part of a snapshot");
                 self.store.note_failure();
@@ -192,7 +219,7 @@ impl SnapshotStore {
         let file =
             hashing(&self.world, content.len(), move || SnapshotFile::read(&owned_name, &checked)).await;
         if let (true, Some(file)) = (self.store.read_failures.clear(name), &file) {
-            let entry = FileEntry { bytes: content.len() as u64, holds: Some(file.summary()) };
+            let entry = file.entry(content.len() as u64);
             self.enter(name.into(), Some(entry));
         } else if file.is_none() {
             self.enter(name.into(), None);

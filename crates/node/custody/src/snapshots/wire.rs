@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Change, Header, Item, SnapshotId};
 use crate::checkpoint::Label;
+use crate::receipt::Voucher;
 use crate::state_machine::Copies;
 
 /// Anyone to anyone: the date by your calendar, in Unix seconds.
@@ -21,6 +22,10 @@ pub struct Keep {
     pub headers: Vec<Header>,
     /// Each with the peers to fetch it from, unless it is on the member's own disk.
     pub items: Vec<(Item, Vec<PeerId>)>,
+    /// The leader's, one for each item.
+    pub vouchers: Vec<Voucher>,
+    /// Copies that no other member has. The member is to show their vouchers.
+    pub unproven: Vec<Item>,
     /// For a member without room: copies that it could do without, each with other holders.
     pub surplus: Vec<(Item, Vec<PeerId>)>,
     pub contacts: Vec<Contact>,
@@ -33,6 +38,7 @@ pub struct Kept {
     pub has_room: bool,
     /// Left out if they are as the leader knows them.
     pub holdings: Option<Holdings>,
+    pub vouchers: Vec<Voucher>,
 }
 
 /// What one member has synced for one council.

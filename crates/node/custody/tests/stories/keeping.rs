@@ -35,13 +35,13 @@ fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_th
         assert_eq!(swarm.snapshots().await.get(id), None);
         swarm.set_clocks(0..4, 0.0);
         swarm.wait(200).await;
-        // Parts of which only one copy is left stay out, and none is taken anew.
+        // A part of which no copy is left stays out, and is not taken anew.
         let node = swarm.up()[0];
         let reader =
             swarm.machine(node).run(swarm.life(node).archive.open_snapshot(id)).await.unwrap().unwrap();
         for (&part, state) in &states {
             let fetched = swarm.machine(node).run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
-            assert_eq!(fetched.as_ref(), (swarm.snapshot_holders(id, part).len() >= 2).then_some(state));
+            assert_eq!(fetched.as_ref(), (!swarm.snapshot_holders(id, part).is_empty()).then_some(state));
         }
         swarm.take_snapshot().await;
     });

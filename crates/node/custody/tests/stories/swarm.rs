@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use hivemesh_custody::{Archive, Custody, CustodyConfig, RecoverError, ReplicaStatus, SnapshotOrders};
+use hivemesh_custody::{
+    Archive, Custody, CustodyConfig, RecoverError, ReplicaStatus, SnapshotOrders, council_of,
+};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{AccessPolicy, Certificate, Identity, Net, NetConfig};
@@ -336,10 +338,15 @@ impl Swarm {
                 swarm.life(**node).custody.status().replicas.iter().any(|replica| replica.votes)
             };
             owners.extend(up.iter().filter(|node| voters_may_idle && votes(node)));
+            // Councils place their parts independently, so two that have few each may choose the same nodes.
+            let experts = served.iter().filter(|(part, _)| part.0 < swarm.config.shards_from);
+            let places: std::collections::BTreeSet<_> =
+                experts.map(|(&part, &(_, node))| (council_of(part, swarm.config.councils), node)).collect();
+            let has_one_each = places.len() == swarm.config.shards_from as usize;
             leaders.len() == usize::from(swarm.config.councils)
                 && leaders.iter().all(|(_, replica)| is_whole(replica))
                 && served.len() == swarm.parts().count()
-                && owners.len() >= up.len().min(swarm.config.shards_from as usize)
+                && (has_one_each || owners.len() >= up.len().min(swarm.config.shards_from as usize))
         };
         self.until("the swarm has settled", limit_s, settled).await
     }

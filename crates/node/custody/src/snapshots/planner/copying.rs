@@ -84,12 +84,18 @@ impl Planner {
             self.members.iter().filter(|(_, one)| !one.has_room && one.pending.is_none() && is_due(one));
         let mut surplus: BTreeMap<_, _> =
             full.map(|(&peer, one)| (peer, self.surplus(view, peer, one))).collect();
+        let mut unproven = self.unproven(view);
         let call = |(&peer, holder): (&PeerId, &mut SnapshotHolder)| {
             let items = plan.requests.remove(&peer).unwrap_or_default().items;
             let surplus = surplus.remove(&peer).unwrap_or_default();
-            if holder.pending.is_some() || (items.is_empty() && !is_due(holder)) {
+            let unproven = unproven.remove(&peer).unwrap_or_default();
+            let is_rested =
+                holder.answered.is_none_or(|answered| view.time_as_leader >= answered + SAVE_RETRY);
+            let is_wanted = !items.is_empty() || is_due(holder) || (is_rested && !unproven.is_empty());
+            if holder.pending.is_some() || !is_wanted {
                 return None;
             }
+            holder.unproven.clone_from(&unproven);
             holder.pending = Some(items.iter().map(|&(item, _)| item).collect());
             let ids: BTreeSet<_> = items.iter().chain(&surplus).map(|(item, _)| item.id).collect();
             let headers =
@@ -98,7 +104,7 @@ impl Planner {
             Some(DueCall {
                 peer,
                 life: holder.status.life,
-                keep: Keep { headers, items, surplus, known, ..Keep::default() },
+                keep: Keep { headers, items, unproven, surplus, known, ..Keep::default() },
             })
         };
         self.members.iter_mut().filter_map(call).collect()

@@ -1,14 +1,16 @@
 //! Parts of snapshots that are on the members' disks and not in the catalog: those of an earlier generation, those that
 //! a leader was taking when it died, and those that were forgotten while most calendars were wrong.
 //!
-//! One member may lie about what it holds, so it takes the word of two.
+//! One member may lie about what it holds, so it takes the word of two. Each either holds the copy or has signed its
+//! voucher, so one surviving holder is still enough.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
 
-use super::{Planner, View};
+use super::{Planner, SnapshotHolder, View};
+use crate::limits::SAVE_BATCH_PARTS_MAX;
 use crate::snapshots::wire::Proposal;
 use crate::snapshots::{Change, Header, Item, SnapshotId};
 
@@ -16,6 +18,27 @@ use crate::snapshots::{Change, Header, Item, SnapshotId};
 pub(super) const SURVIVORS_KNOWN_AFTER: Duration = Duration::from_secs(30);
 
 impl Planner {
+    /// For each member: the copies that only it has, that the catalog lacks, and whose vouchers it has yet to show.
+    pub(super) fn unproven(&self, view: &View<'_>) -> BTreeMap<PeerId, Vec<Item>> {
+        let is_unproven = |holder: &SnapshotHolder, item: &Item| {
+            (view.lacks(item) || !view.catalog().snapshots.contains_key(&item.id))
+                && !view.catalog().is_taking(item.id, view.now_s)
+                && self.holders_of(item).count() == 1
+                && !holder.vouched.contains_key(item)
+        };
+        let of = |(&peer, holder): (&PeerId, &SnapshotHolder)| {
+            let items = holder.items().iter().filter(|item| is_unproven(holder, item));
+            (peer, items.copied().take(SAVE_BATCH_PARTS_MAX).collect())
+        };
+        self.members.iter().map(of).collect()
+    }
+
+    /// Whether the member has shown another's voucher for a copy under this header: for `item`, if one is named.
+    fn is_vouched(&self, member: PeerId, header: &Header, item: Option<Item>) -> bool {
+        let mut vouched = self.members.get(&member).into_iter().flat_map(|holder| &holder.vouched);
+        vouched.any(|(&held, under)| under.as_ref() == Some(header) && item.is_none_or(|item| item == held))
+    }
+
     /// The headers that members hold and that are believed.
     pub(super) fn held_headers(&self, view: &View<'_>) -> BTreeMap<SnapshotId, &Header> {
         let mut holders = BTreeMap::<&Header, BTreeSet<PeerId>>::new();
@@ -24,8 +47,10 @@ impl Planner {
                 holder.headers().iter().filter(|one| !view.catalog().snapshots.contains_key(&one.id));
             unknown.for_each(|header| _ = holders.entry(header).or_default().insert(peer));
         }
-        let mut believed: Vec<_> =
-            holders.iter().filter(|(one, peers)| view.believes(peers, one.id)).collect();
+        let is_believed = |(header, peers): &(&&Header, &BTreeSet<PeerId>)| {
+            view.believes(peers, header.id) || peers.iter().any(|&peer| self.is_vouched(peer, header, None))
+        };
+        let mut believed: Vec<_> = holders.iter().filter(is_believed).collect();
         believed.sort_by_key(|(_, peers)| peers.len());
         believed.into_iter().map(|(&header, _)| (header.id, header)).collect()
     }
@@ -60,13 +85,14 @@ impl Planner {
         }
         // A leader that died while it took a snapshot may have left a stray copy, which nobody repaired.
         let most_held = rivals.into_values().filter_map(|items| {
-            let (_, item) = *items.iter().max()?;
-            // After a loss that ends a generation, many parts have only one copy left.
-            let is_last_copy = items.len() == 1
-                && view.council_state.is_inherited(item.id)
-                && item.label.version.generation < view.council_state.generation()
-                && view.time_as_leader >= SURVIVORS_KNOWN_AFTER;
-            (view.believes(&self.holders[&item], item.id) || is_last_copy).then_some(item)
+            let is_believed = |&(_, item): &(usize, Item)| {
+                let (holders, header) = (&self.holders[&item], &catalog.snapshots[&item.id].header);
+                view.believes(holders, item.id)
+                    || holders.iter().any(|&peer| self.is_vouched(peer, header, Some(item)))
+            };
+            let (copies, item) = items.into_iter().filter(is_believed).max()?;
+            // A lone copy may be such a stray, so the others' holders are given longer.
+            (copies > 1 || view.time_as_leader >= SURVIVORS_KNOWN_AFTER).then_some(item)
         });
         proposals.extend(most_held.filter_map(|item| self.entry(view, item)));
         proposals

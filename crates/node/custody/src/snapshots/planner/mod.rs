@@ -99,6 +99,10 @@ struct SnapshotHolder {
     has_room: bool,
     /// While a call is under way: what it asks for.
     pending: Option<Vec<Item>>,
+    /// The copies whose vouchers the last call asked for.
+    unproven: Vec<Item>,
+    /// Those that it has answered for, each with the header under which another member has vouched for it, if one has.
+    vouched: BTreeMap<Item, Option<Header>>,
     /// When a call last ended, and when one last ended without all that it asked for.
     answered: Option<Duration>,
     failed: Option<Duration>,
@@ -134,6 +138,8 @@ impl Planner {
                 holdings: None,
                 has_room: true,
                 pending: None,
+                unproven: Vec::new(),
+                vouched: BTreeMap::new(),
                 answered: None,
                 failed: None,
             };
@@ -148,7 +154,13 @@ impl Planner {
         };
         let asked = holder.pending.take().unwrap_or_default();
         holder.answered = Some(now);
-        if let Some(Kept { has_room, holdings }) = reply {
+        if let Some(Kept { has_room, holdings, vouchers }) = reply {
+            let entries: Vec<_> = vouchers.into_iter().flat_map(|voucher| voucher.receipt.entries).collect();
+            for item in std::mem::take(&mut holder.unproven) {
+                let mut headers = holder.headers().iter().filter(|header| header.id == item.id);
+                let header = headers.find(|header| entries.contains(&item.receipt_entry(header))).cloned();
+                holder.vouched.insert(item, header);
+            }
             holder.has_room = has_room;
             holdings.into_iter().for_each(|holdings| self.replace_holdings(peer, holdings));
         }
@@ -202,6 +214,8 @@ impl Planner {
         for &item in &holdings.items {
             self.holders.entry(item).or_default().insert(peer);
         }
+        let held: BTreeSet<_> = holdings.items.iter().collect();
+        holder.vouched.retain(|item, _| held.contains(item));
         let hash = holdings.hash();
         holder.holdings = Some((holdings, hash));
     }
