@@ -13,8 +13,9 @@ rollback with an empty list of holders could then resume the part from nothing; 
 | `Resume`'s generation and epoch | No later than the record's, or no heir could save. |
 | `Resume`'s and `RollBack`'s holders | At most nine, and one to five. They were unbounded, and so was the state. |
 | what a part that has gone back resumes from | The same checkpoint, unless it is given up. A leader can name holders who truthfully lack it. |
+| the leap of epochs in a review | None beyond 2^31, from where epochs rise by one. About 2,000 in one entry would have used them all up. |
 | a serial at its maximum | No rule. It stops only the liar's own epoch. |
-| epochs, terms and the chain, run up one at a time | No rule. By arithmetic 2^32 epochs take 30 GB of log, and `order recover` begins them all anew. |
+| epochs, terms and the chain, run up one at a time | No rule. By arithmetic 2^31 epochs take over 10 GB of log, and `order recover` begins them all anew. |
 
 Listing snapshots no longer waits for the last part of a census, since one member could block `order rollback` that way.
 

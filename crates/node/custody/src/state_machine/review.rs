@@ -18,9 +18,12 @@ use crate::receipt::Voucher;
 /// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
 const EPOCH_LEAP_MIN: u32 = 1 << 16;
 /// Up to this many are added at random, so that two councils that start from the same old disks differ too. A
-/// generation has room for about 7,000 leaps.
+/// generation has room for about 3,500 leaps.
 const EPOCH_LEAP_SPREAD: u32 = 1 << 20;
 pub const EPOCH_LEAP_MAX: u32 = 2 * (EPOCH_LEAP_MIN + EPOCH_LEAP_SPREAD);
+/// From here on an epoch rises by one at a time. A leader can declare thousands of doubts in one entry, and must leave
+/// epochs for the heirs and the rollback that come after it.
+const LEAPS_END: u32 = 1 << 31;
 
 /// A checkpoint that is later than the recorded save, and may have been saved.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +73,7 @@ impl PartRecord {
         };
         label.version.generation == self.lineage.since.generation
             && label.version >= self.lineage.since
+            && label.version.epoch < self.epoch.max(LEAPS_END + EPOCH_LEAP_MAX)
             && (!self.rewound || label.rollback >= self.rollback)
             && self.saved.as_ref().is_none_or(follows)
     }
@@ -90,6 +94,7 @@ impl CouncilState {
         if !epoch.checked_sub(self.highest_epoch()).is_some_and(|leap| (1..=EPOCH_LEAP_MAX).contains(&leap)) {
             return;
         }
+        let epoch = epoch.min(LEAPS_END.max(self.highest_epoch() + 1));
         for record in self.records.values_mut() {
             (record.epoch, record.serial, record.in_census) = (epoch, 0, true);
         }
