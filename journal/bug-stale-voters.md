@@ -32,7 +32,7 @@ checker and the tests in `consensus/tests` still run the rules for two forgetful
 **Cost.** After a blackout, or when about half of a council's voters restart together, all its parts stop for 12 s, or
 for a minute if a voter or one of their holders is away, and running owners lose their unsaved steps. One member that
 doesn't answer can make it the minute. A checkpoint that was never committed is reported as abandoned if all who had it
-were away. Epochs become large numbers, and a generation has room for about 7,000 reviews.
+were away. Epochs become large numbers, and a generation has room for about 3,500 reviews that leap.
 
 **What is left.** The list of snapshots goes back with the record, and is not reviewed. A later save that only one
 replica remembers is not waited for, unless that replica is a voter in time for the election.
