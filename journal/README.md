@@ -192,3 +192,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A new leader believed any claim of time, and a young part any age](bug-claims-of-time.md)
 - [A leader that recorded no saves was never accused](bug-ignored-saves.md)
 - [One member had honest members named for a week](bug-framed-members.md)
+- [A partial lookup](bug-partial-lookup.md): a node that held some of a key's records called them all.
+- [False sleep](bug-false-sleep.md): one member's timestamps stopped every host.
+- [A busy impostor](bug-busy-impostor.md): it hid an expert from new clients.
+- [One member's records](bug-one-members-records.md): a hidden host, a full store, and a dead host that stays listed.
+- [Late bans](bug-late-bans.md): a connected client never heard of them.
+- [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
+- [Unreachable hosts](bug-unreachable-hosts.md): false openness, deaf relays and new addresses.
+- [A partition that never merged](bug-partition-never-merges.md): both sides had given up on each other.

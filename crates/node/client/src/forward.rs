@@ -185,7 +185,8 @@ impl Client {
                 successor = self.successor(part, claim, deadline) => claim = successor,
             }
         };
-        if !matches!(results, Err(CallError::Congested | CallError::Busy)) {
+        // Only a proven owner is excused by being busy. An impostor could say so for ever.
+        if challenged || !matches!(results, Err(CallError::Congested | CallError::Busy)) {
             self.shared.owners.lock().note_attempt(part, claim, results.is_ok(), self.world().now());
         }
         Ok((claim.host, challenged, results?))

@@ -51,8 +51,13 @@ impl ExpiringHosts {
         self.0.retain(|&(other, _)| other != host);
     }
 
+    /// Of two hosts that are marked for the same time, the one that was marked first has the lower.
+    fn until(&self, host: PeerId, now: Instant) -> Option<Instant> {
+        self.0.iter().find(|&&(other, until)| other == host && now < until).map(|&(_, until)| until)
+    }
+
     fn has(&self, host: PeerId, now: Instant) -> bool {
-        self.0.iter().any(|&(other, until)| other == host && now < until)
+        self.until(host, now).is_some()
     }
 }
 
@@ -186,9 +191,10 @@ impl OwnerCache {
         if !entry.unresponsive.has(newest.host, now) {
             return Some(newest);
         }
-        usable
-            .find(|rival| !entry.unresponsive.has(rival.host, now) && !is_silent(rival.host))
-            .or(Some(newest))
+        // If the rivals have failed too they take turns, or one lost call would leave only an impostor to be called.
+        let failed = |claim: &OwnershipClaim| entry.unresponsive.until(claim.host, now);
+        let rivals = usable.filter(|rival| failed(rival) < failed(&newest) && !is_silent(rival.host));
+        rivals.min_by_key(failed).or(Some(newest))
     }
 
     /// The proven owner's claim, even if it has just refused the part: it may only have lacked a lease.

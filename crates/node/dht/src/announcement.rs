@@ -22,8 +22,7 @@ pub(crate) const WRITER_KEYS_MAX: usize = 2048;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct AnnouncementId(#[serde(with = "postcard::fixint::le")] pub u64);
 
-/// Orders the announcements of one incarnation of a writer. Neither a clock nor a disk can be trusted to order
-/// incarnations, so between those the later lease wins.
+/// Orders the announcements of one incarnation of a writer. `store.rs` says how incarnations are ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SequenceNumber {
     pub incarnation: u32,
@@ -51,6 +50,8 @@ pub(crate) struct Announcement {
     pub id: AnnouncementId,
     pub writer: PeerId,
     pub sequence: SequenceNumber,
+    /// That of the contact in it.
+    pub contact_sequence: u64,
     pub signed: SignedAnnouncement,
     records: Vec<(Key, Bytes)>,
 }
@@ -78,9 +79,17 @@ impl Announcement {
         if records.len() < all.len() {
             tracing::warn!("{} records are too large or too many to announce", all.len() - records.len());
         }
+        let contact_sequence = contact.sequence();
         let content = Content { contact, sequence, records };
         let signed = SignedAnnouncement::new(identity, &content);
-        Self { id: signed.id(), writer: identity.id(), sequence, signed, records: content.records }
+        Self {
+            id: signed.id(),
+            writer: identity.id(),
+            sequence,
+            contact_sequence,
+            signed,
+            records: content.records,
+        }
     }
 
     pub fn keys(&self) -> impl Iterator<Item = Key> {
@@ -118,12 +127,17 @@ impl SignedAnnouncement {
             return None;
         }
         let Content { contact, sequence, records } = postcard::from_bytes(&self.content).ok()?;
-        let writer = contact.id();
+        let (writer, contact_sequence) = (contact.id(), contact.sequence());
         let is_valid = records.len() <= WRITER_KEYS_MAX
             && records.is_sorted_by(|earlier, later| earlier.0 < later.0)
             && records.iter().all(|(_, value)| value.len() <= VALUE_BYTES_MAX)
             && verify(writer, DOMAIN, &self.content, &self.signature);
-        is_valid.then(|| (Announcement { id: self.id(), writer, sequence, signed: self, records }, contact))
+        is_valid.then(|| {
+            (
+                Announcement { id: self.id(), writer, sequence, contact_sequence, signed: self, records },
+                contact,
+            )
+        })
     }
 }
 

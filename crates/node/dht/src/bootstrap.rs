@@ -18,6 +18,8 @@ use crate::wire::DhtRole;
 const BOOTSTRAP_ADDRESSES_MAX: usize = 64;
 /// How often a node that has all its neighbours tries each address. That spans the restarts after a power cut.
 const TRIES_PER_ADDRESS: u8 = 8;
+/// After that it tries one of them this often, for good. They may be across a partition.
+const SLOW_DIAL_EVERY: Duration = Duration::from_secs(60);
 /// The time between the first dials of a join, so that a list of live addresses costs only a few handshakes.
 const DIAL_GAP: Duration = Duration::from_millis(150);
 
@@ -32,6 +34,7 @@ struct BootstrapAddress {
     has_answered: bool,
     /// A second dial would replace the connection that the first makes, and its calls would be sent again.
     busy_until: Instant,
+    tried: Instant,
 }
 
 impl BootstrapList {
@@ -43,6 +46,7 @@ impl BootstrapList {
                 tries_left: TRIES_PER_ADDRESS,
                 has_answered: false,
                 busy_until: now + CALL_TIMEOUT,
+                tried: now,
             });
         }
         self.0.truncate(BOOTSTRAP_ADDRESSES_MAX);
@@ -55,12 +59,16 @@ impl BootstrapList {
     /// The next address in turn, for a node that has lately heard this many `peers`. With none it never gives
     /// up on an address. With few it may be in an isolated group, and gives up only on those that have answered.
     pub fn next(&mut self, peers: usize, now: Instant) -> Option<SocketAddr> {
+        let is_slow_dial_due = self.0.iter().all(|entry| entry.tried + SLOW_DIAL_EVERY <= now);
         let is_worth_trying = |entry: &BootstrapAddress| {
-            peers == 0 || (!entry.has_answered && (peers < NEIGHBOURS_MAX || entry.tries_left > 0))
+            peers == 0
+                || (!entry.has_answered
+                    && (peers < NEIGHBOURS_MAX || entry.tries_left > 0 || is_slow_dial_due))
         };
         let index = self.0.iter().position(|entry| entry.busy_until <= now && is_worth_trying(entry))?;
         let mut entry = self.0.remove(index)?;
         entry.tries_left = entry.tries_left.saturating_sub(1);
+        entry.tried = now;
         let address = entry.address;
         self.0.push_back(entry);
         Some(address)

@@ -11,8 +11,8 @@ use proptest::prelude::*;
 use crate::announcement::{
     Announcement, AnnouncementId, Content, SequenceNumber, SignedAnnouncement, WRITER_KEYS_MAX,
 };
-use crate::limits::ANNOUNCEMENT_BYTES_MAX;
-use crate::store::{AnnouncementStore, STORE_BYTES_MAX};
+use crate::limits::{ANNOUNCEMENT_BYTES_MAX, KEY_WRITERS_MAX};
+use crate::store::{AnnouncementStore, STORE_BYTES_MAX, Source};
 use crate::wire::{
     DhtRole, FetchAnnouncements, Find, FindReply, KeyListing, KnownPeers, ReadPriority, Renew, RenewReply,
     RenewTarget, Ttl, Want,
@@ -102,6 +102,27 @@ fn a_replay_renews_nothing() {
 }
 
 #[test]
+fn a_server_calls_a_listing_complete_only_once_writers_have_come_to_it_for_that_key() {
+    run(6, |bed| async move {
+        let fixture = Fixture::new(&bed).await;
+        let known_peers = KnownPeers { key: KEY, radius: 0, known: vec![], unresponsive: vec![] };
+        let is_complete_after = async |renewals, known_by_key: Vec<KnownPeers>| {
+            for _ in 0..renewals {
+                bed.sleep(LIMIT).await;
+                let renew = fixture.dated(&fixture.writer, RenewTarget::New(fixture.genuine())).await;
+                fixture.call(&fixture.writer, &Renew { known_by_key: known_by_key.clone(), ..renew }).await;
+            }
+            let want = Want::Records { have: None, hops: 0, priority: ReadPriority::Awaited };
+            let find = Find { role: DhtRole::Guest, watches: false, known_peers: known_peers.clone(), want };
+            fixture.call(&fixture.writer, &find).await.listing.unwrap().complete
+        };
+        assert!(!is_complete_after(8, vec![]).await, "it serves the writer under other keys");
+        assert!(!is_complete_after(1, vec![known_peers.clone()]).await, "other writers may be on their way");
+        assert!(is_complete_after(3, vec![known_peers.clone()]).await);
+    });
+}
+
+#[test]
 fn a_renewal_dated_in_the_future_wins_nothing() {
     run(2, |bed| async move {
         let fixture = Fixture::new(&bed).await;
@@ -168,6 +189,30 @@ fn a_reader_takes_only_what_is_signed_from_a_lying_server_and_for_no_longer_than
 }
 
 #[test]
+fn what_one_member_passes_on_keeps_nothing_of_anothers_out_of_the_store() {
+    run(5, |bed| async move {
+        let fixture = Fixture::new(&bed).await;
+        let now = fixture.honest.world().now();
+        // Enough to take all the bytes, and then all the places under one key.
+        for (writers, keys) in [(200, WRITER_KEYS_MAX as u64), (KEY_WRITERS_MAX as u32, 1)] {
+            let mut store = AnnouncementStore::new(fixture.honest.id());
+            let records: BTreeMap<_, _> = (1..=keys).map(|key| (Key(key), Bytes::new())).collect();
+            let mut offer = |incarnation, source| {
+                let (writer, sequence) =
+                    (Identity::generate(&mut bed.rng()), SequenceNumber { incarnation, number: 1 });
+                let announcement = Announcement::sign(&writer, fixture.liar.contact(), sequence, &records);
+                let id = announcement.id;
+                store.offer(announcement, Source::Hearsay(source), now + LEASE, now);
+                store.get(id).is_some()
+            };
+            (0..writers).for_each(|incarnation| _ = offer(incarnation, fixture.liar.id()));
+            assert!(!offer(writers, fixture.liar.id()), "the store is not full");
+            assert!(offer(writers + 1, Identity::generate(&mut bed.rng()).id()));
+        }
+    });
+}
+
+#[test]
 fn a_flood_of_writers_fills_the_store_and_no_more() {
     run(5, |bed| async move {
         let fixture = Fixture::new(&bed).await;
@@ -176,7 +221,12 @@ fn a_flood_of_writers_fills_the_store_and_no_more() {
         for incarnation in 0..2 * STORE_BYTES_MAX / ANNOUNCEMENT_BYTES_MAX {
             let writer = Identity::generate(&mut bed.rng());
             let sequence = SequenceNumber { incarnation: incarnation as u32, number: 1 };
-            store.offer(Announcement::sign(&writer, fixture.liar.contact(), sequence, &huge), now + LEASE);
+            store.offer(
+                Announcement::sign(&writer, fixture.liar.contact(), sequence, &huge),
+                Source::Hearsay(fixture.liar.id()),
+                now + LEASE,
+                now,
+            );
         }
         let bytes: usize = store.live(now).map(Announcement::footprint_bytes).sum();
         assert!((STORE_BYTES_MAX / 2..=STORE_BYTES_MAX).contains(&bytes));

@@ -17,6 +17,7 @@ use crate::bootstrap::BootstrapList;
 use crate::limits::{CALL_TIMEOUT, SHORTLIST, TIMEOUT_SLACK};
 use crate::lookup::{IterativeLookup, LookupStep};
 use crate::publish::OwnRecords;
+use crate::served_keys::ServedKeys;
 use crate::store::AnnouncementStore;
 use crate::table::RoutingTable;
 use crate::waiters::KeyWaiters;
@@ -44,6 +45,7 @@ pub(crate) struct DhtInner {
 pub(crate) struct DhtState {
     pub table: RoutingTable,
     pub store: AnnouncementStore,
+    pub served_keys: ServedKeys,
     pub watchlist: Watchlist,
     pub waiters: KeyWaiters,
     pub awake: AwakeProof,
@@ -97,6 +99,7 @@ impl DhtInner {
         let state = DhtState {
             table: RoutingTable::new(net.id()),
             store: AnnouncementStore::new(net.id()),
+            served_keys: ServedKeys::default(),
             watchlist: Watchlist::default(),
             waiters: KeyWaiters::default(),
             awake: AwakeProof::new(world.now()),

@@ -22,6 +22,7 @@ mod read;
 mod refresh;
 mod revalidate;
 mod serve;
+mod served_keys;
 mod store;
 mod table;
 mod waiters;

@@ -14,6 +14,7 @@ use crate::Key;
 use crate::announcement::{AnnouncementId, SignedAnnouncement};
 use crate::inner::{DhtInner, QueryResult};
 use crate::limits::{HOPS_MAX, KEY_WRITERS_MAX, LOOKUP_TIMEOUT, REPLICAS, TICK};
+use crate::store::Source;
 use crate::table::nearest;
 use crate::wire::{FetchAnnouncements, KeyListing, ReadPriority, Want, digest};
 
@@ -175,7 +176,7 @@ impl DhtInner {
         let leases = ids.unwrap_or(mine).into_iter().zip(ttls).chain(departed).take(2 * KEY_WRITERS_MAX);
         let mut leases: Vec<_> = leases.map(|(id, ttl)| (id, asked + ttl.left())).collect();
         leases.sort_unstable();
-        self.take_page(page, &leases, asked).await;
+        self.take_page(peer, page, &leases, asked).await;
         self.renew_or_fetch(peer, &leases, asked).await?;
         self.state().waiters.notify([key]);
         Some(QueryResult { referrals, conclusive: complete && plausible })
@@ -210,11 +211,11 @@ impl DhtInner {
             self.call(peer, &FetchAnnouncements { ids: leases.iter().map(|(id, _)| *id).collect() }).await?;
         let last = page.last().map(SignedAnnouncement::id);
         let served = leases.iter().position(|(id, _)| Some(*id) == last).map_or(leases.len(), |at| at + 1);
-        self.take_page(page, leases, asked).await;
+        self.take_page(peer, page, leases, asked).await;
         Some(&leases[served..])
     }
 
-    async fn take_page(&self, page: Vec<SignedAnnouncement>, leases: &Leases, asked: Instant) {
+    async fn take_page(&self, peer: PeerId, page: Vec<SignedAnnouncement>, leases: &Leases, asked: Instant) {
         let unknown = |signed: SignedAnnouncement| {
             let id = signed.id();
             let index = leases.binary_search_by_key(&id, |(id, _)| *id).ok()?;
@@ -231,7 +232,7 @@ impl DhtInner {
                 let mut state = self.state();
                 if state.trusts(asked) {
                     state.waiters.notify(announcement.keys());
-                    state.store.offer(announcement, expires);
+                    state.store.offer(announcement, Source::Hearsay(peer), expires, self.world.now());
                 }
             }
         }

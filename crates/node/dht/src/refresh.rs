@@ -65,6 +65,7 @@ impl Refresher<'_> {
         }
         if is_due(&mut self.tidy_at, now, PING_EVERY) {
             state.store.sweep(now);
+            state.served_keys.sweep(now);
             state.awake.sweep(now);
             state.waiters.sweep();
             state.table.prune(state.watchlist.keys().chain(state.own_records.records().into_keys()), now);

@@ -12,6 +12,7 @@ use crate::inner::DhtInner;
 use crate::limits::{
     HOPS_MAX, KEYS_PER_RENEWAL_MAX, LEASE, PAGE_BYTES, SETTLED_AFTER, SHORTLIST, TICK, TIMEOUT_SLACK,
 };
+use crate::store::Source;
 use crate::table::nearest;
 use crate::wire::{
     DhtRole, FetchAnnouncements, Find, FindReply, KeyListing, KnownPeers, ReadPriority, Renew, RenewReply,
@@ -147,6 +148,7 @@ impl DhtInner {
         state.server_since.is_some_and(|since| since + SETTLED_AFTER <= now)
             && state.store.listed(key, now).next().is_some()
             && state.table.is_near(key, now)
+            && state.served_keys.is_settled(key, now)
     }
 
     pub fn has_fresh(&self, key: Key) -> bool {
@@ -197,6 +199,11 @@ impl DhtInner {
         // Drift may put the writer's estimate a little ahead. Anything later dates from before a restart or a sleep.
         let sent = sent_ms.and_then(|ms| self.instant_at(ms)).filter(|sent| *sent < now + TICK);
         let expires = sent.and_then(|sent| self.lease(from, target, sent.min(now)));
+        for KnownPeers { key, .. } in
+            known_by_key.iter().take(KEYS_PER_RENEWAL_MAX).filter(|_| expires.is_some())
+        {
+            self.state().served_keys.renewed(*key, now);
+        }
         RenewReply {
             role: self.role(),
             clock_ms: self.clock_ms(),
@@ -207,7 +214,9 @@ impl DhtInner {
 
     fn lease(&self, from: PeerId, target: RenewTarget, sent: Instant) -> Option<Instant> {
         let expires = sent + LEASE;
-        if self.role() == DhtRole::Guest || !self.state().trusts(sent) {
+        // A pure client has nothing to announce, and a member can make any number.
+        if self.role() == DhtRole::Guest || self.net.member_behind(from) != from || !self.state().trusts(sent)
+        {
             return None;
         }
         let id = match target {
@@ -217,7 +226,8 @@ impl DhtInner {
                 if self.state().store.get(id).is_none() {
                     let (announcement, contact) =
                         signed.verify().filter(|(verified, _)| verified.writer == from)?;
-                    self.net.learn(contact).then(|| self.state().store.offer(announcement, expires))?;
+                    self.net.learn(contact).then_some(())?;
+                    self.state().store.offer(announcement, Source::Writer(from), expires, self.world.now());
                 }
                 id
             }

@@ -26,6 +26,8 @@ pub(crate) struct AnnouncementStore {
     /// Writers that have dropped a key, until no reader can still list them under it.
     departures: BTreeMap<(Key, PeerId), Instant>,
     bytes: usize,
+    /// How many announcements each member has sent, and their size.
+    by_source: BTreeMap<PeerId, (usize, usize)>,
     /// Rises when an announcement comes, changes, revives or is cut short, but not when it is only renewed.
     pub revision: u64,
 }
@@ -33,48 +35,111 @@ pub(crate) struct AnnouncementStore {
 struct StoredAnnouncement {
     announcement: Announcement,
     expires: Instant,
-    /// Whether its writer has renewed it here directly, as opposed to its having been cached.
-    leased: bool,
+    source: PeerId,
+    /// Until when its writer has renewed it here directly, as opposed to its having been cached.
+    leased: Option<Instant>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Source {
+    Writer(PeerId),
+    Hearsay(PeerId),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Shortage {
+    Bytes,
+    Writers,
+}
+
+impl Source {
+    fn member(self) -> PeerId {
+        let (Self::Writer(member) | Self::Hearsay(member)) = self;
+        member
+    }
+}
+
+impl StoredAnnouncement {
+    /// Between incarnations, the writer's own word counts, or else the contact that it signed. A contact's
+    /// sequence begins at the wall clock, and peers correct it where that is wrong. Anyone can make up a lease, so that
+    /// only breaks a tie.
+    fn gives_way_to(&self, new: &Announcement, source: Source, expires: Instant, now: Instant) -> bool {
+        let old = &self.announcement;
+        match source {
+            _ if old.sequence.incarnation == new.sequence.incarnation => {
+                new.sequence.number > old.sequence.number
+            }
+            Source::Writer(_) => Some(expires) > self.leased,
+            Source::Hearsay(_) if self.expires <= now => expires > now,
+            Source::Hearsay(_) => (new.contact_sequence, expires) > (old.contact_sequence, self.expires),
+        }
+    }
 }
 
 impl AnnouncementStore {
     pub fn new(me: PeerId) -> Self {
         let (held, by_writer, by_key, departures) = Default::default();
-        Self { me, held, by_writer, by_key, departures, bytes: 0, revision: 0 }
+        Self { me, held, by_writer, by_key, departures, bytes: 0, by_source: BTreeMap::new(), revision: 0 }
     }
 
     /// This node's own announcement needs no lease.
     pub fn publish(&mut self, announcement: Announcement, now: Instant) {
-        self.replace(StoredAnnouncement { announcement, expires: now + LEASE, leased: false });
+        self.replace(StoredAnnouncement {
+            announcement,
+            expires: now + LEASE,
+            source: self.me,
+            leased: None,
+        });
     }
 
-    /// Takes another writer's announcement, unless a newer one is here or there is no room.
-    pub fn offer(&mut self, announcement: Announcement, mut expires: Instant) {
+    /// Takes another writer's announcement, unless a newer one is here or there is no room. `source` is the member who
+    /// sent it, which may be its writer.
+    pub fn offer(&mut self, announcement: Announcement, source: Source, mut expires: Instant, now: Instant) {
         if announcement.writer == self.me || self.renew(announcement.id, expires) {
             return;
         }
-        let old = self.by_writer.get(&announcement.writer).and_then(|id| self.held.get(id));
-        if let Some(old) = old {
-            let (was, is) = (old.announcement.sequence, announcement.sequence);
-            let newer = if was.incarnation == is.incarnation {
-                is.number > was.number
-            } else {
-                expires > old.expires
-            };
-            if !newer {
+        if let Some(old) = self.held_of(announcement.writer) {
+            if !old.gives_way_to(&announcement, source, expires, now) {
                 return;
             }
             expires = expires.max(old.expires);
         }
-        let freed = old.map_or(0, |old| old.announcement.footprint_bytes());
-        let crowded = |key| {
-            self.writer_count(key) >= KEY_WRITERS_MAX
-                && old.is_none_or(|old| old.announcement.value(key).is_none())
-        };
-        if self.bytes - freed + announcement.footprint_bytes() <= STORE_BYTES_MAX
-            && !announcement.keys().any(crowded)
-        {
-            self.replace(StoredAnnouncement { announcement, expires, leased: false });
+        if let Some(shortage) = self.shortage(&announcement) {
+            self.drop_greediest(shortage, source.member());
+        }
+        if self.shortage(&announcement).is_none() {
+            self.replace(StoredAnnouncement { announcement, expires, source: source.member(), leased: None });
+        }
+    }
+
+    fn held_of(&self, writer: PeerId) -> Option<&StoredAnnouncement> {
+        self.held.get(self.by_writer.get(&writer)?)
+    }
+
+    fn shortage(&self, announcement: &Announcement) -> Option<Shortage> {
+        let old = self.held_of(announcement.writer).map(|old| &old.announcement);
+        let crowded =
+            |key| self.writer_count(key) >= KEY_WRITERS_MAX && old.is_none_or(|old| old.value(key).is_none());
+        let freed = old.map_or(0, Announcement::footprint_bytes);
+        if self.bytes - freed + announcement.footprint_bytes() > STORE_BYTES_MAX {
+            Some(Shortage::Bytes)
+        } else {
+            announcement.keys().any(crowded).then_some(Shortage::Writers)
+        }
+    }
+
+    /// Writers' keys cost nothing, so room is shared among those who sent the announcements. Dropping all that one has
+    /// sent spreads the cost of the search, and what is true among it comes back with the next read.
+    fn drop_greediest(&mut self, shortage: Shortage, asker: PeerId) {
+        let taken =
+            |&(count, bytes): &(usize, usize)| if shortage == Shortage::Bytes { bytes } else { count };
+        let others = self.by_source.iter().filter(|&(&source, _)| source != self.me);
+        let Some((&greediest, most)) = others.max_by_key(|(_, share)| taken(share)) else { return };
+        if taken(most) > self.by_source.get(&asker).map_or(0, taken) {
+            let sent = self.held.values().filter(|held| held.source == greediest);
+            let writers: Vec<_> = sent.map(|held| held.announcement.writer).collect();
+            writers.into_iter().for_each(|writer| drop(self.remove(writer)));
+            self.revision += 1;
         }
     }
 
@@ -86,12 +151,15 @@ impl AnnouncementStore {
     /// A renewal by the writer itself. Returns whether the announcement is here, and is `writer`'s.
     pub fn lease(&mut self, writer: PeerId, id: AnnouncementId, expires: Instant) -> bool {
         let held = self.held.get_mut(&id).filter(|held| held.announcement.writer == writer);
-        held.map(|held| (held.expires, held.leased) = (held.expires.max(expires), true)).is_some()
+        held.map(|held| {
+            (held.expires, held.leased) = (held.expires.max(expires), held.leased.max(Some(expires)))
+        })
+        .is_some()
     }
 
     /// The writers that have had a lease here, whether or not it has ended.
     pub fn direct_writers(&self) -> impl Iterator<Item = PeerId> {
-        self.held.values().filter(|held| held.leased).map(|held| held.announcement.writer)
+        self.held.values().filter(|held| held.leased.is_some()).map(|held| held.announcement.writer)
     }
 
     /// This node's own announcement.
@@ -136,7 +204,9 @@ impl AnnouncementStore {
     /// Ends every lease. The announcements stay, so that renewing them costs no signature check.
     pub fn expire_all(&mut self, now: Instant) {
         self.revision += 1;
-        self.held.values_mut().for_each(|held| held.expires = held.expires.min(now));
+        for held in self.held.values_mut() {
+            (held.expires, held.leased) = (held.expires.min(now), held.leased.min(Some(now)));
+        }
     }
 
     /// Drops what expired so long ago that no other copy of it can still be alive.
@@ -165,13 +235,21 @@ impl AnnouncementStore {
         }
         self.revision += 1;
         self.bytes += held.announcement.footprint_bytes();
+        let (count, bytes) = self.by_source.entry(held.source).or_default();
+        (*count, *bytes) = (*count + 1, *bytes + held.announcement.footprint_bytes());
         self.by_writer.insert(writer, id);
         self.held.insert(id, held);
     }
 
     fn remove(&mut self, writer: PeerId) -> Option<Announcement> {
-        let StoredAnnouncement { announcement, .. } = self.held.remove(&self.by_writer.remove(&writer)?)?;
+        let StoredAnnouncement { announcement, source, .. } =
+            self.held.remove(&self.by_writer.remove(&writer)?)?;
         self.bytes -= announcement.footprint_bytes();
+        let (count, bytes) = self.by_source.entry(source).or_default();
+        (*count, *bytes) = (*count - 1, *bytes - announcement.footprint_bytes());
+        if *count == 0 {
+            self.by_source.remove(&source);
+        }
         for key in announcement.keys() {
             let ids = self.by_key.entry(key).or_default();
             ids.remove(&announcement.id);

@@ -36,6 +36,7 @@ pub use contact::{Contact, Reachability};
 pub use error::{CallError, DialError, TlsSetupError};
 pub use identity::{Identity, Signature, verify};
 pub use link::Flows;
+pub use nat::is_public;
 pub use net::Net;
 pub use organiser_keys::OrganiserKeys;
 pub use pace::BackOff;

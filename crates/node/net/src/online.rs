@@ -11,9 +11,13 @@ use crate::limits::TICK;
 
 /// A shorter gap can't be told from a retransmission at a round trip of 1 s.
 const SLEEP_MIN: Duration = Duration::from_secs(3);
-/// How often one peer's timestamps are believed to show that we slept, within [`ALARM_MEMORY`].
-const ALARMS_PER_PEER: u8 = 4;
+/// How often a single timestamp is believed to show that we slept, within [`ALARM_MEMORY`]. The count is for all peers
+/// together, since keys cost nothing.
+const ALARMS_MAX: u8 = 4;
 const ALARM_MEMORY: Duration = Duration::from_secs(300);
+/// Any further alarm is believed only if, for this long, no other peer's timestamp shows that we were awake. A
+/// council's leader polls more often than this.
+const REFUTATION_TIME: Duration = Duration::from_secs(3);
 /// Hearing nobody for this long, with several peers silent, means that we are the one cut off.
 const CUT_OFF_TIME: Duration = Duration::from_secs(8);
 
@@ -30,6 +34,10 @@ pub struct OnlineTracker {
     started: Instant,
     ticked: (Instant, SystemTime),
     last_packet: Instant,
+    /// How many alarms have been believed at once, and since when.
+    alarms: (u8, Instant),
+    /// When an alarm came that was not, unless it has been refuted.
+    doubted_alarm: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,8 +54,7 @@ pub struct PeerClock {
     /// Their clock less ours, in 256ths of a step, so that it wraps as a `u32` does.
     offset: u32,
     read: Instant,
-    alarms: u8,
-    alarmed: Instant,
+    alarmed: Option<Instant>,
 }
 
 impl OnlineTracker {
@@ -58,6 +65,8 @@ impl OnlineTracker {
             started: now,
             ticked: (now, wall),
             last_packet: now,
+            alarms: (0, now),
+            doubted_alarm: None,
         }
     }
 
@@ -74,7 +83,8 @@ impl OnlineTracker {
 
     /// Returns whether the node has slept since the last tick.
     pub fn tick(&mut self, now: Instant, wall: SystemTime) -> bool {
-        let overslept = self.overslept(now, wall);
+        let is_unrefuted = self.doubted_alarm.is_some_and(|raised| now - raised >= REFUTATION_TIME);
+        let overslept = self.overslept(now, wall) || is_unrefuted;
         self.ticked = (now, wall);
         if overslept {
             self.last_packet = now;
@@ -114,7 +124,7 @@ impl OnlineTracker {
     pub fn compare(&mut self, now: Instant, clock: &mut Option<PeerClock>, timestamp: Timestamp) -> bool {
         let eras = (self.era, timestamp.0[0]);
         let offset = (u32::from_le_bytes(timestamp.0) & !0xff).wrapping_sub(self.reading(now));
-        let clock = clock.get_or_insert(PeerClock { eras, offset, read: now, alarms: 0, alarmed: now });
+        let clock = clock.get_or_insert(PeerClock { eras, offset, read: now, alarmed: None });
         let elapsed = to_fixed_point(now - std::mem::replace(&mut clock.read, now)) as i32;
         let gain = offset.wrapping_sub(clock.offset) as i32;
         if clock.eras != eras {
@@ -125,25 +135,32 @@ impl OnlineTracker {
         // queued up during a sleep can't walk it forward a little at a time.
         if gain <= to_fixed_point(SLEEP_MIN) as i32 + elapsed / 1000 {
             clock.offset = clock.offset.wrapping_add_signed(gain.min(elapsed / 8).max(-elapsed / 500));
+            // A peer that has just seen the jump itself says nothing against it by keeping time afterwards.
+            if clock.alarmed.is_none_or(|alarmed| now - alarmed > 2 * REFUTATION_TIME) {
+                self.doubted_alarm = None;
+            }
             return false;
         }
-        clock.offset = offset;
-        if now - clock.alarmed > ALARM_MEMORY {
-            (clock.alarms, clock.alarmed) = (0, now);
+        (clock.offset, clock.alarmed) = (offset, Some(now));
+        if now - self.alarms.1 > ALARM_MEMORY {
+            self.alarms = (0, now);
         }
         if self.is_in_doubt() {
             self.era = self.era.wrapping_add(1);
             return false;
         }
-        clock.alarms = clock.alarms.saturating_add(1);
-        let believed = clock.alarms <= ALARMS_PER_PEER;
+        let believed = self.alarms.0 < ALARMS_MAX;
         if believed {
+            self.alarms.0 += 1;
             self.woke(now);
+        } else {
+            self.doubted_alarm.get_or_insert(now);
         }
         believed
     }
 
     fn woke(&mut self, now: Instant) {
+        self.doubted_alarm = None;
         self.state = OnlineState::InDoubt(now);
         self.era = self.era.wrapping_add(1);
     }

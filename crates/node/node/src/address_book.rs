@@ -15,10 +15,16 @@ use crate::state_file::StateFile;
 
 /// If each is up a third of the time, all are down once in 400,000 starts.
 const REMEMBERED_PEERS_MAX: usize = 32;
+/// Places that are kept for peers which have gone missing. They may be all that this node knows of the other side of
+/// a partition.
+const MISSING_KEPT: usize = 8;
 /// How often the list is updated. That costs a synced write if any peer is new.
 const REMEMBER_EVERY: Duration = Duration::from_secs(10);
 /// The first updates come sooner, so that a newcomer that loses power can still find the run's members.
 const REMEMBER_FIRST_GAP: Duration = Duration::from_secs(1);
+
+/// The shortest time for which dynamic DNS services let an answer be kept.
+const LOOK_UP_EVERY: Duration = Duration::from_secs(60);
 
 const FILE: StateFile<(Vec<SocketAddr>, [u8; 32])> = StateFile::new("peers", 1);
 
@@ -71,17 +77,43 @@ pub(crate) async fn refusal(net: &Net, addresses: &[SocketAddr]) -> Option<DialE
 pub(crate) async fn keep_updating(net: Net, dht: Dht, mut remembered: Vec<SocketAddr>) {
     let mut gap = REMEMBER_FIRST_GAP;
     loop {
-        let live = open_addresses(&net, &dht);
-        let (mut book, missing): (Vec<_>, Vec<_>) = remembered.iter().partition(|known| live.contains(known));
-        book.extend(live.iter().filter(|address| !remembered.contains(address)));
-        book.extend(missing);
-        book.truncate(REMEMBERED_PEERS_MAX);
+        let book = updated(&remembered, &open_addresses(&net, &dht));
         if book.iter().any(|address| !remembered.contains(address)) {
             write(net.world(), &book).await;
             remembered = book;
         }
         net.world().sleep(gap).await;
         gap = (2 * gap).min(REMEMBER_EVERY);
+    }
+}
+
+/// The missing come last, the latest to go first.
+fn updated(remembered: &[SocketAddr], live: &[SocketAddr]) -> Vec<SocketAddr> {
+    let (mut book, missing): (Vec<_>, Vec<_>) = remembered.iter().partition(|known| live.contains(known));
+    book.extend(live.iter().filter(|address| !remembered.contains(address)));
+    book.truncate(REMEMBERED_PEERS_MAX - missing.len().min(MISSING_KEPT));
+    book.extend(missing);
+    book.truncate(REMEMBERED_PEERS_MAX);
+    book
+}
+
+/// Dials each address that `look_up` gives and that it didn't give the last time. If the members that this node knew
+/// have all moved, no packet can find them, but an invite's host name can.
+pub async fn follow_names<F: Future<Output = Vec<SocketAddr>>>(
+    net: Net,
+    dht: Dht,
+    mut known: Vec<SocketAddr>,
+    look_up: impl Fn() -> F,
+) {
+    loop {
+        net.world().sleep(LOOK_UP_EVERY).await;
+        let found = look_up().await;
+        let new: Vec<_> = found.iter().copied().filter(|address| !known.contains(address)).collect();
+        if !new.is_empty() {
+            // The DHT goes on trying them if they don't answer now.
+            let _ = dht.join(&new, net.world().now() + ASK_TIMEOUT).await;
+            known = found;
+        }
     }
 }
 
@@ -93,6 +125,17 @@ fn golden() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_side_of_a_partition_does_not_forget_the_other() {
+        let side = |net: u8| Vec::from_iter((0..50).map(|host| SocketAddr::from(([11, net, 0, host], 4000))));
+        let mut book = updated(&[], &side(1));
+        for _ in 0..3 {
+            book = updated(&book, &side(2));
+        }
+        assert_eq!(book.iter().filter(|address| side(1).contains(address)).count(), MISSING_KEPT);
+        assert_eq!(book.len(), REMEMBERED_PEERS_MAX);
+    }
 
     #[test]
     fn a_flipped_bit_never_yields_another_address() {

@@ -10,7 +10,7 @@ use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_run::{Invite, Order, OrderSet, Organiser, Replacement, RunFile, Schedule};
-use hivemesh_world::{Socket, World};
+use hivemesh_world::{Socket, Task, World};
 
 use crate::order_gossip::{GOSSIP_FANOUT, OrderGossip};
 use crate::progress::{Progress, ScoreGossip};
@@ -29,6 +29,7 @@ pub struct Guest {
     pub archive: Archive,
     pub(crate) orders: Arc<OrderGossip>,
     curve: Option<Arc<ScoreGossip>>,
+    _following_orders: Arc<Task>,
 }
 
 /// Takes a handshake and one more round trip. Gives up after 16 s.
@@ -59,7 +60,8 @@ pub async fn connect(
         Archive::new(net.clone(), dht.clone(), run.model.parts(), run.councils(), invite.organiser())
             .sharing(seen_saves(&client));
     let curve = run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation));
-    Ok(Guest { run, net, dht, client, archive, orders, curve })
+    let _following_orders = Arc::new(net.world().spawn_owned(orders.clone().keep_fetching()));
+    Ok(Guest { _following_orders, run, net, dht, client, archive, orders, curve })
 }
 
 /// A save that `client`'s user has been shown counts as seen, so no later call is answered below it.

@@ -19,7 +19,7 @@ mod spot_check;
 mod state_file;
 mod suspects;
 
-pub use address_book::load as remembered_members;
+pub use address_book::{follow_names, load as remembered_members};
 pub use bootstrap::JoinError;
 pub use capacity::Capacity;
 pub use config::{Allowance, Founding, MirrorMaker, NodeConfig};

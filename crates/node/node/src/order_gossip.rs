@@ -24,6 +24,8 @@ use crate::state_file::StateFile;
 pub(crate) const GOSSIP_FANOUT: usize = 6;
 /// The interval of anti-entropy, which takes one small call.
 const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
+/// The same for a pure client.
+const ORDERS_FETCH_EVERY: Duration = Duration::from_secs(30);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
 pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 
@@ -133,6 +135,23 @@ impl OrderGossip {
             if fanout == GOSSIP_FANOUT {
                 apply_orders();
                 FILE.write_or_warn(world, &self.read(OrderSet::signed)).await;
+            }
+        }
+    }
+
+    /// For a pure client, which nobody calls: it asks for what it lacks, and passes nothing on.
+    pub async fn keep_fetching(self: Arc<Self>) {
+        let (world, mut rng) = (self.net.world(), self.net.world().rng());
+        loop {
+            world.sleep(ORDERS_FETCH_EVERY).await;
+            let mut peers = self.dht.members();
+            peers.shuffle(&mut rng);
+            peers.sort_by_cached_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
+            let question = CompareOrders(self.read(OrderSet::digest));
+            if let Some(&peer) = peers.first()
+                && let Ok(Some(theirs)) = self.net.call(peer, &question, world.now() + ASK_TIMEOUT).await
+            {
+                self.merge(theirs);
             }
         }
     }

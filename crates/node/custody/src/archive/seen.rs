@@ -26,7 +26,7 @@ impl SeenSaves {
 
     /// Returns whether the version may be shown. It must be more than a leader's word, or a liar could raise the
     /// floor beyond every real version.
-    pub(super) fn show(&self, part: PartId, version: Option<Version>) -> bool {
+    pub(crate) fn show(&self, part: PartId, version: Option<Version>) -> bool {
         let mut highest = self.highest.lock();
         if version < highest.get(&part).copied() {
             return false;

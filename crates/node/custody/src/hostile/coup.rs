@@ -105,6 +105,22 @@ fn a_leaders_word_makes_no_holder_drop_a_copy_and_no_owner_give_one_up() {
     });
 }
 
+/// As after most voters have come back with old disks.
+#[test]
+fn a_reader_is_shown_no_save_below_one_that_it_has_seen_though_the_whole_council_names_it() {
+    run(64, async |bed| {
+        let (swarm, _) = rested(bed).await;
+        let (part, reader) = swarm.ordinary_part();
+        let (machine, seen) = (swarm.machine(reader), crate::SeenSaves::new(|_, _| ()));
+        let archive = swarm.life(reader).archive.clone().sharing(seen.clone());
+        let saved = machine.run(archive.saved(part)).await.unwrap().unwrap().unwrap().version;
+        assert!(!seen.show(part, None) && seen.show(part, Some(saved.next())));
+        assert_eq!(machine.run(archive.saved(part)).await.unwrap(), Err(ArchiveError::Outdated(part)));
+        let fetched = machine.run(archive.fetch(part, 2000)).await.unwrap();
+        assert_eq!(fetched.map(drop), Err(ArchiveError::Outdated(part)));
+    });
+}
+
 #[test]
 fn a_leader_that_overstates_a_save_makes_no_reader_refuse_the_true_one() {
     run(64, async |bed| {

@@ -67,6 +67,9 @@ impl Engine {
 
     pub(super) fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
         if self.transport.connections.can_accept() && self.make_room() {
+            if matches!(route, Route::Relayed(_)) {
+                self.nat.on_relayed_dial(self.transport.now);
+            }
             self.transport.accept(incoming, route, preamble);
         } else {
             self.transport.connections.ignore(incoming);

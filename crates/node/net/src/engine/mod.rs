@@ -60,12 +60,15 @@ pub struct Engine {
 /// The main loop.
 impl Engine {
     pub fn new(world: World, socket: Arc<dyn Socket>, config: NetConfig) -> Result<Self, TlsSetupError> {
+        // A hash of a signature is as secret as the node's key.
+        let probe_key =
+            blake3::hash(&crate::wire::message::encode(&config.identity.sign("hivemesh probes", &[]))).into();
         let transport = Transport::new(&world, socket, config)?;
         Ok(Self {
             driver: None,
             unread_since: None,
             calls: CallLayer::new(transport.now),
-            nat: NatTraversal::new(transport.peers.own().address(), transport.now),
+            nat: NatTraversal::new(transport.peers.own().address(), transport.now, probe_key),
             tick_due: transport.now + TICK,
             closed: false,
             ban_listener: None,
@@ -91,7 +94,7 @@ impl Engine {
             self.close_connection(number, reason);
         }
         self.calls.tick(&mut self.transport);
-        self.transport.tick_connections(self.nat.is_open());
+        self.transport.tick_connections(!self.nat.may_be_filtered(self.transport.now));
         self.nat.tick(&mut self.transport);
         self.transport.detect_isolation();
     }

@@ -49,7 +49,11 @@ impl Engine {
             }
             Ok(Packet::Forwarded { from: remote, inner }) => {
                 let route = Route::Relayed(RelayPath { relay: path.remote, remote });
-                self.receive_on(route, envelope.read(inner), inner.len())
+                let packet = envelope.read(inner);
+                if !self.nat.far_relays.admit(&mut self.transport, path.relay, path.remote) {
+                    return Some(Purpose::Relay);
+                }
+                self.receive_on(route, packet, inner.len())
             }
             packet => self.receive_on(Route::Relayed(path), packet, bytes.len()),
         }
@@ -85,6 +89,15 @@ impl Engine {
                 }
             }
             Ok(Packet::DialBack(nonce)) => self.nat.on_dial_back(&mut self.transport, nonce),
+            Ok(Packet::Probe(nonce)) => self.transport.link.send(
+                self.transport.now,
+                route,
+                Packet::ProbeAnswer(nonce),
+                Purpose::Relay,
+            ),
+            Ok(Packet::ProbeAnswer(nonce)) => {
+                self.nat.far_relays.on_answer(self.transport.now, route.remote(), nonce)
+            }
             Err(UnreadablePacket::Stranger { version, mac }) => {
                 self.transport.refuse_stranger(route, version, mac, bytes)
             }

@@ -4,9 +4,11 @@
 //! strangers can reach it. If they can't, we hold allocations on two relays, as in TURN. If they can, we are a relay.
 
 mod dial_back;
+mod far_relays;
 mod reflexive;
 mod relay_client;
 mod relay_server;
+mod scope;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -18,27 +20,37 @@ use crate::contact::Candidates;
 use crate::handles::ConnectionNumber;
 use crate::transport::Transport;
 use dial_back::{DialBackTest, Exposure};
+use far_relays::FarRelays;
 use reflexive::{OBSERVATIONS_KEPT, ReflexiveAddress};
 use relay_client::RelayClient;
 use relay_server::RelayServer;
+pub use scope::is_public;
 
 /// How long a relay keeps an allocation that is neither refreshed nor used. A client avoids a relay that has refused
 /// it for as long.
 const ALLOCATION_LIFETIME: Duration = Duration::from_secs(40);
 
+/// How long an open node keeps relays after a stranger has needed one to reach it.
+const RELAYS_KEPT_FOR: Duration = Duration::from_secs(6 * 3600);
+
 pub struct NatTraversal {
     /// It shares no state with the rest, so its packets go straight to it.
     pub server: RelayServer,
+    pub far_relays: FarRelays,
     client: RelayClient,
     address: ReflexiveAddress,
     test: DialBackTest,
     /// The port that the router says it forwards to us.
     forwarded_port: Option<u16>,
+    /// When a dial last reached this node through a relay first, although the node had passed its test.
+    was_missed: Option<Instant>,
 }
 
 impl NatTraversal {
-    pub fn new(local: Option<SocketAddr>, now: Instant) -> Self {
+    pub fn new(local: Option<SocketAddr>, now: Instant, probe_key: [u8; 32]) -> Self {
         Self {
+            far_relays: FarRelays::new(probe_key),
+            was_missed: None,
             server: RelayServer::new(now),
             client: RelayClient::default(),
             address: ReflexiveAddress::new(local),
@@ -49,6 +61,19 @@ impl NatTraversal {
 
     pub fn is_open(&self) -> bool {
         self.test.exposure() == Exposure::Open
+    }
+
+    /// Whether strangers may be unable to reach this node without a relay.
+    pub fn may_be_filtered(&self, now: Instant) -> bool {
+        !self.is_open() || self.was_missed.is_some_and(|missed| now - missed < RELAYS_KEPT_FOR)
+    }
+
+    /// The test is passed by a router that filters by address alone, since the helper's address is one that we have
+    /// written to. This is the sign of one. The node still counts as open, since any member could fake the sign.
+    pub fn on_relayed_dial(&mut self, now: Instant) {
+        if self.is_open() {
+            self.was_missed = Some(now);
+        }
     }
 
     pub fn reachability(&self) -> Reachability {
@@ -144,11 +169,16 @@ impl NatTraversal {
     fn maintain_relays(&mut self, transport: &mut Transport) {
         self.server.expire(transport.now);
         self.client.expire_refusals(transport.now);
-        if transport.peers.listens() && self.test.exposure() == Exposure::Filtered {
+        if transport.peers.listens()
+            && self.test.exposure() != Exposure::Unknown
+            && self.may_be_filtered(transport.now)
+        {
             self.client.maintain(transport);
             self.advertise(transport);
         } else {
-            self.client.release_all();
+            if self.client.release_all() {
+                self.advertise(transport);
+            }
         }
     }
 

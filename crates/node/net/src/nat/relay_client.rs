@@ -42,8 +42,9 @@ impl RelayClient {
         std::array::from_fn(|_| paths.next())
     }
 
-    pub fn release_all(&mut self) {
-        self.allocations.clear();
+    /// Returns whether there were any.
+    pub fn release_all(&mut self) -> bool {
+        !std::mem::take(&mut self.allocations).is_empty()
     }
 
     pub fn expire_refusals(&mut self, now: Instant) {

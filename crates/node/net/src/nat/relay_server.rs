@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 
-use super::ALLOCATION_LIFETIME;
+use super::{ALLOCATION_LIFETIME, is_public};
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
-use crate::limits::{HEADER_BYTES, RELAY_SHARE};
+use crate::limits::{CONNECTIONS_MAX, HEADER_BYTES, RELAY_SHARE};
 use crate::pace::LeakyBucket;
 use crate::transport::Transport;
 use crate::wire::envelope::{Packet, Route};
@@ -23,12 +23,14 @@ const BURST_TIME: Duration = Duration::from_millis(250);
 pub struct RelayServer {
     /// By address: each client's id, and when it last refreshed or used its allocation.
     clients: BTreeMap<SocketAddr, (PeerId, Instant)>,
+    /// Those on this machine or its LAN that have sent a client something, and when. Only they are sent its answers.
+    local_senders: BTreeMap<SocketAddr, Instant>,
     bucket: LeakyBucket,
 }
 
 impl RelayServer {
     pub(super) fn new(now: Instant) -> Self {
-        Self { clients: BTreeMap::new(), bucket: LeakyBucket::new(now) }
+        Self { clients: BTreeMap::new(), local_senders: BTreeMap::new(), bucket: LeakyBucket::new(now) }
     }
 
     pub fn on_allocate(&mut self, transport: &mut Transport, number: ConnectionNumber) {
@@ -52,6 +54,15 @@ impl RelayServer {
 
     pub fn forward(&mut self, transport: &mut Transport, from: SocketAddr, to: SocketAddr, inner: &[u8]) {
         let (now, link) = (transport.now, &mut transport.link);
+        // A packet to our own public address would pass for one from inside.
+        let own_ip = transport.peers.own().address().map(|own| own.ip());
+        let is_local = |address: SocketAddr| !is_public(address.ip()) || Some(address.ip()) == own_ip;
+        if is_local(to) && !self.clients.contains_key(&to) && !self.local_senders.contains_key(&to) {
+            return;
+        }
+        if is_local(from) && self.local_senders.len() < CONNECTIONS_MAX {
+            self.local_senders.insert(from, now);
+        }
         // Use renews an allocation, since a client that has found a nearer relay keeps its old connections through
         // this one.
         let is_from_client = self.clients.get_mut(&from).map(|(_, renewed)| *renewed = now).is_some();
@@ -66,6 +77,7 @@ impl RelayServer {
     }
 
     pub(super) fn expire(&mut self, now: Instant) {
+        self.local_senders.retain(|_, heard| now - *heard < ALLOCATION_LIFETIME);
         self.clients.retain(|_, (_, renewed)| now - *renewed < ALLOCATION_LIFETIME);
     }
 

@@ -4,6 +4,7 @@ mod access;
 mod own;
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
@@ -44,6 +45,8 @@ pub struct Peer {
     /// When a dial last failed, or its connection ended because it had gone.
     failed: Option<Instant>,
     last_rtt: Option<Duration>,
+    /// Where its last connection's packets came from, if its contact names another IP address.
+    moved_to: Option<SocketAddr>,
     clock: Option<PeerClock>,
     last_used: Option<Instant>,
 }
@@ -67,6 +70,10 @@ impl Peer {
 
     pub fn all_connections(&self) -> impl Iterator<Item = ConnectionNumber> + use<> {
         [self.connection, self.superseded].into_iter().flatten()
+    }
+
+    pub fn moved_to(&self) -> Option<SocketAddr> {
+        self.moved_to
     }
 
     pub fn is_warm(&self) -> bool {
@@ -128,7 +135,16 @@ impl Peers {
 
     /// Returns the contact that it replaces.
     pub fn store_contact(&mut self, now: Instant, contact: Contact) -> Option<Contact> {
-        self.entry(now, contact.id()).contact.replace(contact)
+        let peer = self.entry(now, contact.id());
+        peer.moved_to = None;
+        peer.contact.replace(contact)
+    }
+
+    pub fn note_last_address(&mut self, now: Instant, id: PeerId, address: SocketAddr) {
+        let peer = self.entry(now, id);
+        let signed = peer.contact().and_then(Contact::address);
+        peer.moved_to =
+            Some(address).filter(|address| signed.is_some_and(|signed| signed.ip() != address.ip()));
     }
 
     pub fn clock_mut(&mut self, id: PeerId) -> Option<&mut Option<PeerClock>> {

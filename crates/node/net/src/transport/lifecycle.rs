@@ -141,6 +141,9 @@ impl Transport {
                     matches!(reason, CloseReason::TimedOut | CloseReason::Closed(CloseCode::Leaving));
                 let rtt = connection.rtt().smoothed();
                 let was_current = self.peers.remove_connection(self.now, id, number, rtt, is_gone);
+                if was_current && let Route::Direct(address) = connection.route() {
+                    self.peers.note_last_address(self.now, id, address);
+                }
                 let is_warm = self.peers.get(id).is_some_and(|peer| peer.is_warm());
                 if was_current && is_warm && reason == CloseReason::Reset {
                     self.warm(id);

@@ -11,8 +11,7 @@ use rand::seq::IteratorRandom;
 
 use super::connection::HolePunch;
 use super::contacts::HELPERS;
-use super::{DialTarget, Transport};
-use crate::Contact;
+use super::{Connection, DialTarget, Transport};
 use crate::handles::ConnectionNumber;
 use crate::limits::{INITIAL_RATE, REDIAL_PERIOD, RELAY_SHARE, TICK};
 use crate::wire::envelope::{Packet, Route};
@@ -22,6 +21,8 @@ use crate::wire::message::ControlMessage;
 const HOLE_PUNCH_WAITS_MS: [u64; 5] = [300, 700, 1500, 4000, 60_000];
 /// A packet on a worse route this soon after one on the present route was merely delayed.
 const STRAGGLER_TIME: Duration = Duration::from_secs(1);
+/// With more dials unanswered than this, the fault is more likely our own router's than each peer's.
+const LATE_DIALS_MAX: usize = 16;
 /// Copies of a dial-back. Bursts of loss average three packets.
 const DIAL_BACK_COPIES: usize = 6;
 
@@ -34,7 +35,9 @@ impl Transport {
             // A relay reaches its own client directly.
             if Some(path.relay) == own { Route::Direct(path.remote) } else { Route::Relayed(path) }
         });
-        contact.address().map(Route::Direct).into_iter().chain(relayed).collect()
+        // A peer that has moved may have been heard from before it could say so.
+        let last_heard_at = self.peers.get(id).and_then(|peer| peer.moved_to()).map(Route::Direct);
+        contact.address().map(Route::Direct).into_iter().chain(relayed).chain(last_heard_at).collect()
     }
 
     /// A dial takes every route at once: the direct copy opens our NAT, and a relayed one reaches the peer. The answer
@@ -153,13 +156,21 @@ impl Transport {
     }
 
     /// A node behind a NAT may have lost all the relays that we know of. Its other connections are still open, and in a
-    /// swarm where trainers call every host, most members have one.
-    fn send_through_members(&mut self, id: PeerId, packet: Packet<'_>) {
-        if self.peers.contact_of(id).is_none_or(Contact::is_open) {
+    /// swarm where trainers call every host, most members have one. So may a node that only takes itself for open,
+    /// which matters to a handshake.
+    pub(super) fn send_through_members(&mut self, id: PeerId, packet: Packet<'_>) {
+        let is_late =
+            |dial: &&Connection| dial.handshake.dial.is_some() && self.now - dial.opened > REDIAL_PERIOD / 2;
+        let may_be_mistaken = || {
+            matches!(packet, Packet::Handshake { .. })
+                && self.connections.values().filter(is_late).count() <= LATE_DIALS_MAX
+        };
+        if self.peers.contact_of(id).is_none_or(|contact| contact.is_open() && !may_be_mistaken()) {
             return;
         }
         let helpers = self.peers.open_peers().filter_map(|peer| self.connections.get(peer.connection()?));
-        let routes = helpers.filter(|helper| !helper.is_silent(self.now)).map(|helper| helper.route());
+        let helpers = helpers.filter(|helper| helper.peer() != Some(id) && !helper.is_silent(self.now));
+        let routes = helpers.map(|helper| helper.route());
         for route in routes.choose_multiple(&mut self.rng, HELPERS) {
             if let Route::Direct(helper) = route {
                 self.link.send_introduction(self.now, helper, id, packet);

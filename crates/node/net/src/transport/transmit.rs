@@ -118,6 +118,13 @@ impl Transport {
         if let Some(dial) = &mut connection.handshake.dial {
             dial.mac.get_or_insert_with(|| self.link.envelope().handshake_mac(preamble, quic));
         }
+        // The peer can read nothing else until it has the last packet, and all its relays may have gone meanwhile.
+        let is_overdue = |since| self.now - since >= connection.ack_timeout();
+        if let Some(id) =
+            connection.peer().filter(|_| connection.path.unanswered_since.is_some_and(is_overdue))
+        {
+            self.send_through_members(id, Packet::Handshake { preamble, quic });
+        }
         for route in self.handshake_routes(number) {
             self.link.send(self.now, route, Packet::Handshake { preamble, quic }, purpose);
         }

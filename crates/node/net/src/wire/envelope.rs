@@ -24,6 +24,8 @@ const FORWARDED: u8 = 5;
 const DIAL_BACK: u8 = 6;
 const KEEP_ALIVE: u8 = 7;
 const INTRODUCE: u8 = 8;
+const PROBE: u8 = 9;
+const PROBE_ANSWER: u8 = 10;
 
 pub type HandshakeMac = [u8; 16];
 
@@ -119,6 +121,9 @@ pub enum Packet<'a> {
     /// Sent from a port that the receiver never wrote to, to see if its NAT lets it in.
     DialBack([u8; 8]),
     KeepAlive,
+    /// Asks whether a node of this run is at the address. Any answers, with as many bytes.
+    Probe([u8; 8]),
+    ProbeAnswer([u8; 8]),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -161,6 +166,8 @@ impl PacketCodec {
             Packet::Introduce { peer, inner } => self.write_relayed(INTRODUCE, peer, inner, out),
             Packet::DialBack(nonce) => put(&[&[DIAL_BACK], &nonce]),
             Packet::KeepAlive => put(&[&[KEEP_ALIVE]]),
+            Packet::Probe(nonce) => self.write_relayed(PROBE, nonce, &[], out),
+            Packet::ProbeAnswer(nonce) => self.write_relayed(PROBE_ANSWER, nonce, &[], out),
         }
     }
 
@@ -180,6 +187,8 @@ impl PacketCodec {
                 self.read_relayed(rest).map(|(peer, inner)| Packet::Introduce { peer, inner })
             }
             [DIAL_BACK, nonce @ ..] => nonce.try_into().ok().map(Packet::DialBack),
+            [PROBE, rest @ ..] => self.read_relayed(rest).map(|(nonce, _)| Packet::Probe(nonce)),
+            [PROBE_ANSWER, rest @ ..] => self.read_relayed(rest).map(|(nonce, _)| Packet::ProbeAnswer(nonce)),
             [KEEP_ALIVE] => Some(Packet::KeepAlive),
             _ => None,
         };

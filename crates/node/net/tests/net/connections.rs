@@ -165,3 +165,19 @@ fn a_close_survives_the_loss_of_a_packet() {
         assert!(unaware < 8, "{unaware} missed it; a single copy would miss about 20");
     });
 }
+
+#[test]
+fn a_peer_that_was_last_heard_at_a_new_address_is_dialled_there() {
+    run(31, |bed| async move {
+        let (caller, mover) = pair(&bed);
+        caller.meet(std::slice::from_ref(&mover)).await;
+        bed.sleep(s(5.0)).await;
+        // It is heard from its new address, but never learns that address, and then forgets the connection.
+        bed.block(&[&caller.machine], &[&mover.machine]);
+        mover.machine.change_address();
+        assert!(mover.call(&caller).await.is_err());
+        let mover = mover.restart();
+        bed.heal();
+        assert!(caller.echo::<CALL>(&mover, 10, 10, s(10.0)).await.is_ok());
+    });
+}

@@ -106,3 +106,29 @@ fn a_node_that_is_cut_off_says_so_until_it_is_answered() {
         assert!(node.net.online_since().unwrap() >= healed);
     });
 }
+
+#[test]
+fn a_sleep_is_still_noticed_after_a_liar_has_used_up_the_alarms() {
+    run(4, |bed| async move {
+        let (sleeper, peers) = (Node::new(&bed), nodes(&bed, 4));
+        sleeper.meet(&peers).await;
+        keep_calling(&bed, &peers[1..], &sleeper);
+        peers[0].machine.set_clock(0.0, 9e6);
+        let lie = async |times| {
+            for _ in 0..times {
+                let _ = join(peers[0].echo::<CONTROL>(&sleeper, 0, 0, s(60.0)), bed.sleep(s(1.0))).await;
+            }
+        };
+        lie(40).await;
+        let before = sleeper.net.online_since();
+        lie(40).await;
+        assert!(before.is_some() && sleeper.net.online_since() == before, "the liar is still believed");
+        peers[0].machine.kill();
+
+        sleeper.machine.pause(true);
+        bed.sleep(s(15.0)).await;
+        sleeper.machine.resume();
+        bed.sleep(s(6.0)).await;
+        assert_ne!(sleeper.net.online_since(), before);
+    });
+}

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use hivemesh_corpus::limits::{COPIES_TO_LEAVE, COPIES_WANTED};
 use hivemesh_custody::LeftBehind;
-use hivemesh_node::{JoinError, Node, NodeConfig};
+use hivemesh_node::{JoinError, Node, NodeConfig, follow_names};
 use hivemesh_run::Invite;
 use hivemesh_world::{Readings, Socket};
 use time::OffsetDateTime;
@@ -119,6 +119,11 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
     if may_map && !plan.address.ip().is_loopback() {
         life.world.spawn(map_port(node.clone(), plan.address.port()));
     }
+    let invite = plan.config.invite.clone();
+    life.world.spawn(follow_names(node.net().clone(), node.dht().clone(), addresses, move || {
+        let invite = invite.clone();
+        async move { address::resolved(&invite).await.map(|now| now.addresses().to_vec()).unwrap_or_default() }
+    }));
     life.world.spawn(volunteer.watcher.clone().watch(node.clone(), founds));
     {
         let mut state = volunteer.state.lock();

@@ -1,0 +1,29 @@
+# One member controlled what lookups listed
+
+**A live host was hidden by its own last life.** Between two incarnations of a writer the later lease won, and a liar
+chooses the lease. Gates could choose the host's expert in 157 of 420 readings. Now the writer's own renewal wins, and
+otherwise the higher sequence of the contact that it signed.
+
+**Pure clients filled the store,** so that no newcomer reached a live expert. Servers now refuse their announcements. A
+member could also pass on any number of made-up writers in its answers, and in an open run each key is a member. So when
+the store or a key is full, everything that came from the greediest sender is dropped for one who has sent less.
+
+**Tests.** `a_record_from_a_hosts_last_life_hides_none_of_its_experts` and
+`one_members_pure_clients_keep_no_hosts_records_out` failed before and pass now. There are also
+`one_persons_keys_keep_no_hosts_records_out_of_an_open_run` and
+`what_one_member_passes_on_keeps_nothing_of_anothers_out_of_the_store`.
+
+**Cost.** When a store is full, true records that came from the greediest sender are missing until the next read.
+
+## Still open: a dead host stays listed
+
+A liar that keeps vouching for a crashed host's announcement keeps it in newcomers' lookups, for 600 s in
+`known_bug_a_crashed_host_is_gone_from_lookups_in_thirty_seconds_whatever_one_member_says`. Calls pass over a silent host.
+We built none of these:
+
+| option | why it isn't enough |
+| --- | --- |
+| The writer signs an expiry. | Clocks may be wrong by minutes, and the promise is 30 s. |
+| The writer reveals a hash chain. | It would keep honest caches clean. A newcomer can't tell how old a link is. |
+| Cap what hearsay adds to a lease. | Trainers' caches live on hearsay alone. |
+| Two servers must vouch at first hand. | This could work. Every read would then need two answers, and no cache could give one. |

@@ -1,0 +1,25 @@
+# A node could be made to send to any address
+
+**How it showed.** 587 bytes made a node send 559,045 to a third party. A relay passed a client's bytes on to its own
+loopback, its LAN and multicast groups. A mirror's redirect made nodes fetch a page from another service on their
+machine, and a mirror whose files were too long sent 121 MB of which 0.9 were counted against the monthly limit.
+
+**Causes.** A packet that has crossed two relays is answered through the first, whose address the sender writes. A relay
+forwarded anywhere. The mirror's client followed any redirect, and counted only the files that it accepted.
+
+**Fix.**
+
+- A relay that a sender names is believed only once a node of the run has answered a probe of 13 bytes there
+  (`nat/far_relays.rs`). That is the only route whose next hop a sender can write, so other migrations wait for nothing.
+- A relay forwards to an address that isn't public, or is its own, only if that is a client's or has lately sent through it.
+- A mirror's redirects may lead only to public addresses and to the hosts that the organiser named. The check is made on
+  the addresses that are connected to. Bytes are counted as they are read from the connection.
+
+**Tests.** `a_node_sends_an_address_that_has_never_answered_little_more_than_it_was_sent` and
+`a_relay_sends_nothing_to_its_own_loopback_or_lan` failed before and pass now. The mirror's two are in `cli/src/mirror.rs`.
+
+**Cost.** A peer with a limit on flows loses its first packet to a node that hasn't yet probed its relay, which is about a
+second. In a swarm on one LAN, such a peer can't dial through its relay to those who have never sent through it.
+
+**What is left.** A member can still turn replies on another node of the run, or on anyone if it can forge IP addresses.
+It can name any address in its contact, which peers then dial. A relay passes its bytes on to public addresses, one for one.

@@ -1,0 +1,22 @@
+# Four ways in which a live host could not be reached
+
+**A node behind a router took itself for open,** after one stray packet, or for good if the router filters by address
+alone. It dropped its relays, and 0 of 5 joins reached it. Now a dial to an open node that goes unanswered is also sent
+through other members, as one to a node behind a router always was. A node that is reached in that way keeps relays for
+six hours. It still counts as open, because any member could fake the sign, and so leave the DHT without servers. A first
+form of this hid the sign by which a node tells that its own router's table is full, so it isn't done while more than 16
+dials are late. It needs one of the dialler's open peers to be connected to the host.
+
+**Both of a host's relays went deaf during a handshake.** The last packet went only through them, and the host can read
+nothing without it. When it is overdue, it now goes through other members too.
+
+**A peer was last heard at a new address,** and was then dialled only at the old one in its contact. Both are dialled now.
+
+**The only open member moved.** No packet can mend that. A running node now looks its invite's host names up every
+minute, and dials any new address. Without a name there is still no way.
+
+**Tests.** The four in `node/tests/peers/joins.rs`, of which the first three failed before; the fourth gives the nodes a
+stand-in for the name. `a_peer_that_was_last_heard_at_a_new_address_is_dialled_there` is in `net`.
+
+**Cost.** Two more packets each time that a dial to a dead open node is repeated. An open node whose first packet from a
+stranger was lost keeps relays that it doesn't need, and sends keep-alives, for six hours.
