@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import json
+import os
 import tempfile
 from pathlib import Path
 
@@ -33,6 +34,7 @@ class LocalSwarm:
     def __init__(self, nodes: int, run_file: str) -> None:
         self._folder = tempfile.TemporaryDirectory(prefix="hivemesh-")
         self._nodes: dict[str, LocalNode] = {}
+        self._process = os.getpid()
         try:
             folders = [Path(self._folder.name, str(index)) for index in range(nodes)]
             founder = LocalNode.found(folders[0], run_file)
@@ -70,6 +72,8 @@ class LocalSwarm:
 
     def close(self) -> None:
         """Stops every node and deletes what they saved."""
+        if os.getpid() != self._process:  # In a child of `fork`, they are still the parent's.
+            return
         for node in self.nodes:
             self.kill(node)
         self._folder.cleanup()

@@ -1,5 +1,6 @@
 """The low-level calls, on a swarm of real nodes."""
 
+import multiprocessing
 import subprocess
 import sys
 
@@ -104,3 +105,27 @@ with hivemesh.connect({local.invite!r}) as swarm:
 assert "torch" not in sys.modules
 """
     subprocess.run([sys.executable, "-c", program], check=True)
+
+
+def test_a_call_too_large_for_a_message_is_refused_before_it_is_sent(swarm):
+    with pytest.raises(ValueError, match="split the batch"):
+        swarm.forward("0.0", np.ones((200_000, WIDTH), np.float32))
+    assert swarm.outcomes() == {}
+
+
+def use_inherited(swarm):
+    for call in (lambda: swarm.forward("0.0", np.ones((2, WIDTH))), swarm.live_experts, swarm.outcomes):
+        with pytest.raises(hivemesh.Closed, match="fork"):
+            call()
+    swarm.close()
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="it needs fork")
+@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+def test_a_forked_child_is_told_to_connect_again_and_leaves_its_parent_connected(swarm):
+    child = multiprocessing.get_context("fork").Process(target=use_inherited, args=(swarm,))
+    child.start()
+    child.join(60)
+    child.kill()
+    assert child.exitcode == 0
+    eventually(lambda: swarm.forward("0.0", np.ones((2, WIDTH))))

@@ -89,3 +89,17 @@ def test_a_layer_goes_on_without_a_dead_host_whose_expert_comes_back_as_saved():
         np.testing.assert_array_equal(restored.output, learned.output)
         with pytest.raises((hivemesh.TimedOut, hivemesh.Unavailable)):
             swarm.backward(learned.ticket, ROWS)
+
+
+def test_a_gradient_that_lacks_a_dead_hosts_share_is_raised_unless_that_is_allowed():
+    with hivemesh.local_swarm(6, layers=1, grid=[12]) as local, hivemesh.connect(local.invite) as swarm:
+        strict, lenient = RemoteMoE(swarm), RemoteMoE(swarm, partial_gradients=True)
+        eventually(lambda: len({swarm.lookup(name)[0] for name in swarm.experts(0)}) > 2)
+        x = torch.randn(256, 64, requires_grad=True)
+        sent = [moe.submit(x) for moe in (strict, lenient)]
+        common = set.intersection(*(set(pending.experts().flatten().tolist()) for pending in sent)) - {-1}
+        local.kill(swarm.lookup(str(min(common)))[0])
+        with pytest.raises(hivemesh.CallError, match="partial_gradients=True"):
+            sent[0].result().sum().backward()
+        sent[1].result().sum().backward()
+        assert 0 < lenient.visits.learned < lenient.visits.answered

@@ -102,6 +102,38 @@ def test_many_threads_share_one_module(swarm):
     assert moe.visits == Visits(asked=640, answered=640, learned=640)
 
 
+def in_flight_on_few_hosts(batches):
+    """Each batch is 2 x 4,096 rows, and a caller's share of a host is 16,384."""
+    with hivemesh.local_swarm(3, layers=1, grid=[2, 3], expert_width=WIDTH) as local:
+        with hivemesh.connect(local.invite) as swarm:
+            experts, moe = download(swarm, 0), RemoteMoE(swarm).to(DEVICE)
+            xs = [torch.randn(4096, WIDTH, device=DEVICE, requires_grad=True) for _ in range(batches)]
+            sent = [(pending := moe.submit(x), pending.result())[0] for x in xs]
+            x, first = xs[0], sent[0]
+            assert (first.experts() >= 0).all()
+            outputs = (first.result(), local_mixture(moe, experts, x, first.experts()))
+            return error(*(torch.autograd.grad(output.sum(), x)[0] for output in outputs))
+
+
+def test_the_first_of_many_large_batches_gets_its_whole_gradient():
+    assert in_flight_on_few_hosts(8) < 0.05
+
+
+def test_more_rows_than_a_host_keeps_raise_with_advice():
+    with pytest.raises(hivemesh.Expired, match="split the batch"):
+        in_flight_on_few_hosts(60)
+
+
+def test_looking_at_the_experts_without_gradients_does_not_cut_the_graph(swarm):
+    for mode in (torch.no_grad, torch.inference_mode):
+        moe = RemoteMoE(swarm)
+        pending = moe.submit(torch.randn(8, WIDTH))
+        with mode():
+            pending.experts()
+        pending.result().square().sum().backward()
+        assert moe.visits == Visits(asked=16, answered=16, learned=16)
+
+
 def test_a_second_backward_is_refused(swarm):
     loss = RemoteMoE(swarm)(torch.randn(4, WIDTH)).sum()
     loss.backward(retain_graph=True)

@@ -40,6 +40,7 @@ def no_cache(keys: Tensor, values: Tensor, slot: int) -> tuple[Tensor, Tensor]:
 def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> ExportedModel:
     """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
     try:
+        versions = Path(folder, "versions.json").read_bytes()
         config = SimpleNamespace(**json.loads(Path(folder, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
@@ -49,8 +50,11 @@ def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32)
         tensors = {
             name: tensor if name.startswith("routing.") else tensor.to(dtype)
             for path in Path(folder).glob("model*.safetensors")
+            if path.exists()  # An export that was cut off may leave a link to nothing.
             for name, tensor in load_file(path).items()
         }
+        if Path(folder, "versions.json").read_bytes() != versions:
+            raise ValueError("a new export took its place meanwhile, so try again")
         model.load_state_dict(tensors, assign=True)
         return model
     except (AttributeError, OSError, RuntimeError, SafetensorError, ValueError) as why:

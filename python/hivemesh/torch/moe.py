@@ -38,21 +38,23 @@ class RemoteMoE(nn.Module):
 
     Its only parameters are the gate's. The experts learn on their hosts, from the gradients that
     `backward` sends them. An expert that fails is left out and the others' weights are renormalised;
-    a `CallError` is raised only if all fail. Both passes release the GIL while they wait.
+    a `CallError` is raised only if all fail. If an expert answers but then gives no gradient, `backward`
+    raises one, since the input's gradient would be wrong. Both passes release the GIL while they wait.
 
     Args:
         swarm: from `hivemesh.connect`. The width, the grid and `top_k` come from its run.
         layer: which of the run's layers to use.
+        partial_gradients: count such an expert's share of the input's gradient as zero, and go on.
     """
 
     columns: Tensor
 
-    def __init__(self, swarm: Swarm, layer: int = 0) -> None:
+    def __init__(self, swarm: Swarm, layer: int = 0, *, partial_gradients: bool = False) -> None:
         super().__init__()
         if not 0 <= layer < swarm.run.layers:
             raise ValueError(f"this run has layers 0 to {swarm.run.layers - 1}, not {layer}")
         self.swarm, self.layer, self.width = swarm, layer, swarm.run.expert_width
-        self.visits = Visits()
+        self.visits, self.partial_gradients = Visits(), partial_gradients
         self.gate = nn.Linear(self.width, swarm._connection.gate_width(layer), bias=False)
         # [experts, axes]: the gate's scores that add up to each expert's.
         columns = [columns for _, columns in swarm._connection.experts_in(layer)]
@@ -79,7 +81,8 @@ class RemoteMoE(nn.Module):
             self._waited = True
         checked = as_rows(to_numpy(scores), scores.shape[1], "the gate's output")
         forward = _native.ForwardCalls(self.swarm._connection, self.layer, rows, checked)
-        return Pending(self, _Calls(forward, self.visits, self.swarm.run.top_k), x, scores)
+        calls = _Calls(forward, self.visits, self.swarm.run.top_k, self.partial_gradients)
+        return Pending(self, calls, x, scores)
 
     def extra_repr(self) -> str:
         return f"layer={self.layer}, experts={len(self.columns)}, top_k={self.swarm.run.top_k}"
@@ -111,7 +114,10 @@ class Pending:
 
     def _receive(self) -> tuple[Tensor, Tensor]:
         if self._received is None:
-            self._received = _Receive.apply(self._sent, self._calls)
+            # It is kept, so it must be in the graph even if the first look at it is under `no_grad`.
+            sent = self._sent
+            with torch.inference_mode(sent.is_inference()), torch.set_grad_enabled(sent.requires_grad):
+                self._received = _Receive.apply(sent, self._calls)
         return self._received
 
 
@@ -120,6 +126,7 @@ class _Calls:
     forward: _native.ForwardCalls
     visits: Visits
     top_k: int
+    partial_gradients: bool
     tickets: _native.BatchTickets | None = None
     backward: _native.BackwardCalls | None = None
 
@@ -140,7 +147,8 @@ class _Send(torch.autograd.Function):
     @staticmethod
     @once_differentiable
     def backward(ctx: Any, like: Tensor) -> tuple[Tensor, None, None]:
-        gradients, taken = ctx.calls.backward.wait()
+        must_be_whole = ctx.needs_input_grad[0] and not ctx.calls.partial_gradients
+        gradients, taken = ctx.calls.backward.wait(must_be_whole)
         with _counting:
             ctx.calls.visits.learned += taken
         by_slot = torch.from_numpy(gradients).view(*like.shape[:-1], ctx.calls.top_k, like.shape[-1])

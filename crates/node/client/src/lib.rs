@@ -46,6 +46,9 @@ pub use ticket::{Answer, Gradient, GradientAck, Ticket};
 
 use owner_cache::OwnerCache;
 
+/// The most that one call's rows may take. The rest of a message is for what goes with them, such as certificates.
+pub const CALL_BYTES_MAX: usize = hivemesh_protocol::calls::MESSAGE_BYTES_MAX / 16 * 15;
+
 /// Cheap to clone; clones share what they have seen.
 #[derive(Clone)]
 pub struct Client {

@@ -16,6 +16,8 @@ const SHARD_TICKET_LIFE: Duration = Duration::from_secs(300);
 /// The inputs that tickets may keep, in rows at one byte a number. A caller's share holds two steps of `tiny`.
 const TICKET_ROWS_PER_CALLER: usize = 16 << 10;
 const TICKET_ROWS: usize = 256 << 10;
+/// A caller may exceed its share while the table is less full than one in this many, for a large batch.
+const SPARE_DIVISOR: usize = 2;
 /// What a ticket costs beside its input.
 const TICKET_BYTES: usize = 160;
 /// A trainer holds at most a few tickets to each of a host's shards.
@@ -75,6 +77,8 @@ pub struct TicketTable {
     limits: TicketLimits,
     live: BTreeMap<u64, TicketRecord>,
     callers: BTreeMap<PeerId, CallerTickets>,
+    /// Those that have more than their share, and so are the first to give room back.
+    borrowers: BTreeSet<PeerId>,
     bytes: usize,
     last_issued: u64,
     /// The highest number that was dropped unspent. A ticket above it that is missing must have been spent.
@@ -87,24 +91,29 @@ impl TicketTable {
             limits,
             live: BTreeMap::new(),
             callers: BTreeMap::new(),
+            borrowers: BTreeSet::new(),
             bytes: 0,
             last_issued: 0,
             last_dropped: 0,
         }
     }
 
-    /// Evicts the caller's own oldest tickets if it has too many, and then anyone's if the table is full.
+    /// Evicts the caller's own oldest tickets if it has too many and there is no room to spare. If the table is full it
+    /// evicts those of others who have too many, and then anyone's.
     pub fn issue(&mut self, record: TicketRecord, crowding: bool) -> u64 {
         let room = self.limits.bytes_per_caller / if crowding { CROWDING_DIVISOR } else { 1 };
         let (caller, bytes) = (record.caller, record.bytes());
         while let Some(held) = self.callers.get(&caller)
             && held.bytes + bytes > room
+            && (crowding || self.bytes + bytes > self.limits.bytes / SPARE_DIVISOR)
             && let Some(&oldest) = held.numbers.first()
         {
             self.drop_unspent(oldest);
         }
         while self.bytes + bytes > self.limits.bytes
-            && let Some(&oldest) = self.live.keys().next()
+            && let borrowed =
+                self.borrowers.first().and_then(|borrower| self.callers.get(borrower)?.numbers.first())
+            && let Some(&oldest) = borrowed.or(self.live.keys().next())
         {
             self.drop_unspent(oldest);
         }
@@ -113,6 +122,9 @@ impl TicketTable {
         let held = self.callers.entry(caller).or_default();
         held.numbers.insert(self.last_issued);
         held.bytes += bytes;
+        if held.bytes > self.limits.bytes_per_caller {
+            self.borrowers.insert(caller);
+        }
         self.bytes += bytes;
         self.live.insert(self.last_issued, record);
         self.last_issued
@@ -156,6 +168,9 @@ impl TicketTable {
         let held = self.callers.get_mut(&record.caller)?;
         held.numbers.remove(&number);
         held.bytes -= record.bytes();
+        if held.bytes <= self.limits.bytes_per_caller {
+            self.borrowers.remove(&record.caller);
+        }
         if held.numbers.is_empty() {
             self.callers.remove(&record.caller);
         }
@@ -217,6 +232,20 @@ mod tests {
         tickets.issue(record(BOB, now), true);
         assert_eq!(tickets.live.len(), 2, "one who crowds others out keeps even less");
         assert!(tickets.spend(modest, ANN, PART, VERSION).is_ok());
+    }
+
+    #[test]
+    fn a_large_batch_borrows_room_that_nobody_needs_and_is_the_first_to_give_it_back() {
+        let limits =
+            TicketLimits { life: LIFE, bytes: 20 * TICKET_BYTES, bytes_per_caller: 3 * TICKET_BYTES };
+        let (mut tickets, now) = (TicketTable::new(limits), Instant::now());
+        let modest = tickets.issue(record(ANN, now), false);
+        let batch: Vec<u64> = (0..9).map(|_| tickets.issue(record(BOB, now), false)).collect();
+        assert_eq!(tickets.live.len(), 10);
+        (10..26).for_each(|caller| _ = tickets.issue(record(PeerId([caller; 32]), now), false));
+        assert!(tickets.spend(modest, ANN, PART, VERSION).is_ok());
+        let kept = batch.iter().filter(|&&number| tickets.spend(number, BOB, PART, VERSION).is_ok());
+        assert_eq!(kept.count(), 3);
     }
 
     #[test]

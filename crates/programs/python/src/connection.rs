@@ -5,14 +5,14 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_client::{Backpressure, Client};
+use hivemesh_client::{Backpressure, CALL_BYTES_MAX, Client};
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::{Bits, TrainablePart};
+use hivemesh_model::{Bits, Quantized, TrainablePart};
 use hivemesh_net::Identity;
 use hivemesh_node::Guest;
 use hivemesh_run::Invite;
 use hivemesh_world::real::{NoDisk, Udp};
-use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
+use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 
 use crate::errors::{ConnectError, Invalid, Unavailable, bad_value, raise};
@@ -105,9 +105,10 @@ impl Connection {
         })
     }
 
-    fn outcomes(&self) -> BTreeMap<String, u64> {
+    fn outcomes(&self) -> PyResult<BTreeMap<String, u64>> {
+        self.worker.check_process()?;
         let calls = self.worker.world.meter().readings().counters.remove("calls").unwrap_or_default();
-        calls.into_iter().map(|(outcome, count)| (outcome.into(), count)).collect()
+        Ok(calls.into_iter().map(|(outcome, count)| (outcome.into(), count)).collect())
     }
 
     fn lookup(&self, py: Python<'_>, part: &str) -> PyResult<Vec<String>> {
@@ -121,6 +122,7 @@ impl Connection {
         expert: &str,
         rows: PyReadonlyArray2<f32>,
     ) -> PyResult<(Numbers<'py>, Triple, Ticket)> {
+        self.check_call_size(rows.len())?;
         let (client, part, rows) = (self.client.clone(), self.part(expert)?, rows.to_vec()?);
         let answer = self.worker.run(py, async move { client.forward(part, &rows).await })?.map_err(raise)?;
         self.shown.show_answer(part, answer.version).map_err(raise)?;
@@ -141,6 +143,7 @@ impl Connection {
         ticket: &Ticket,
         gradient: PyReadonlyArray2<f32>,
     ) -> PyResult<Numbers<'py>> {
+        self.check_call_size(gradient.len())?;
         let (client, ticket, gradient) = (self.client.clone(), ticket.0.clone(), gradient.to_vec()?);
         let ack = self.worker.run(py, async move { client.backward(&ticket, &gradient).await })?;
         Ok(ack.map_err(raise)?.input_gradient.into_pyarray(py))
@@ -196,6 +199,19 @@ impl Connection {
         (layer < layers)
             .then_some(layer)
             .ok_or(bad_value(format!("layer must be under {layers}, not {layer}")))
+    }
+
+    /// Refuses what no message could carry, before the time is spent that would make other threads' calls late.
+    pub fn check_call_size(&self, numbers: usize) -> PyResult<()> {
+        let width = self.client.spec().expert_width;
+        let row_bytes = Quantized::bytes_for(1, width, self.bits);
+        let (rows, most) = (numbers / width, CALL_BYTES_MAX / row_bytes);
+        match rows <= most {
+            true => Ok(()),
+            false => Err(bad_value(format!(
+                "an expert takes at most {most} rows in one call, not {rows}; split the batch"
+            ))),
+        }
     }
 
     fn part(&self, name: &str) -> PyResult<PartId> {

@@ -63,6 +63,7 @@ impl DenseParameters {
     /// Sends a gradient that is a sum over `tokens`, and doesn't wait. A shard whose last pull failed is
     /// skipped: the gradient is of weights that it no longer has a ticket for.
     fn push(&mut self, py: Python<'_>, gradient: PyReadonlyArray1<f32>, tokens: u32) -> PyResult<()> {
+        self.connection.get().worker.check_process()?;
         let gradient = gradient.to_vec()?;
         if gradient.len() != self.values.len() {
             return Err(bad_value(format!("the gradient needs {} numbers", self.values.len())));

@@ -16,7 +16,10 @@ import_exception!(hivemesh.errors, TimedOut);
 import_exception!(hivemesh.errors, Unavailable);
 
 pub fn raise(error: CallError) -> PyErr {
-    let words = error.to_string();
+    raise_in_words(&error, error.to_string())
+}
+
+pub fn raise_in_words(error: &CallError, words: String) -> PyErr {
     match error {
         CallError::Busy | CallError::Congested | CallError::Rationed => Busy::new_err(words),
         CallError::Stale => Stale::new_err(words),

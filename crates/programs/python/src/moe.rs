@@ -12,7 +12,7 @@ use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
 use pyo3::prelude::*;
 
 use crate::connection::{Connection, Numbers};
-use crate::errors::{Unavailable, bad_value, raise};
+use crate::errors::{Unavailable, bad_value, raise, raise_in_words};
 use crate::worker::TaskHandle;
 
 /// One result for each expert that was called.
@@ -55,6 +55,7 @@ impl ForwardCalls {
         scores: PyReadonlyArray2<f32>,
     ) -> PyResult<Self> {
         let Connection { worker, client, backpressure, bits, .. } = connection.get();
+        worker.check_process()?;
         let (spec, layer) = (client.spec(), connection.get().layer(layer)?);
         let (rows, scores) = (rows.to_vec()?, scores.to_vec()?);
         let (width, gate_width, top_k) = (spec.expert_width, spec.gate_width(layer), spec.top_k);
@@ -79,6 +80,7 @@ impl ForwardCalls {
             let calls: Vec<_> = chosen.iter().map(call).collect();
             (chosen, calls)
         });
+        chosen.values().try_for_each(|slots| connection.get().check_call_size(slots.len() * width))?;
         if calls.is_empty() && tokens > 0 {
             return Err(Unavailable::new_err(format!("no running node serves an expert of layer {layer}")));
         }
@@ -143,12 +145,26 @@ impl BackwardCalls {
         Ok(Self { tickets, acks })
     }
 
-    /// The gradient of each slot's input (zero where the call failed), and how many slots' were taken.
-    fn wait<'py>(&self, py: Python<'py>) -> PyResult<(Numbers<'py>, usize)> {
+    /// The gradient of each slot's input (zero where the call failed), and how many slots' were taken. If it
+    /// `must_be_whole`, any failure is raised.
+    fn wait<'py>(&self, py: Python<'py>, must_be_whole: bool) -> PyResult<(Numbers<'py>, usize)> {
         let BatchTickets { connection, slots, visits } = self.tickets.get();
         let width = connection.get().client.spec().expert_width;
         let (mut gradients, mut taken) = (vec![0.0; slots * width], 0);
-        for ((slots, _), ack) in visits.iter().zip(unless_all_failed(self.acks.wait(py)?)?) {
+        let acks = self.acks.wait(py)?;
+        let failures = || acks.iter().filter_map(|ack| ack.as_ref().err());
+        let lost = format!("{} of {} experts gave no gradient", failures().count(), acks.len());
+        // That is no mishap: it would befall the first layers of every step alike.
+        if failures().any(|error| *error == CallError::Expired) {
+            let advice = "a host keeps a caller's inputs for 90 s, and only so many; run backward sooner, or split \
+                          the batch and run backward after each piece";
+            return Err(raise_in_words(&CallError::Expired, format!("{lost}: {advice}")));
+        }
+        if let Some(error) = failures().next().filter(|_| must_be_whole) {
+            let advice = "skip this step, or give RemoteMoE partial_gradients=True to count theirs as zero";
+            return Err(raise_in_words(error, format!("{lost} ({error}); {advice}")));
+        }
+        for ((slots, _), ack) in visits.iter().zip(unless_all_failed(acks)?) {
             let Ok(rows) = ack else { continue };
             scatter(&rows, width, slots, &mut gradients);
             taken += slots.len();

@@ -15,10 +15,26 @@ use crate::errors::Closed;
 /// How often a waiting call looks for Ctrl-C: too short for a person to notice.
 const SIGNAL_POLL: Duration = Duration::from_millis(50);
 
+/// The one that has a worker's thread. A child of `fork` has not, and may find the thread's locks held for ever.
+#[derive(Clone, Copy)]
+struct Process(u32);
+
+impl Process {
+    fn is_this(self) -> bool {
+        self.0 == std::process::id()
+    }
+
+    fn check(self) -> PyResult<()> {
+        let words = "a connection doesn't survive fork; call hivemesh.connect again in the child";
+        self.is_this().then_some(()).ok_or_else(|| Closed::new_err(words))
+    }
+}
+
 /// Stops when it is dropped, and every task on it too.
 pub struct Worker {
     pub world: World,
     running: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
+    process: Process,
 }
 
 impl Worker {
@@ -29,13 +45,21 @@ impl Worker {
         let thread = std::thread::Builder::new().name("hivemesh".into()).spawn(move || {
             let _ = runtime.block_on(stopped);
         })?;
-        Ok(Self { world, running: Mutex::new(Some((stop, thread))) })
+        Ok(Self { world, running: Mutex::new(Some((stop, thread))), process: Process(std::process::id()) })
+    }
+
+    /// To be called before anything that the thread uses is touched.
+    pub fn check_process(&self) -> PyResult<()> {
+        self.process.check()
     }
 
     pub fn begin<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> TaskHandle<T> {
         let (sender, receiver) = mpsc::sync_channel(1);
-        self.world.spawn(async move { drop(sender.send(work.await)) });
-        TaskHandle(Mutex::new(receiver))
+        match self.process.is_this() {
+            true => self.world.spawn(async move { drop(sender.send(work.await)) }),
+            false => std::mem::forget(work),
+        }
+        TaskHandle(Mutex::new(receiver), self.process)
     }
 
     pub fn run<T: Send + 'static>(
@@ -48,20 +72,29 @@ impl Worker {
 
     /// Returns once nothing on it can touch its folder or its socket.
     pub fn stop(&self, py: Python<'_>) {
-        let running = self.running.lock().take();
-        if let Some((stop, thread)) = running {
+        let running = self.process.is_this().then(|| self.running.lock().take());
+        if let Some((stop, thread)) = running.flatten() {
             drop(stop);
             py.detach(|| drop(thread.join()));
         }
     }
 }
 
+impl Drop for Worker {
+    fn drop(&mut self) {
+        if !self.process.is_this() {
+            std::mem::forget(self.running.get_mut().take());
+        }
+    }
+}
+
 /// Work under way. It runs to its end even if nobody waits for it.
-pub struct TaskHandle<T>(Mutex<mpsc::Receiver<T>>);
+pub struct TaskHandle<T>(Mutex<mpsc::Receiver<T>>, Process);
 
 impl<T: Send> TaskHandle<T> {
     /// Other Python threads run meanwhile, and Ctrl-C interrupts it.
     pub fn wait(&self, py: Python<'_>) -> PyResult<T> {
+        self.1.check()?;
         loop {
             match py.detach(|| self.0.lock().recv_timeout(SIGNAL_POLL)) {
                 Ok(result) => return Ok(result),
