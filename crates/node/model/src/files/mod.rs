@@ -5,6 +5,7 @@
 
 mod config;
 mod reader;
+mod swap;
 mod tensors;
 mod writer;
 
@@ -27,6 +28,8 @@ pub type PartVersions = BTreeMap<PartId, Version>;
 pub enum FileError {
     #[error("can't write {}: {source}; choose a folder with room that you may write to", path.display())]
     Write { path: PathBuf, source: io::Error },
+    #[error("another export is writing {}; wait for it, or name another folder", path.display())]
+    InUse { path: PathBuf },
     #[error("can't read {}: {source}; give a folder that `hivemesh export` wrote", path.display())]
     Read { path: PathBuf, source: io::Error },
     #[error("{} can't be used ({why}); export the model again", path.display())]
@@ -61,6 +64,11 @@ type Why = Box<dyn std::error::Error>;
 
 fn damaged(path: &Path, why: impl ToString) -> FileError {
     FileError::Damaged { path: path.into(), why: why.to_string() }
+}
+
+fn names(dir: &Path) -> Vec<String> {
+    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
+    entries.map(|entry| entry.file_name().to_string_lossy().into()).collect()
 }
 
 fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> FileError {

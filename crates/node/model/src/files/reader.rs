@@ -1,7 +1,7 @@
 //! Reading an export, one part at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
@@ -21,6 +21,7 @@ use crate::{Bits, ModelSpec, Quantized};
 
 /// The limit that the safetensors format itself sets.
 const HEADER_BYTES_MAX: u64 = 100_000_000;
+const OPENINGS_MAX: usize = 8;
 
 /// A model on disk. Only its trunk is ever in memory whole, and only while it is scored or sampled.
 pub struct Export {
@@ -36,6 +37,19 @@ pub struct Export {
 impl Export {
     /// Checks that every tensor is there in its shape. The numbers are checked as they are read.
     pub fn open(dir: &Path) -> Result<Self, FileError> {
+        let described =
+            || [config::CONFIG, config::VERSIONS, INDEX].map(|name| fs::read(dir.join(name)).ok());
+        // A new export may take this one's place between two of its files.
+        for _ in 0..OPENINGS_MAX {
+            let (before, opened) = (described(), Self::open_files(dir));
+            if described() == before {
+                return opened;
+            }
+        }
+        Err(FileError::InUse { path: dir.into() })
+    }
+
+    fn open_files(dir: &Path) -> Result<Self, FileError> {
         let spec = config::read_spec(dir)?;
         let versions = config::read_versions(dir, &spec)?;
         let (mut files, mut found) = (Vec::new(), BTreeMap::new());

@@ -4,7 +4,7 @@
 //! lists the parts that are synced, and a writer that was cut off goes on from it.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
@@ -13,12 +13,14 @@ use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
 use super::tensors::{self, BIAS, FileLayout, FloatType, INDEX, Location, SKEW, Storage};
-use super::{FileError, PartVersions};
+use super::{FileError, PartVersions, names, swap};
 use crate::ModelSpec;
 use crate::checkpoint::Checkpoint;
 
 const DRAFTS: &str = "unfinished-export";
 const JOURNAL: &str = "journal";
+/// It is never removed, or two writers could each hold a file of this name.
+const LOCK: &str = ".export-lock";
 
 /// The most that being cut off loses: a few seconds of a home link's downloads.
 const UNSYNCED_BYTES_MAX: usize = 32 << 20;
@@ -32,6 +34,7 @@ pub struct ExportWriter {
     layout: FileLayout,
     files: Vec<File>,
     journal: File,
+    lock: File,
     written: BTreeSet<PartId>,
     versions: PartVersions,
     /// The journal's lines for what has been written since the last sync, and the size of that.
@@ -40,16 +43,12 @@ pub struct ExportWriter {
 
 /// Whether a [`ExportWriter`] would replace nothing but its own work: the folder is new or empty, or holds an export.
 pub fn is_free_for_export(dir: &Path) -> bool {
-    config::has_versions(dir) || dir.join(DRAFTS).is_dir() || names(dir).is_empty()
-}
-
-fn names(dir: &Path) -> Vec<String> {
-    let entries = fs::read_dir(dir).into_iter().flatten().flatten();
-    entries.map(|entry| entry.file_name().to_string_lossy().into()).collect()
+    config::has_versions(dir) || dir.join(DRAFTS).is_dir() || names(dir).iter().all(|name| name == LOCK)
 }
 
 impl ExportWriter {
     /// Goes on with an unfinished export if that had the same `source`, spec and storage, and else begins anew.
+    /// Only one writer at a time gets the folder.
     /// The `source` must change whenever parts from before and after don't belong together.
     pub fn open(
         dir: &Path,
@@ -63,8 +62,10 @@ impl ExportWriter {
         layout.files.iter().for_each(|file| _ = identity.update(&file.header));
         let identity = identity.finalize().to_string();
 
+        let lock = lock(dir)?;
         let resumed = source.and_then(|_| read_journal(&drafts, &identity, &layout));
         let open = || {
+            swap::settle(dir)?;
             if resumed.is_none() {
                 create_drafts(&drafts, &identity, &layout)?;
             }
@@ -82,6 +83,7 @@ impl ExportWriter {
             layout,
             files,
             journal,
+            lock,
             written: versions.keys().copied().collect(),
             versions,
             unsynced: Default::default(),
@@ -158,6 +160,9 @@ impl ExportWriter {
         let mut small_files = attachments.to_vec();
         small_files.extend(TRANSFORMERS_FILES.map(|(name, text)| (name, text.as_bytes())));
         small_files.extend(described.iter().map(|(name, text)| (*name, text.as_bytes())));
+        if !is_named(&self.lock, &self.dir.join(LOCK)) {
+            return Err(self.unwritable(io::Error::other("the folder was removed or replaced meanwhile")));
+        }
         // Windows moves no file that is open.
         drop((self.files, self.journal));
         publish(&self.dir, &self.layout, &small_files)
@@ -195,19 +200,37 @@ fn create_drafts(drafts: &Path, identity: &str, layout: &FileLayout) -> io::Resu
     write_synced(&drafts.join(JOURNAL), identity.as_bytes())
 }
 
-/// `config.json` is removed first and put back last, so that a crash in between leaves nothing that looks like a
-/// model.
+fn lock(dir: &Path) -> Result<File, FileError> {
+    let unwritable = |source| FileError::Write { path: dir.into(), source };
+    fs::create_dir_all(dir).map_err(unwritable)?;
+    let file = File::options().create(true).append(true).open(dir.join(LOCK)).map_err(unwritable)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(FileError::InUse { path: dir.into() }),
+        Err(TryLockError::Error(source)) => Err(unwritable(source)),
+    }
+}
+
+/// Whether `path` is still this file, which is locked. If not, the drafts there may be another writer's.
+fn is_named(file: &File, path: &Path) -> bool {
+    let identity = |found: io::Result<fs::Metadata>| {
+        #[cfg(unix)]
+        return found.ok().map(|found| std::os::unix::fs::MetadataExt::ino(&found));
+        #[cfg(not(unix))]
+        return found.and_then(|found| found.modified()).ok();
+    };
+    identity(file.metadata()) == identity(fs::metadata(path))
+}
+
 fn publish(dir: &Path, layout: &FileLayout, small_files: &[(&str, &[u8])]) -> io::Result<()> {
     let drafts = dir.join(DRAFTS);
     let present = || small_files.iter().filter(|(_, bytes)| !bytes.is_empty());
     present().try_for_each(|(name, bytes)| write_synced(&drafts.join(name), bytes))?;
     let mut old = names(dir);
     old.retain(|name| tensors::is_weights_file(name) || small_files.iter().any(|(small, _)| small == name));
-    old.sort_by_key(|name| name != CONFIG);
-    old.into_iter().try_for_each(|name| fs::remove_file(dir.join(name)))?;
-    for name in layout.files.iter().map(|file| &*file.name).chain(present().map(|&(name, _)| name)) {
-        fs::rename(drafts.join(name), dir.join(name))?;
-    }
+    let weights = layout.files.iter().map(|file| file.name.clone());
+    let new: Vec<_> = weights.chain(present().map(|&(name, _)| name.into())).collect();
+    swap::replace(dir, &drafts, &old, &new)?;
     fs::remove_dir_all(drafts)
 }
 

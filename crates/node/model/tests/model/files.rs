@@ -95,6 +95,28 @@ fn an_export_that_was_cut_off_goes_on_from_what_it_had_synced() {
 }
 
 #[test]
+fn an_export_publishes_no_drafts_but_its_own() {
+    let (spec, folder) = (small(), tempfile::tempdir().unwrap());
+    let dir = folder.path().join("model");
+    let open = |source| ExportWriter::open(&dir, &spec, IN_PIECES, Some(source));
+    let first = open("a").unwrap();
+    assert!(
+        matches!(open("a"), Err(FileError::InUse { .. }))
+            && matches!(open("b"), Err(FileError::InUse { .. }))
+    );
+    first.finish(&[]).unwrap();
+    let text = tokens(&mut rng(1), &spec, 100);
+    let loss = Export::open(&dir).unwrap().bits_per_token_on(&text, 1).unwrap();
+    assert!((loss - Model::initial(&spec).bits_per_token(&text)).abs() < 1e-3);
+
+    let first = open("a").unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+    let second = open("b").unwrap();
+    assert!(first.finish(&[]).is_err() && !dir.join("config.json").exists());
+    second.finish(&[]).unwrap();
+}
+
+#[test]
 fn a_wrong_folder_says_so() {
     let folder = tempfile::tempdir().unwrap();
     assert!(matches!(files::load(folder.path()), Err(FileError::Read { .. })));
