@@ -68,6 +68,7 @@ def found(nodes, options):
         "init",
         run,
         "--json",
+        "--open",
         "--address",
         nodes[0].address,
         "--set",

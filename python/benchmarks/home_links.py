@@ -46,7 +46,7 @@ def train(invite, bits, lanes, tokens):
     swarm = hivemesh.connect(invite, bits=bits)
     swarm.wait_for_experts(timeout_s=120)
     teacher = torch.randn(128, 128, generator=torch.Generator().manual_seed(0)) / 128**0.5
-    layers = [RemoteMoE(swarm) for _ in range(lanes)]
+    layers = [RemoteMoE(swarm, partial_gradients=True) for _ in range(lanes)]
     for moe in layers:
         threading.Thread(target=lane, args=[moe], daemon=True).start()
         time.sleep(2 / lanes)
@@ -84,7 +84,8 @@ class Bench:
 
     def start_hosts(self):
         binary, address = self.arguments.hivemesh, self.links[HOSTS[0]]["ip"]
-        init = [binary, "init", "run", "--json", "--address", address, *(f"--set={each}" for each in MODEL)]
+        settings = [f"--set={each}" for each in MODEL]
+        init = [binary, "init", "run", "--json", "--open", "--address", address, *settings]
         self.invite = json.loads(subprocess.check_output(init, cwd=self.folder))["invite"]
         self.hosts = {}
         for host in HOSTS:

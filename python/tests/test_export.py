@@ -9,7 +9,8 @@ import subprocess
 import pytest
 import torch
 from conftest import DEVICE, ROOT, TEXTS, eventually
-from transformers import AutoModelForCausalLM
+from tokenizers import Tokenizer, models, pre_tokenizers, processors
+from transformers import AutoModelForCausalLM, AutoTokenizer
 
 import hivemesh
 from hivemesh.torch import load_export
@@ -146,3 +147,27 @@ def test_transformers_generates_our_text_with_its_cache_and_with_padding(binary,
 def test_a_folder_that_is_not_an_export_is_named(tmp_path):
     with pytest.raises(ValueError, match="a folder that `hivemesh export` wrote"):
         load_export(tmp_path)
+
+
+def test_a_tokenizer_that_adds_tokens_is_exported_as_the_model_knows_it(binary, tmp_path):
+    words = Tokenizer(models.WordLevel({"?": 0, "<s>": 1, "</s>": 2, "let": 3, "fn": 4}, unk_token="?"))
+    words.pre_tokenizer = pre_tokenizers.Whitespace()
+    words.post_processor = processors.TemplateProcessing(single="<s> $A", special_tokens=[("<s>", 1)])
+    words.enable_truncation(2)
+    words.save(str(tmp_path / "words.json"))
+
+    def run(*words):
+        return subprocess.run([binary, *map(str, words)], cwd=tmp_path, capture_output=True).returncode == 0
+
+    settings = [f"--address=127.0.0.1:{free_port()}", *(f"--set={setting}" for setting in MODEL)]
+    assert run("init", "run", "--data", CORPUS, "--tokenizer", "words.json", *settings)
+    join = [binary, "join", "--key=run", "--found", "--host-only", "--dir=founder", "--bind=127.0.0.1"]
+    with subprocess.Popen([*join, "--page-port=0"], cwd=tmp_path) as founder:
+        try:
+            eventually(lambda: run("export", "model", "--dir=founder"), pause_s=1)
+        finally:
+            founder.kill()
+
+    folder, prompts = tmp_path / "model", ["let fn let", "fn"]
+    batch = AutoTokenizer.from_pretrained(folder, trust_remote_code=True)(prompts, padding=True)
+    assert batch["input_ids"] == [[3, 4, 3], [2, 2, 4]] and batch["attention_mask"] == [[1, 1, 1], [0, 0, 1]]

@@ -224,6 +224,16 @@ impl Archive {
         Ok(records.into_iter().map(survey).collect())
     }
 
+    /// The number of the last rollback that each of a council's parts has been through, or zero.
+    pub async fn rollbacks(&self, council: u16) -> Result<BTreeMap<PartId, u64>, ArchiveError> {
+        Ok(self.ask(council, None).await?.into_iter().map(|(part, found)| (part, found.rollback)).collect())
+    }
+
+    /// The highest generation of any council that this reader has heard from.
+    pub fn generation(&self) -> u32 {
+        (0..self.councils).map(|council| self.directory.generation(council)).max().unwrap_or(0)
+    }
+
     /// Every part that waits for a holder, in order.
     pub async fn waiting(&self) -> Result<Vec<WaitingPart>, ArchiveError> {
         let ask = async |council| self.ask_leader(council, &ListWaiting { council }).await;

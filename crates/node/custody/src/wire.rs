@@ -471,6 +471,8 @@ pub struct PartLocation {
     pub rewound: bool,
     /// The part's [`Lineage::since`].
     pub since: Version,
+    /// The number of the last rollback that the part has been through, or zero.
+    pub rollback: u64,
 }
 
 /// Owner to holder: check these, sync them and sign for them.

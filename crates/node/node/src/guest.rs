@@ -1,7 +1,7 @@
 //! A pure client: it hosts nothing, keeps nothing and needs no disk.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use hivemesh_client::Client;
 use hivemesh_corpus::Digest;
@@ -9,10 +9,10 @@ use hivemesh_custody::{Archive, ArchiveError, PartState, SeenSaves};
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::PartId;
 use hivemesh_net::{Identity, Net, NetConfig};
-use hivemesh_run::{Invite, Order, OrderSet, Organiser, Replacement, RunFile, Schedule};
+use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
 use hivemesh_world::{Socket, Task, World};
 
-use crate::order_gossip::{GOSSIP_FANOUT, OrderGossip};
+use crate::order_gossip::OrderGossip;
 use crate::progress::{Progress, ScoreGossip};
 use crate::{JoinError, bootstrap};
 
@@ -93,37 +93,7 @@ impl Guest {
         curve.pull(true).await.then(|| Progress::new(self.schedule(), None, curve.points()))
     }
 
-    /// Signs an order and hands it to a few members, who pass it on. Returns how many took it.
-    pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
-        let now = self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let stamp = self.orders.read(|set| set.next_stamp(now.as_millis() as u64));
-        self.orders.merge(vec![organiser.order(order, stamp)]);
-        self.repeat_orders().await
-    }
-
     pub fn orders<T>(&self, reader: impl FnOnce(&OrderSet) -> T) -> T {
         self.orders.read(reader)
-    }
-
-    /// Makes `new` the organiser's key, and has it sign the orders `carried_over` with their stamps. They reach members with the
-    /// next [`Guest::repeat_orders`].
-    pub fn replace_key(
-        &self,
-        recovery: &Organiser,
-        new: &Organiser,
-        (number, generation): (u8, u32),
-        carried_over: &[(Order, u64)],
-    ) {
-        let replacement =
-            Replacement { number, key: new.id(), generation, orders: carried_over.len() as u16 };
-        let now = self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default();
-        let mut signed = vec![recovery.order(Order::ReplaceKey(replacement), now.as_millis() as u64)];
-        signed.extend(carried_over.iter().map(|&(order, stamp)| new.order(order, stamp)));
-        self.orders.merge(signed);
-    }
-
-    /// Hands all the orders known here to a few members. Returns how many now have them.
-    pub async fn repeat_orders(&self) -> usize {
-        self.orders.exchange(GOSSIP_FANOUT).await
     }
 }

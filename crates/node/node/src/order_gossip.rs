@@ -1,7 +1,9 @@
 //! Gossips the organiser's orders. A new one is pushed to a few peers at once, and anti-entropy brings it to the
 //! rest.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -17,11 +19,13 @@ use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::ASK_TIMEOUT;
 use crate::state_file::StateFile;
+use crate::{ASK_TIMEOUT, address_book};
 
 /// News is pushed to this many peers, which misses about e^-6, or 0.25%, of a large swarm.
 pub(crate) const GOSSIP_FANOUT: usize = 6;
+/// As many members must have an order as must have a save.
+pub(crate) const WITNESSES: usize = 3;
 /// The interval of anti-entropy, which takes one small call.
 const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
 /// The same for a pure client.
@@ -66,16 +70,40 @@ impl Rpc for PushOrders {
     const REPLY_BYTES_MAX: usize = 8;
 }
 
+/// Does this order stand with you, and are there others to ask?
+#[derive(Serialize, Deserialize)]
+struct CheckOrder(Option<SignedOrder>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checked {
+    pub stands: bool,
+    /// How many other members it has known, in touch or not, up to [`WITNESSES`].
+    pub others: u8,
+}
+
+impl Rpc for CheckOrder {
+    type Reply = Checked;
+    const METHOD: u8 = 160;
+    const CLASS: Class = Class::Control;
+    const PURPOSE: Purpose = Purpose::Dht;
+    const BYTES_MAX: usize = 256;
+    const REPLY_BYTES_MAX: usize = 8;
+}
+
 pub(crate) struct OrderGossip {
     net: Net,
     dht: Dht,
     set: Mutex<OrderSet>,
     news: Notify,
+    /// A few of the members that this node has been in touch with.
+    met: Mutex<BTreeSet<PeerId>>,
+    ignores_bans: AtomicBool,
 }
 
 impl OrderGossip {
     pub fn new(net: Net, dht: Dht, organiser: PeerId) -> Arc<Self> {
-        Arc::new(Self { net, dht, set: Mutex::new(OrderSet::new(organiser)), news: Notify::new() })
+        let (set, met) = (Mutex::new(OrderSet::new(organiser)), Mutex::default());
+        Arc::new(Self { net, dht, set, news: Notify::new(), met, ignores_bans: AtomicBool::new(false) })
     }
 
     pub fn read<T>(&self, reader: impl FnOnce(&OrderSet) -> T) -> T {
@@ -91,10 +119,19 @@ impl OrderGossip {
     pub fn merge(&self, orders: Vec<SignedOrder>) {
         let mut set = self.set.lock();
         let has_news = !set.merge(orders).is_empty();
-        self.net.set_access_policy(set.membership());
+        let mut policy = set.membership();
+        if self.ignores_bans.load(Ordering::Relaxed) {
+            policy.banned.clear();
+        }
+        self.net.set_access_policy(policy);
         if has_news {
             self.news.notify_one();
         }
+    }
+
+    pub fn ignore_bans(&self) {
+        self.ignores_bans.store(true, Ordering::Relaxed);
+        self.merge(Vec::new());
     }
 
     /// Loads the orders from disk, and answers peers from now on.
@@ -116,6 +153,25 @@ impl OrderGossip {
             gossip.merge(orders);
             std::future::ready(())
         });
+        let (gossip, remembered) = (self.clone(), address_book::load(self.net.world()).await.len());
+        self.net.serve::<CheckOrder, _, _>(move |_, CheckOrder(order)| {
+            std::future::ready(Checked {
+                stands: order.is_none_or(|order| gossip.read(|set| set.upholds(&order))),
+                others: gossip.count_met().max(remembered).min(WITNESSES) as u8,
+            })
+        });
+    }
+
+    /// One that falls silent still counts: it may be this node that is cut off.
+    fn count_met(&self) -> usize {
+        let mut met = self.met.lock();
+        met.retain(|&peer| !self.net.is_banned(peer));
+        for peer in self.dht.peers() {
+            if met.len() < WITNESSES {
+                met.insert(peer);
+            }
+        }
+        met.len()
     }
 
     /// Calls `apply_orders` whenever the set has changed.
@@ -124,6 +180,7 @@ impl OrderGossip {
         let mut fanout = 1;
         loop {
             let exchange = async {
+                self.count_met();
                 self.exchange(fanout).await;
                 world.sleep(ORDERS_COMPARE_EVERY).await;
             };
@@ -158,23 +215,35 @@ impl OrderGossip {
 
     /// Reconciles sets with up to `count` members. Returns how many now have all of ours.
     pub async fn exchange(&self, count: usize) -> usize {
+        let exchanges = self.likeliest_peers().into_iter().take(count).map(|peer| self.exchange_with(peer));
+        join_all(exchanges).await.into_iter().flatten().count()
+    }
+
+    pub fn likeliest_peers(&self) -> Vec<PeerId> {
         let mut peers = self.dht.peers();
         peers.shuffle(&mut self.net.world().rng());
         // Cached, because a sort may panic if a key changes under it, and silence is a matter of time.
         peers.sort_by_cached_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
-        let exchanges = peers.into_iter().take(count).map(|peer| self.exchange_with(peer));
-        join_all(exchanges).await.into_iter().flatten().count()
+        peers
     }
 
-    async fn exchange_with(&self, peer: PeerId) -> Option<()> {
-        let deadline = || self.net.world().now() + ASK_TIMEOUT;
+    pub async fn check(&self, peer: PeerId, order: Option<&SignedOrder>) -> Option<Checked> {
+        self.net.call(peer, &CheckOrder(order.cloned()), self.net.world().now() + ASK_TIMEOUT).await.ok()
+    }
+
+    pub async fn push(&self, peer: PeerId, orders: Vec<SignedOrder>) -> Option<()> {
+        self.net.call(peer, &PushOrders(orders), self.net.world().now() + ASK_TIMEOUT).await.ok()
+    }
+
+    pub async fn exchange_with(&self, peer: PeerId) -> Option<()> {
+        let deadline = self.net.world().now() + ASK_TIMEOUT;
         let Some(theirs) =
-            self.net.call(peer, &CompareOrders(self.read(OrderSet::digest)), deadline()).await.ok()?
+            self.net.call(peer, &CompareOrders(self.read(OrderSet::digest)), deadline).await.ok()?
         else {
             return Some(());
         };
         self.merge(theirs);
-        self.net.call(peer, &PushOrders(self.read(OrderSet::signed)), deadline()).await.ok()
+        self.push(peer, self.read(OrderSet::signed)).await
     }
 }
 
@@ -183,4 +252,5 @@ fn golden() {
     hivemesh_testbed::golden::file(&FILE.format);
     hivemesh_testbed::golden::call::<CompareOrders>();
     hivemesh_testbed::golden::call::<PushOrders>();
+    hivemesh_testbed::golden::call::<CheckOrder>();
 }

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use hivemesh_custody::{ArchiveError, DATE_SLACK_S, SNAPSHOTS_MAX, SnapshotId, SnapshotInfo, SnapshotList};
+use hivemesh_ids::PartId;
 use hivemesh_run::{Order, OrderSet, Organiser};
 use hivemesh_world::history::Event;
 
-use crate::Guest;
+use crate::{Guest, OrderError};
 
 /// At full size, a part takes up to half a minute to fetch and as long again to save.
 const PATIENCE: Duration = Duration::from_secs(180);
@@ -18,6 +20,8 @@ const COPIES_AWAITED: u32 = 3;
 pub enum SnapshotError {
     #[error(transparent)]
     Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Order(#[from] OrderError),
     #[error(
         "the swarm already keeps {SNAPSHOTS_MAX} ordered snapshots, and none can be dropped before its time"
     )]
@@ -34,7 +38,31 @@ pub enum SnapshotError {
     StillRollingBack(u32),
 }
 
+/// How far the last rollback has come. Saves belong together if no part was behind before they were fetched, and the
+/// `last` is the same afterwards.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RollbackState {
+    /// Its number, by the orders or by any council. Zero if there has been none.
+    pub last: u64,
+    /// The parts that still have the weights which it throws away.
+    pub behind: Vec<PartId>,
+    /// Set if a council didn't say.
+    pub unheard: Option<ArchiveError>,
+}
+
 impl Guest {
+    pub async fn rollback_state(&self) -> RollbackState {
+        let councils = join_all((0..self.run.councils()).map(|council| self.archive.rollbacks(council)));
+        let (councils, _) = join(councils, self.orders.exchange(1)).await;
+        let parts = || councils.iter().flatten().flatten();
+        let last = parts().map(|(_, &number)| number).fold(self.last_rollback(), u64::max);
+        RollbackState {
+            last,
+            behind: parts().filter(|&(_, &number)| number < last).map(|(&part, _)| part).collect(),
+            unheard: councils.iter().find_map(|council| council.as_ref().err().copied()),
+        }
+    }
+
     /// Orders a snapshot, and waits until it is whole and safe.
     pub async fn take_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
         let (list, retention) = (self.archive.snapshots().await?, &self.run.snapshots);
@@ -50,7 +78,7 @@ impl Guest {
         }
         let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));
         let id = retention.ordered_id(list.now_s.max(after_s));
-        self.give(organiser, Order::Snapshot(id)).await;
+        self.give_to_councils(organiser, Order::Snapshot(id)).await?;
         let safe = |list: &SnapshotList| {
             list.get(id).filter(|snapshot| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED)
         };
@@ -73,8 +101,8 @@ impl Guest {
         // This order must outrank every earlier one, and the member who let this guest in may have missed some.
         self.repeat_orders().await;
         self.net.world().record(Event::Order { kind: "rollback", part: None });
-        self.give(organiser, Order::Rollback { snapshot: id, rate_scale: snapshot.rate_scale, partial })
-            .await;
+        let order = Order::Rollback { snapshot: id, rate_scale: snapshot.rate_scale, partial };
+        self.give_to_councils(organiser, order).await?;
         let number = self.last_rollback();
         let left = |list: &SnapshotList| {
             list.rolled_back
@@ -90,6 +118,14 @@ impl Guest {
     /// The number of the last rollback that this guest has heard of, or zero.
     pub fn last_rollback(&self) -> u64 {
         self.orders.read(OrderSet::snapshot_orders).rollback_number()
+    }
+
+    /// The councils' list will show whether the order was taken, so it needs no other confirmation.
+    async fn give_to_councils(&self, organiser: &Organiser, order: Order) -> Result<(), OrderError> {
+        match self.try_give(organiser, order).await {
+            Ok(_) | Err(OrderError::Unconfirmed) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Repeats the orders until the councils' list is as wanted or patience runs out. Returns the last list.

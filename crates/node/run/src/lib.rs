@@ -12,7 +12,7 @@ mod signed_file;
 
 pub use file::{Data, RUN_FILE_FORMAT, RunFile, RunFileError, default_councils};
 pub use invite::{HostName, Invite, InviteError, MemberKey};
-pub use orders::{ORDERS_MAX, Order, OrderSet, Replacement, SignedOrder};
+pub use orders::{Carry, ORDERS_MAX, Order, OrderSet, Replacement, SignedOrder};
 pub use organiser::Organiser;
 pub use schedule::{RATE_SCALE_MAX, Schedule, Validation};
 pub use signed_file::{SIGNED_RUN_FILE_BYTES_MAX, SignedRunFile, SignedRunFileError};

@@ -4,7 +4,7 @@
 //! sequence to the same result, so orders can spread by gossip, and the organiser needn't know the earlier ones to
 //! give another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{Rollback, SnapshotId, SnapshotOrders};
@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{RATE_SCALE_MAX, RunFile, Schedule};
 
-/// Each ban is an order. At about 105 bytes each, a full set still crosses a slow link in a second.
-pub const ORDERS_MAX: usize = 4096;
+/// Each ban is an order, and so is each batch of invites once the key has been replaced. This is room for 4,000 who
+/// were invited one at a time, and as many bans. At about 105 bytes each, a full set crosses a slow link in a second.
+pub const ORDERS_MAX: usize = 8192;
 
 const DOMAIN: &str = "hivemesh order";
 
@@ -45,7 +46,7 @@ pub enum Order {
     Extend(u64),
     /// Ends the gathering, though there may not be room for every part yet.
     Start,
-    /// Undoes a ban. It also keeps an issuer's invites good, if a replaced key signed them.
+    /// Undoes a ban. It also keeps an issuer's invites good, if a replaced key signed them, or all of a replaced key's.
     Admit(PeerId),
     /// Only the run file's recovery key can give this order.
     ReplaceKey(Replacement),
@@ -94,6 +95,16 @@ impl Order {
             Self::Start => Subject::Start,
         }
     }
+}
+
+/// What a new key takes over, beside the orders that are about the run as a whole.
+#[derive(Clone, Debug, Default)]
+pub struct Carry {
+    /// Those whose invites stay good. With `None` all do, even those that the old key signs later.
+    pub issuers: Option<Vec<PeerId>>,
+    pub lift_bans: bool,
+    /// The corpus to go on with, if not the one that was last ordered.
+    pub manifest: Option<Digest>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -211,19 +222,40 @@ impl OrderSet {
         self.replacement().map_or((0, self.first_key), |replacement| (replacement.number, replacement.key))
     }
 
-    /// The standing orders with their stamps, for a new key to sign again. Of all issuers, it admits only `issuers`.
-    pub fn carried_over(&self, issuers: &[PeerId], keep_bans: bool) -> Vec<(Order, u64)> {
-        let admitted = issuers.iter().filter(|&&issuer| !(keep_bans && self.bans(issuer)));
+    /// The last generation of councils that any replaced key may have founded.
+    pub fn replaced_generation(&self) -> u32 {
+        self.replacements().map(|replacement| replacement.generation).max().unwrap_or(0)
+    }
+
+    /// The standing orders with their stamps, for a new key to sign again. `None` if a set has no room for them all.
+    pub fn carried_over(&self, carry: &Carry) -> Option<Vec<(Order, u64)>> {
+        // Only a run of personal invites asks who issued them.
+        let issuers = carry.issuers.clone().unwrap_or_else(|| vec![self.key().1]);
+        let admissions = issuers.into_iter().filter(|_| self.invite_only).map(|id| (Order::Admit(id), 0));
         let standing = self.newest.values().filter(|signed| match signed.order {
-            Order::ReplaceKey(_) | Order::Admit(_) | Order::KeepData(_) => false,
-            Order::Ban(_) => keep_bans,
+            Order::ReplaceKey(_) | Order::KeepData(_) => false,
+            Order::Admit(_) => carry.issuers.is_none(),
+            Order::Ban(_) => !carry.lift_bans,
             _ => true,
         });
-        let admissions = admitted.map(|&issuer| (Order::Admit(issuer), 0));
-        let (bans, others): (Vec<_>, Vec<_>) = standing
-            .map(|signed| (signed.order, signed.stamp))
-            .partition(|(order, _)| matches!(order, Order::Ban(_)));
-        others.into_iter().chain(admissions).chain(bans).take(ORDERS_MAX - self.keys().count() - 1).collect()
+        let text = carry.manifest.map(|manifest| (Order::AddData(manifest), 0));
+        // Of two on one subject, the later here stands.
+        let orders = admissions.chain(standing.map(|signed| (signed.order, signed.stamp))).chain(text);
+        let orders: BTreeMap<_, _> = orders.map(|stamped| (stamped.0.subject(), stamped)).collect();
+        (orders.len() + self.keys().count() < ORDERS_MAX).then(|| orders.into_values().collect())
+    }
+
+    /// Whether this set has the order, and nothing that overrides it.
+    pub fn upholds(&self, signed: &SignedOrder) -> bool {
+        let is_later = |subject| self.newest.get(&subject).is_some_and(|other| other.stamp > signed.stamp);
+        let is_overridden = match signed.order {
+            Order::ScaleRate(_) => is_later(Subject::Rollback),
+            Order::Rollback { .. } => is_later(Subject::Rate),
+            Order::ReplaceKey(replacement) => self.replacement() != Some(replacement),
+            _ => false,
+        };
+        let known = self.newest.get(&signed.order.subject());
+        !is_overridden && known.is_some_and(|known| known.rank() == signed.rank())
     }
 
     pub fn membership(&self) -> AccessPolicy {
@@ -232,14 +264,16 @@ impl OrderSet {
             Order::Ban(id) => Some((id, postcard::to_stdvec(signed).ok()?.into())),
             _ => None,
         };
+        let admitted: BTreeSet<_> =
+            orders().filter_map(|order| if let Order::Admit(id) = order { Some(id) } else { None }).collect();
+        let keys = [self.first_key].into_iter().chain(self.replacements().map(|one| one.key));
+        let inviting = keys.filter(|key| *key == self.key().1 || admitted.contains(key));
         AccessPolicy {
             invite_only: self.invite_only,
             // The recovery key must be able to get in when the organiser's is lost.
-            organiser_keys: [self.key().1].into_iter().chain(self.recovery_key).collect(),
+            organiser_keys: inviting.chain(self.recovery_key).collect(),
             replacements: self.replacements().map(|one| (one.generation, one.key)).collect(),
-            admitted: orders()
-                .filter_map(|order| if let Order::Admit(id) = order { Some(id) } else { None })
-                .collect(),
+            admitted,
             banned: self.newest.values().filter_map(ban).collect(),
         }
     }
@@ -388,9 +422,10 @@ mod tests {
         let [recovery, new] = [3, 4].map(|seed| Organiser::from_seed([seed; 32]));
         let mut set = OrderSet::new(organiser().id());
         let run = RunFile::new("test", hivemesh_model::ModelSpec::tiny());
-        set.set_run(&RunFile { recovery_key: Some(recovery.id().to_string()), ..run });
+        set.set_run(&RunFile { recovery_key: Some(recovery.id().to_string()), invite_only: true, ..run });
         set.merge(orders());
-        let carried = set.carried_over(&[PeerId([6; 32])], true);
+        let carried =
+            set.carried_over(&Carry { issuers: Some(vec![PeerId([6; 32])]), ..Carry::default() }).unwrap();
         let replacement =
             Replacement { number: 1, key: new.id(), generation: 0, orders: carried.len() as u16 };
         let mut signed = vec![recovery.order(Order::ReplaceKey(replacement), 1)];
@@ -428,6 +463,18 @@ mod tests {
         let (mut set, _, replacement) = replaced();
         assert_eq!(set.merge(replacement[..2].to_vec()), []);
         assert_eq!(set.key(), (0, organiser().id()));
+    }
+
+    #[test]
+    fn a_new_key_takes_over_every_ban_and_issuer_or_none() {
+        let (set, ..) = replaced();
+        let carried = |count: usize| {
+            let issuers = (0..count).map(|n| PeerId(blake3::hash(&n.to_le_bytes()).into())).collect();
+            set.carried_over(&Carry { issuers: Some(issuers), ..Carry::default() })
+        };
+        let orders = carried(4100).unwrap();
+        assert!(orders.len() == 4103 && orders.contains(&(Order::Ban(PeerId([5; 32])), 2)));
+        assert_eq!(carried(ORDERS_MAX), None);
     }
 
     proptest! {

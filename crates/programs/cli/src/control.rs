@@ -1,5 +1,7 @@
 //! How commands reach the node that runs in a folder: through its web page's API.
 
+use std::fs::File;
+use std::io::Write;
 use std::net::TcpListener;
 use std::time::Duration;
 
@@ -33,7 +35,16 @@ impl Control {
     pub fn publish(listener: &TcpListener, home: &Home) -> Result<Self> {
         let token = hex::encode(rand::random::<[u8; 16]>());
         let control = Self { port: listener.local_addr()?.port(), token };
-        files::write_json(&home.control(), &control).map(|()| control)
+        let file = files::encode_json(&control)?;
+        if let Err(error) = files::replace(&home.control(), &file) {
+            // A full disk has room for it where the last one lies. Failing that, the node is still of use to its swarm.
+            let overwrite =
+                |mut old: File| old.write_all(&file).and_then(|()| old.set_len(file.len() as u64));
+            if File::options().write(true).open(home.control()).and_then(overwrite).is_err() {
+                tracing::warn!("{error:#}, and start the node again, or no command can reach it");
+            }
+        }
+        Ok(control)
     }
 
     /// Whether the process that wrote this is there. Any other refuses its token.

@@ -100,11 +100,21 @@ pub fn read_json<T: Json>(path: &Path) -> Result<Option<T>> {
 
 /// Held until the file is dropped or the process dies. `None` if another process holds it.
 pub fn try_lock(path: &Path) -> Result<Option<File>> {
-    let file =
-        File::options().create(true).append(true).open(path).map_err(|error| unwritable(path, error))?;
+    let file = open_lock(path)?;
     match file.try_lock() {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(error)) => Err(unwritable(path, error)),
     }
+}
+
+/// The same, but it waits for the other process.
+pub fn lock(path: &Path) -> Result<File> {
+    let file = open_lock(path)?;
+    file.lock().map_err(|error| unwritable(path, error))?;
+    Ok(file)
+}
+
+fn open_lock(path: &Path) -> Result<File> {
+    File::options().create(true).append(true).open(path).map_err(|error| unwritable(path, error))
 }

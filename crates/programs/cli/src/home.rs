@@ -5,6 +5,7 @@
 //! | `folder.json` | the newest format that any file here may have |
 //! | `node.key` | the node's identity, unless it came with a personal invite |
 //! | `settings.json` | the run, and the volunteer's choices |
+//! | `pending-invite.json` | an invite that was given, until it has let the node in |
 //! | `ledger.json` | what the node has contributed and used |
 //! | `control.json` | where the running node's page listens, and its token |
 //! | `node.log` | what a node in the background has printed since it started |
@@ -24,9 +25,11 @@ use crate::files;
 use crate::volunteer::{BackOffPolicy, Limits};
 
 const MARK: &str = "folder.json";
+const PENDING: &str = "pending-invite.json";
 /// All that a node writes beside its store. The mark comes last, so a removal that is cut short can be repeated.
-const FILES: [&str; 8] = [
+const FILES: [&str; 9] = [
     "settings.json",
+    PENDING,
     "node.key",
     "ledger.json",
     "ledger.json.unreadable",
@@ -72,6 +75,16 @@ struct NodeKeyFile {
 
 impl files::Json for NodeKeyFile {
     const FORMAT: Format<Self> = Format::new("node key", 1);
+}
+
+/// Unlike the invite in the settings it doesn't tie the folder to a run, since it may lead nowhere.
+#[derive(Serialize, Deserialize)]
+struct PendingInvite {
+    invite: String,
+}
+
+impl files::Json for PendingInvite {
+    const FORMAT: Format<Self> = Format::new("pending invite", 1);
 }
 
 impl files::Json for Settings {
@@ -139,7 +152,10 @@ impl Home {
                 self.dir.display()
             )
         })?;
-        files::write_json(&self.dir.join(MARK), &FolderMarker {})?;
+        // A node must start even if its disk is full.
+        if std::fs::read(self.dir.join(MARK)).ok() != Some(files::encode_json(&FolderMarker {})?) {
+            files::write_json(&self.dir.join(MARK), &FolderMarker {})?;
+        }
         Ok(lock)
     }
 
@@ -166,6 +182,18 @@ impl Home {
 
     pub fn save(&self, settings: &Settings) -> Result<()> {
         files::write_json(&self.dir.join("settings.json"), settings)
+    }
+
+    pub fn pending_invite(&self) -> Option<Invite> {
+        files::read_json::<PendingInvite>(&self.dir.join(PENDING)).ok()??.invite.parse().ok()
+    }
+
+    pub fn set_pending_invite(&self, invite: &Invite) -> Result<()> {
+        files::write_json(&self.dir.join(PENDING), &PendingInvite { invite: invite.to_string() })
+    }
+
+    pub fn forget_pending_invite(&self) {
+        let _if_there_is_one = std::fs::remove_file(self.dir.join(PENDING));
     }
 
     pub fn usage_file(&self) -> PathBuf {
@@ -208,5 +236,6 @@ impl Settings {
 fn golden() {
     files::check_golden::<NodeKeyFile>();
     files::check_golden::<Settings>();
+    files::check_golden::<PendingInvite>();
     files::check_golden::<FolderMarker>();
 }

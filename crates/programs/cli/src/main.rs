@@ -1,7 +1,22 @@
 //! The `hivemesh` command. It faces the real machine and the person at it, and holds no protocol logic.
 #![allow(clippy::disallowed_methods)]
 
+/// This takes the place of the standard one, which panics if the log's disk is full. A node must go on.
+macro_rules! eprintln {
+    ($($words:tt)*) => {
+        drop(std::io::Write::write_all(&mut std::io::stderr(), (format!($($words)*) + "\n").as_bytes()))
+    };
+}
+
+/// `println!` for a running node. What other commands print is their result, so failing to is a failure.
+macro_rules! tell {
+    ($($words:tt)*) => {
+        drop(std::io::Write::write_all(&mut std::io::stdout(), (format!($($words)*) + "\n").as_bytes()))
+    };
+}
+
 mod address;
+mod arguments;
 mod autostart;
 mod commands;
 mod compatibility;
@@ -100,12 +115,18 @@ enum Command {
 
 fn main() -> ExitCode {
     let has_arguments = std::env::args_os().len() > 1;
-    let command = if has_arguments { Cli::parse() } else { Cli::parse_from(["hivemesh", "open"]) }.command;
+    let command = if has_arguments {
+        Cli::parse_from(arguments::read())
+    } else {
+        Cli::parse_from(["hivemesh", "open"])
+    }
+    .command;
     abort_on_panic();
     let filter = EnvFilter::try_from_env("HIVEMESH_LOG").unwrap_or_else(|_| "error,hivemesh=warn".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(stderr)
+        .log_internal_errors(false)
         .with_ansi(stderr().is_terminal())
         .init();
 

@@ -10,7 +10,7 @@ use hivemesh_ids::{FoundingId, PeerId};
 use hivemesh_net::Identity;
 use hivemesh_node::Founding;
 use hivemesh_run::{Invite, MemberKey, Organiser, RunFile};
-use hivemesh_world::format::Format;
+use hivemesh_world::format::{Format, Unreadable};
 use serde::{Deserialize, Serialize};
 
 use crate::passphrase::Secret;
@@ -22,6 +22,8 @@ const FOUNDING_DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 pub const KEY: &str = "organiser.key";
 /// This key can replace the organiser's key, and can do nothing else. It belongs offline, away from this folder.
 pub const RECOVERY_KEY: &str = "recovery.key";
+/// The new key, from before any member hears of it until they have confirmed it. Only then does it replace the old.
+const NEXT_KEY: &str = "next-organiser.key";
 pub const RUN_FILE: &str = "run.toml";
 pub const INVITE: &str = "invite.txt";
 pub const CORPUS: &str = "corpus";
@@ -49,6 +51,17 @@ pub struct RecoveryFile {
 
 impl files::Json for RecoveryFile {
     const FORMAT: Format<Self> = Format::new("recovery key", 1);
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct NextKeyFile {
+    /// That of the replacement. A later attempt takes a higher one, so this one can never override it.
+    pub number: u8,
+    pub secret: Secret,
+}
+
+impl files::Json for NextKeyFile {
+    const FORMAT: Format<Self> = Format::new("next organiser key", 1);
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -80,9 +93,60 @@ pub struct OrganiserFolder {
 impl OrganiserFolder {
     /// `path` is the folder, or the key in it.
     pub fn open(path: &Path) -> Result<Self> {
-        let path = std::path::absolute(path)?;
-        let dir = if path.ends_with(KEY) { path.with_file_name("") } else { path };
+        let dir = folder_of(path)?;
         Ok(Self { run: read_key(&dir)?.run, organiser: OnceLock::new(), dir })
+    }
+
+    /// The same, but the key may be lost or damaged. The run is then that of `invite`, or of the folder's own.
+    pub fn open_for_recovery(path: &Path, invite: Option<Invite>) -> Result<Self> {
+        let dir = folder_of(path)?;
+        if !is_key_lost(&dir) {
+            return Self::open(path);
+        }
+        let folder = Self { dir, run: String::new(), organiser: OnceLock::new() };
+        let invite = folder.invite().or(invite).context("give the run's invite with --invite")?;
+        Ok(Self { run: invite.organiser().to_string(), ..folder })
+    }
+
+    pub fn is_key_lost(&self) -> bool {
+        is_key_lost(&self.dir)
+    }
+
+    /// Starts a lost key's file afresh. A damaged one is kept beside it, since its list of issuers may be legible.
+    pub fn restore(&self, organiser: &Organiser, passphrase: &str, invite: &Invite) -> Result<()> {
+        if let Ok(damaged) = fs::read(self.dir.join(KEY)) {
+            files::replace(&self.dir.join(format!("{KEY}.damaged")), &damaged)?;
+        }
+        if self.invite().is_none() {
+            files::replace(&self.dir.join(INVITE), format!("{}\n", invite.with_personal(None)).as_bytes())?;
+        }
+        let (run, founding) = (self.run.clone(), FoundingState::Done);
+        let key = OrganiserKeyFile { run, founding, ..OrganiserKeyFile::new(organiser, passphrase)? };
+        files::write_json(&self.dir.join(KEY), &key)
+    }
+
+    /// What a replacement that was cut off has left.
+    pub fn next_key(&self) -> Result<Option<NextKeyFile>> {
+        files::read_json(&self.dir.join(NEXT_KEY))
+    }
+
+    /// Puts the new key on disk beside the old, and `kept` on record. Returns every issuer on record, to which none
+    /// is added until the replacement is over.
+    pub fn begin_replacement(&self, next: &NextKeyFile, kept: &[PeerId]) -> Result<Vec<PeerId>> {
+        let known = self.issuers()?;
+        self.amend(|key| {
+            let kept = kept.iter().filter(|issuer| !known.contains(issuer));
+            key.issuers.extend(kept.map(|issuer| (issuer.to_string(), "another copy of the key".into())));
+            files::write_json(&self.dir.join(NEXT_KEY), next)
+        })??;
+        self.issuers()
+    }
+
+    /// For when members have taken the new key.
+    pub fn finish_replacement(&self, next: NextKeyFile) -> Result<()> {
+        self.amend(|key| key.secret = next.secret)?;
+        let path = self.dir.join(NEXT_KEY);
+        fs::remove_file(&path).map_err(|error| files::unwritable(&path, error))
     }
 
     /// The first call asks for the passphrase, if the key has one.
@@ -107,7 +171,14 @@ impl OrganiserFolder {
     /// Certifies a batch of members under a new issuer, which is on record before anyone can see the batch.
     pub fn certify(&self, members: impl IntoIterator<Item = Identity>, to: &str) -> Result<Vec<MemberKey>> {
         let (organiser, issuer) = (self.organiser()?, Identity::from_seed(rand::random()));
-        self.amend(|key| key.issuers.push((issuer.id().to_string(), to.into())))?;
+        self.amend(|key| {
+            ensure!(
+                !self.dir.join(NEXT_KEY).exists(),
+                "a replacement of the key is unfinished, so an invite might be void; run `order replace-key` again"
+            );
+            key.issuers.push((issuer.id().to_string(), to.into()));
+            Ok(())
+        })??;
         Ok(members.into_iter().map(|member| organiser.certify(&issuer, &member)).collect())
     }
 
@@ -148,10 +219,12 @@ impl OrganiserFolder {
     }
 
     pub fn may_found(&self, invite: &Invite, node: PeerId) -> Result<bool> {
+        // The key may have been taken off this machine since.
+        if invite.founding().is_some() {
+            return Ok(false);
+        }
         let founding = read_key(&self.dir)?.founding;
-        let is_unused =
-            founding == FoundingState::NotYet || founding == FoundingState::BegunBy(node.to_string());
-        Ok(is_unused && invite.founding().is_none())
+        Ok(founding == FoundingState::NotYet || founding == FoundingState::BegunBy(node.to_string()))
     }
 
     /// What `node` needs to found the run, if it now has the sole right to.
@@ -180,9 +253,18 @@ impl OrganiserFolder {
         })
     }
 
+    /// For a founding that failed before anyone could have been let in. Another folder may then try.
+    pub fn release_founding(&self, node: PeerId) -> Result<()> {
+        self.amend(|key| {
+            if key.founding == FoundingState::BegunBy(node.to_string()) {
+                key.founding = FoundingState::NotYet;
+            }
+        })
+    }
+
     /// From now on the key founds nothing, and the folder's invite leads to this founding alone.
     pub fn note_founded(&self, founding: Option<FoundingId>) -> Result<()> {
-        if read_key(&self.dir)?.founding != FoundingState::Done {
+        if self.dir.join(KEY).exists() && read_key(&self.dir)?.founding != FoundingState::Done {
             self.amend(|key| key.founding = FoundingState::Done)?;
         }
         let Some(invite) = self.invite().filter(|invite| invite.founding().is_none()) else { return Ok(()) };
@@ -206,8 +288,8 @@ impl OrganiserFolder {
     }
 
     fn amend<T>(&self, change: impl FnOnce(&mut OrganiserKeyFile) -> T) -> Result<T> {
-        let _lock = files::try_lock(&self.dir.join("organiser.lock"))?
-            .context("another command is using the organiser's key; try again")?;
+        // Its holders only rewrite one small file, so the wait is short.
+        let _lock = files::lock(&self.dir.join("organiser.lock"))?;
         let mut key = read_key(&self.dir)?;
         let result = change(&mut key);
         files::write_json(&self.dir.join(KEY), &key)?;
@@ -215,13 +297,27 @@ impl OrganiserFolder {
     }
 }
 
+fn folder_of(path: &Path) -> Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    Ok(if path.ends_with(KEY) { path.with_file_name("") } else { path })
+}
+
+/// A key that a newer release wrote, or that can't be read just now, is not lost.
+fn is_key_lost(dir: &Path) -> bool {
+    match fs::read(dir.join(KEY)) {
+        Ok(file) => files::decode_json::<OrganiserKeyFile>(&file).is_err_and(|why| why != Unreadable::Newer),
+        Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+    }
+}
+
 fn read_key(dir: &Path) -> Result<OrganiserKeyFile> {
     files::read_json(&dir.join(KEY))?
-        .with_context(|| format!("there is no {KEY} in {}; give the folder that `init` made", dir.display()))
+        .with_context(|| format!("there is no {KEY} in {}; give the folder that `init` made, or make a new key with `order replace-key`", dir.display()))
 }
 
 #[test]
 fn golden() {
     files::check_golden::<OrganiserKeyFile>();
     files::check_golden::<RecoveryFile>();
+    files::check_golden::<NextKeyFile>();
 }

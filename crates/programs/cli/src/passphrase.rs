@@ -58,8 +58,13 @@ impl Secret {
     }
 }
 
+/// The new one, if a script has given it.
+pub fn given_new() -> Option<String> {
+    std::env::var(NEW).ok()
+}
+
 pub fn ask_for_new() -> Result<String> {
-    if let Ok(passphrase) = std::env::var(NEW) {
+    if let Some(passphrase) = given_new() {
         return Ok(passphrase);
     }
     let passphrase = ask("A new passphrase (empty for none): ", NEW)?;

@@ -7,6 +7,7 @@ mod build;
 mod cut;
 mod error;
 mod files;
+mod held_out;
 mod read;
 mod staging;
 mod stream;

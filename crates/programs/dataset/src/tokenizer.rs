@@ -17,6 +17,9 @@ pub const END_OF_TEXT: u8 = 3;
 const END_OF_TEXT_NAMES: [&str; 6] =
     ["<|endoftext|>", "<|end_of_text|>", "</s>", "<eos>", "<｜end▁of▁sentence｜>", "[SEP]"];
 
+/// Sixteen times the largest vocabulary that a model may have. The library makes room for every id up to the highest.
+const ID_MAX: u64 = 1 << 24;
+
 pub enum Tokenizer {
     Bytes,
     Learned(Box<Learned>),
@@ -54,6 +57,12 @@ impl Tokenizer {
     }
 
     pub fn from_json(json: Vec<u8>) -> tokenizers::Result<Self> {
+        let file: Value = serde_json::from_slice(&json)?;
+        let vocab = file["model"]["vocab"].as_object().into_iter().flat_map(|vocab| vocab.values());
+        let added = file["added_tokens"].as_array().into_iter().flatten().map(|token| &token["id"]);
+        if let Some(id) = vocab.chain(added).filter_map(Value::as_u64).find(|&id| id >= ID_MAX) {
+            return Err(format!("it has a token with the id {id}, which no model has room for").into());
+        }
         let inner = tokenizers::from_bytes(&json)?;
         Ok(Self::Learned(Box::new(Learned {
             end_of_text: END_OF_TEXT_NAMES.iter().find_map(|name| inner.token_to_id(name)),
@@ -91,6 +100,19 @@ impl Tokenizer {
             Self::Bytes => &[],
             Self::Learned(learned) => &learned.json,
         }
+    }
+
+    /// The same, but without what [`Tokenizer::encode`] leaves out: the tokens that are put around a text, padding and
+    /// truncation. Other tools would apply them unasked, to a model that has never seen them.
+    pub fn json_as_applied(&self) -> Vec<u8> {
+        let Ok(mut file) = serde_json::from_slice::<Value>(self.json()) else { return self.json().into() };
+        // That kind only trims offsets.
+        let is_applied = |setting: &Value| setting.is_null() || setting["type"] == "ByteLevel";
+        let unapplied =
+            ["post_processor", "padding", "truncation"].into_iter().filter(|key| !is_applied(&file[key]));
+        let unapplied: Vec<_> = unapplied.collect();
+        unapplied.iter().for_each(|key| file[key] = Value::Null);
+        if unapplied.is_empty() { self.json().into() } else { file.to_string().into() }
     }
 
     /// The token that ends each document, and its name in the tokenizer's file.
@@ -165,6 +187,18 @@ impl Tokenizer {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_enormous_id_is_refused_before_room_is_made_for_it() {
+        let model =
+            |id: u64| json!({ "type": "WordLevel", "unk_token": "?", "vocab": { "?": 0, "owl": id } });
+        let added = json!([{ "id": 1_u64 << 31, "content": "yak" }]);
+        for json in [json!({ "model": model(1 << 31) }), json!({ "model": model(1), "added_tokens": added })]
+        {
+            let refusal = Tokenizer::from_json(json.to_string().into()).err().unwrap();
+            assert!(refusal.to_string().contains("no model has room"), "{refusal}");
+        }
+    }
 
     #[test]
     fn a_token_is_added_to_end_documents_and_every_byte_is_counted_once() {

@@ -86,6 +86,7 @@ impl Fixture {
             context: 64,
             held_out: None,
             base: None,
+            base_held_out: &[],
             replicated_bytes: None,
             staging: &self.staging(),
         };
@@ -175,4 +176,40 @@ fn a_bad_file_is_named_with_its_row_and_nothing_is_left() {
         assert!(error.contains(name) && error.contains(words), "{error}");
         assert!(!fixture.staging().exists());
     }
+}
+
+#[test]
+fn held_out_text_is_left_out_of_every_source_that_repeats_it() {
+    let lines = |word: &str| String::from_iter((0..2000).map(|n| format!("{n} is {word} línea {}\n", n * n)));
+    let (train, valid) = (lines("a trained"), lines("a scored"));
+    let fixture = Fixture::new();
+    let folder = fixture.put("wiki/train.txt", train.as_bytes()).with_file_name("");
+    let held_out = fixture.put("wiki/valid.txt", valid.as_bytes());
+    fixture.put(
+        "wiki/copy.txt",
+        format!("{train}{}{train}", &valid[valid.find("700 is").unwrap()..]).as_bytes(),
+    );
+    let job = BuildJob {
+        inputs: &[Input { path: folder, weight: None }],
+        column: "text",
+        tokenizer: &Tokenizer::Bytes,
+        context: 64,
+        held_out: Some(&held_out),
+        base: None,
+        base_held_out: &[],
+        replicated_bytes: None,
+        staging: &fixture.staging(),
+    };
+    let check = |job: &BuildJob| {
+        let built = build(job, &|_| {}).unwrap();
+        let mut chunks = fixture.stored();
+        chunks.retain(|chunk| !chunk.starts_with(valid.as_bytes()) || chunk.len() > valid.len() + 1);
+        assert!(!String::from_utf8_lossy(&chunks.concat()).contains("scored"));
+        let tokens = built.manifest.sources.last().unwrap().tokens();
+        assert!(tokens.abs_diff(3 * train.len() as u64) < 20, "{tokens}");
+        built
+    };
+    let first = check(&job);
+    assert_eq!(first.reports[0].left_out.len(), 1);
+    check(&BuildJob { held_out: None, base: Some(&first.manifest), base_held_out: valid.as_bytes(), ..job });
 }

@@ -134,8 +134,8 @@ impl Replica {
                     let copies = record.saved.clone().map(|saved| scheduler.likeliest_first(saved));
                     let (salvaged, rewound) =
                         (record.salvaged || record.in_census, record.rewound || record.in_census);
-                    let since = record.lineage.since;
-                    (part, PartLocation { owner, copies, salvaged, rewound, since })
+                    let (since, rollback) = (record.lineage.since, record.rollback);
+                    (part, PartLocation { owner, copies, salvaged, rewound, since, rollback })
                 })
                 .collect();
             // "Nothing is saved" would be a wrong answer while a census or a review lasts. But a part whose review waits

@@ -28,6 +28,7 @@ struct Current {
     digest: Digest,
     manifest: Manifest,
     tokenizer: Tokenizer,
+    held_out: Vec<u8>,
 }
 
 pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()> {
@@ -41,6 +42,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         context: current.run.model.context,
         held_out: None,
         base: Some(&current.manifest),
+        base_held_out: &current.held_out,
         replicated_bytes: args.flags.replicated_bytes(urls),
         staging: &staging,
     })?;
@@ -53,6 +55,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
     }
     // That may have taken hours. If the swarm can't be reached now, the work waits for the next attempt.
     visit(folder, target, async |guest| {
+        guest.catch_up().await?;
         ensure!(guest.manifest() == Some(current.ordered), "other text was added meanwhile; run this again");
         hivemesh_dataset::publish(&staging, &corpus)?;
         data::explain(&built, &corpus, urls);
@@ -67,6 +70,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
 
 impl Current {
     async fn fetch(guest: &Guest, folder: &OrganiserFolder) -> Result<Self> {
+        guest.catch_up().await?;
         let no_corpus = "this run has no corpus to add to; its trainers bring their own";
         let (ordered, first) = guest.manifest().zip(guest.run.data.as_ref()).context(no_corpus)?;
         let earlier = guest.orders(|orders| orders.earlier_manifest()).unwrap_or(first.manifest);
@@ -95,6 +99,7 @@ impl Current {
             json => Tokenizer::from_json(json)
                 .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?,
         };
-        Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer })
+        let held_out = manifest.attachment(Attachment::HeldOutText, piece).await.context(lacking)?;
+        Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer, held_out })
     }
 }

@@ -58,10 +58,14 @@ pub struct Args {
     /// The run's length in the whole swarm's tokens, such as 250B. Learning rates decay over it [default: no end]
     #[arg(long, value_parser = words::parse_count)]
     tokens: Option<u64>,
-    /// Admit only personal invites, which `hivemesh invite --key` prints
+    /// Admit only personal invites, which `hivemesh invite --key` prints [default, unless every --address is a
+    /// loopback or private IP address]
     #[arg(long)]
     invite_only: bool,
-    /// Ask for a passphrase for the organiser's key and the recovery key
+    /// Admit anyone who has the run's invite. One person can then be many members, and erase parts of the model
+    #[arg(long, conflicts_with = "invite_only")]
+    open: bool,
+    /// Ask for a passphrase for the organiser's key. The recovery key has none
     #[arg(long)]
     passphrase: bool,
     /// Print the invite and the run's identity as JSON
@@ -78,7 +82,8 @@ pub fn main(mut args: Args) -> Result<()> {
     );
     let [organiser, recovery] = rand::random::<[_; 2]>().map(Organiser::from_seed);
     let passphrase = if args.passphrase { passphrase::ask_for_new()? } else { String::new() };
-    let recovery_file = RecoveryFile { secret: Secret::new(recovery.seed(), &passphrase)? };
+    // It is for when the passphrase has been forgotten, too.
+    let recovery_file = RecoveryFile { secret: Secret::Plain(recovery.seed()) };
     let keys = (OrganiserKeyFile::new(&organiser, &passphrase)?, recovery_file);
     let mut invite = organiser.invite([address::own()]);
     if !args.address.is_empty() {
@@ -89,7 +94,7 @@ pub fn main(mut args: Args) -> Result<()> {
         args.tokenizer = Some(from.join(TOKENIZER_FILE)).filter(|path| path.exists());
     }
     let mut run = draft_run_file(&args, &dir)?;
-    (run.invite_only, run.recovery_key) = (args.invite_only, Some(recovery.id().to_string()));
+    (run.invite_only, run.recovery_key) = (!is_open(&args, &invite), Some(recovery.id().to_string()));
     if let Some(export) = &export {
         run.model = export.spec().clone();
     }
@@ -104,13 +109,27 @@ pub fn main(mut args: Args) -> Result<()> {
     if args.json {
         println!(
             "{}",
-            serde_json::json!({ "invite": invite.to_string(), "run": organiser.id().to_string(), "volunteers": room(&run, MEMORY_DEFAULT_BYTES).members_needed(&run), "corpus": corpus.as_ref().map(data::summary) })
+            serde_json::json!({ "invite": invite.to_string(), "invite_only": run.invite_only, "run": organiser.id().to_string(), "volunteers": room(&run, MEMORY_DEFAULT_BYTES).members_needed(&run), "corpus": corpus.as_ref().map(data::summary) })
         );
     } else {
         corpus.iter().for_each(|corpus| data::explain(corpus, &args.dir.join(CORPUS), &args.url));
         explain(&args.dir, &run, &invite);
     }
     Ok(())
+}
+
+/// A name, or this machine's own address, says nothing of who will be invited.
+fn is_open(args: &Args, invite: &Invite) -> bool {
+    let is_literal =
+        |place: &String| place.split(':').next().is_some_and(|host| host.parse::<IpAddr>().is_ok());
+    let is_at_home = !args.address.is_empty()
+        && args.address.iter().all(is_literal)
+        && invite.addresses().iter().all(is_private);
+    args.open || (is_at_home && !args.invite_only)
+}
+
+fn is_private(address: &SocketAddr) -> bool {
+    matches!(address.ip(), IpAddr::V4(ip) if ip.is_private() || ip.is_loopback())
 }
 
 /// Empty, or holding only what an attempt that was cut off left.
@@ -164,6 +183,7 @@ fn build_corpus(args: &Args, dir: &Path, run: &mut RunFile) -> Result<Option<Bui
         context: run.model.context,
         held_out: args.held_out.as_deref(),
         base: None,
+        base_held_out: &[],
         replicated_bytes: args.data_flags.replicated_bytes(&args.url),
         staging: &dir.join(STAGING),
     })?;
@@ -218,22 +238,25 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
         );
     }
     println!("Look over {dir}/{RUN_FILE}, and keep {dir}/{KEY} secret and backed up.");
-    println!("Move {dir}/{RECOVERY_KEY} off this computer. It replaces that key if it is stolen or lost.\n");
+    println!(
+        "Move {dir}/{RECOVERY_KEY} off this computer. It has no passphrase, and replaces that key if it is stolen or lost.\n"
+    );
     println!("Found the run:\n\n    hivemesh join --key {dir} --found\n");
     if run.invite_only {
         println!("Then give each volunteer one line of:\n\n    hivemesh invite --key {dir} --count 10\n");
     } else {
         println!("Then give volunteers this line:\n\n    hivemesh join {invite}\n");
     }
-    let private =
-        |address: &SocketAddr| matches!(address.ip(), IpAddr::V4(ip) if ip.is_private() || ip.is_loopback());
     if let addresses @ [first, ..] = invite.resolved().addresses()
-        && addresses.iter().all(private)
+        && addresses.iter().all(is_private)
     {
         println!("The invite leads to {first}, which only your own network can reach.");
         println!(
             "For volunteers elsewhere, found the run and use `hivemesh invite --address YOUR_PUBLIC_ADDRESS`."
         );
+        if !run.invite_only {
+            println!("If any are strangers, first set invite_only = true in {dir}/{RUN_FILE}.");
+        }
     }
 }
 

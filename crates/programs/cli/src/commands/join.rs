@@ -76,7 +76,8 @@ pub fn in_background(mut args: Args) -> Result<()> {
     {
         tracing::warn!("{error:#}");
     }
-    let (mut may_start, mut failure) = (args.home.settings()?.invite().is_some(), None);
+    let (mut may_start, mut failure) =
+        (args.home.settings()?.invite().or(args.home.pending_invite()).is_some(), None);
     loop {
         if !may_start {
             match guest::block_on(welcome::ask(&listener, &args.home, failure))? {
@@ -119,13 +120,14 @@ fn choose(args: &Args) -> Result<Choices> {
 
 fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &TcpListener) -> Result<()> {
     let (identity, invite) = choose_identity(invite, folder.as_ref(), &args.home)?;
+    remember(&settings, &invite, &args.home).unwrap_or_else(|error| tracing::warn!("{error:#}"));
     graphics::start_card_check();
-    guest::block_on(async {
+    let outcome = guest::block_on(async {
         let is_unfounded =
             folder.as_ref().map_or(Ok(false), |folder| folder.may_found(&invite, identity.id()))?;
         if is_unfounded && !args.found {
-            println!("This key has no record of founding its run, so this node only looks for members.");
-            println!("If the run is new, stop it and add --found.");
+            tell!("This key has no record of founding its run, so this node only looks for members.");
+            tell!("If the run is new, stop it and add --found.");
         }
         // The passphrase is asked for before the node begins to print.
         folder
@@ -152,7 +154,8 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         };
 
         let control = Control::publish(listener, &args.home)?;
-        let volunteer = Volunteer::new(args.home.clone(), settings, identity.id(), control.url());
+        let volunteer =
+            Volunteer::new(args.home.clone(), settings, identity.id(), page::caller::address(&control.url()));
         tokio::select! {
             biased;
             outcome = volunteer::supervise(&volunteer, plan) => outcome,
@@ -161,7 +164,25 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             never = volunteer::watch_input(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
         }
-    })
+    });
+    if let Err(Some(JoinError::Refused(..) | JoinError::OtherFounding)) =
+        outcome.as_ref().map_err(anyhow::Error::downcast_ref)
+    {
+        args.home.forget_pending_invite();
+    }
+    outcome
+}
+
+/// The node may rest for days before it joins, and be restarted meanwhile.
+fn remember(settings: &Settings, invite: &Invite, home: &Home) -> Result<()> {
+    // An organiser's folder would tie this one to its run.
+    let organiser_folder = settings.organiser_folder.clone().filter(|_| settings.invite().is_some());
+    home.save(&Settings { organiser_folder, ..settings.clone() })?;
+    if settings.invite().as_ref() == Some(invite) {
+        home.forget_pending_invite();
+        return Ok(());
+    }
+    home.set_pending_invite(invite)
 }
 
 /// The one given, or the node's own folder if the key is there, or last time's if it still exists.
@@ -177,7 +198,7 @@ fn choose_invite(
     folder: Option<&OrganiserFolder>,
     home: &Home,
 ) -> Result<Invite> {
-    let invite = given.or_else(|| folder?.invite()).or(settings.invite());
+    let invite = given.or_else(|| folder?.invite()).or(home.pending_invite()).or(settings.invite());
     let invite =
         invite.context("this node has never been in a run; give the invite: hivemesh join INVITE")?;
     ensure!(

@@ -1,15 +1,26 @@
 //! `hivemesh passphrase` and `hivemesh order replace-key`: looking after the organiser's key.
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::Read;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use hivemesh_corpus::{Digest, Manifest};
+use hivemesh_ids::PeerId;
 use hivemesh_node::Guest;
-use hivemesh_run::{Order, Organiser};
+use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser};
 
 use super::order;
 use crate::guest::Target;
-use crate::organiser_folder::{KEY, OrganiserFolder, RECOVERY_KEY, RecoveryFile};
+use crate::organiser_folder::{CORPUS, KEY, NextKeyFile, OrganiserFolder, RECOVERY_KEY, RecoveryFile};
+use crate::passphrase::Secret;
 use crate::{files, passphrase, words};
+
+/// Held for the whole of a replacement.
+const REPLACING_LOCK: &str = "replacing.lock";
+/// How every file with a format begins, unlike the corpus's many pieces of tokens.
+const FORMAT_PREFIX: &[u8; 9] = b"hivemesh ";
 
 #[derive(clap::Args)]
 pub struct PassphraseArgs {
@@ -23,9 +34,21 @@ pub struct ReplaceArgs {
     /// The recovery key that `init` made [default: in the folder of --key]
     #[arg(long, value_name = "FILE")]
     recovery: Option<PathBuf>,
-    /// Undo every ban, in case a thief gave them
+    /// Undo every ban, and drop text that this folder has no record of, in case a thief gave them
     #[arg(long)]
     lift_bans: bool,
+    /// Keep this issuer's invites good, though this folder has no record of it
+    #[arg(long, value_name = "ID", value_parser = order::parse_peer)]
+    keep_issuer: Vec<PeerId>,
+    /// Keep every invite of the old key good, even those that it signs later. For a key that is lost, not stolen
+    #[arg(long, conflicts_with_all = ["keep_issuer", "void_unknown"])]
+    keep_all_invites: bool,
+    /// Keep added text, though this folder has no record of it
+    #[arg(long)]
+    keep_text: bool,
+    /// Void the other invites, and drop the added text, that this folder has no record of
+    #[arg(long)]
+    void_unknown: bool,
 }
 
 pub fn set_passphrase(args: PassphraseArgs) -> Result<()> {
@@ -37,40 +60,169 @@ pub fn set_passphrase(args: PassphraseArgs) -> Result<()> {
     Ok(())
 }
 
-/// It needs neither the old key nor its passphrase, and can be repeated if it is cut off.
-pub fn replace(folder: &OrganiserFolder, target: &Target, args: &ReplaceArgs) -> Result<()> {
-    let path = args.recovery.clone().unwrap_or_else(|| folder.dir.join(RECOVERY_KEY));
-    let recovery = files::read_json::<RecoveryFile>(&path)?.with_context(|| {
-        format!("there is no {}; give the recovery key that `init` made with --recovery", path.display())
-    })?;
-    let recovery = Organiser::from_seed(recovery.secret.open()?);
-    let passphrase = if folder.has_passphrase()? { passphrase::ask_for_new()? } else { String::new() };
-    order::visit_as(&recovery, folder, target, async |guest: &Guest| {
+/// It needs neither the old key nor its passphrase. Wherever it is cut off, the folder has the key that members obey,
+/// and it can be repeated.
+pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
+    let invite = target.invite()?;
+    let folder = OrganiserFolder::open_for_recovery(key, invite.clone())?;
+    let recovery = read_recovery_key(&args.recovery.clone().unwrap_or(folder.dir.join(RECOVERY_KEY)))?;
+    fs::create_dir_all(&folder.dir).map_err(|error| files::unwritable(&folder.dir, error))?;
+    let _lock = files::try_lock(&folder.dir.join(REPLACING_LOCK))?
+        .context("another command is replacing this key; wait for it")?;
+    let is_lost = folder.is_key_lost();
+    let passphrase = match is_lost {
+        true => passphrase::given_new().unwrap_or_default(),
+        false if folder.has_passphrase()? => passphrase::ask_for_new()?,
+        false => String::new(),
+    };
+    // Never that of an earlier attempt, which may have been stolen since.
+    let new = Organiser::from_seed(rand::random());
+    let secret = Secret::new(new.seed(), &passphrase)?;
+    order::visit_as(&recovery, &folder, target, async |guest: &Guest| {
         ensure!(guest.run.recovery_key() == Some(recovery.id()), "that is not this run's recovery key");
-        // The member who let this guest in may have missed some orders, and they would be lost.
-        guest.repeat_orders().await;
-        let issuers = folder.issuers()?;
-        let orders = guest.orders(|book| book.carried_over(&issuers, !args.lift_bans));
-        let number = guest
-            .orders(|book| book.key().0)
-            .checked_add(1)
-            .context("the key has been replaced 255 times")?;
+        if args.lift_bans {
+            guest.ignore_bans();
+        }
+        // A council that doesn't answer must not stop this: a thief may have seen to that.
+        let parts = guest.archive.survey().await.unwrap_or_default();
+        guest.catch_up().await?;
+        let saves = || parts.iter().flat_map(|part| &part.saved);
+        let known = [if is_lost { Vec::new() } else { folder.issuers()? }, args.keep_issuer.clone()].concat();
+        let mut outcasts = Vec::new();
+        if guest.run.invite_only && !args.keep_all_invites {
+            let holders = saves().flat_map(|saved| saved.holders.iter().copied());
+            let members = holders.chain(parts.iter().filter_map(|part| part.owner)).collect();
+            outcasts = args.outcasts(guest.members_by_issuer(members).await, &known)?;
+        }
+        let manifest = args.text_to_go_back_to(guest, &folder)?;
+        let carry = |issuers| {
+            let issuers = Some(issuers).filter(|_| !args.keep_all_invites);
+            let carry = Carry { issuers, lift_bans: args.lift_bans, manifest };
+            guest.orders(|book| book.carried_over(&carry)).with_context(|| {
+                format!("a key takes over at most {ORDERS_MAX} bans and issuers; add --lift-bans or --keep-all-invites")
+            })
+        };
+        carry(known)?;
+        let attempted = folder.next_key().ok().flatten().map_or(0, |next| next.number);
+        let number = guest.orders(|book| book.key().0).max(attempted).checked_add(1);
+        let number = number.context("the key has been replaced 255 times")?;
 
+        // Nothing has been changed so far.
+        if is_lost {
+            let invite = invite.or(folder.invite()).context("give the run's invite with --invite")?;
+            folder.restore(&new, &passphrase, &invite)?;
+        }
         // This folder may be a backup from before a council was recovered.
-        let saves = guest.archive.survey().await.into_iter().flatten().flat_map(|part| part.saved);
-        let generation =
-            folder.last_generation(saves.map(|saved| saved.version.generation).max().unwrap_or(0))?;
+        let generations = [guest.archive.generation(), guest.orders(|book| book.replaced_generation())];
+        let generation = saves().map(|saved| saved.version.generation).chain(generations).max();
+        let generation = folder.last_generation(generation.unwrap_or(0))?;
+        let next = NextKeyFile { number, secret };
+        let orders = carry(folder.begin_replacement(&next, &args.keep_issuer)?)?;
+        let confirmations =
+            guest.replace_key(&recovery, &new, (number, generation), &orders, &outcasts).await?;
+        folder.finish_replacement(next)?;
 
-        let new = Organiser::from_seed(rand::random());
-        folder.store(&new, &passphrase)?;
-        guest.replace_key(&recovery, &new, (number, generation), &orders);
-        order::spread(guest, guest.repeat_orders().await).await?;
         let bans = orders.iter().filter(|(order, _)| matches!(order, Order::Ban(_))).count();
+        let void = match args.keep_all_invites {
+            true => "The old one gives no more orders, but its invites stay good",
+            false => "The old one, and personal invites that this folder has no record of, are void",
+        };
+        println!("Handed to {}, who will pass it on.", words::plural(confirmations, "member"));
         println!(
-            "{KEY} holds the new key, so back it up again. The old one, and personal invites that this folder has \
-             no record of, are void. The standing orders go on, with {}.",
+            "{KEY} holds the new key, so back it up again. {void}. The standing orders go on, with {}.",
             words::plural(bans, "ban")
         );
+        if manifest.is_some() {
+            println!(
+                "Added text that this folder has no record of is dropped. Keep `join --key` running for a while."
+            );
+        }
+        if is_lost && passphrase.is_empty() {
+            println!("The new key has no passphrase; `hivemesh passphrase` sets one.");
+        }
         Ok(())
     })
+}
+
+/// Opens the organiser's folder. If a replacement was cut off after members took the new key, it is finished first.
+pub fn settled(key: &Path, target: &Target) -> Result<OrganiserFolder> {
+    let folder = OrganiserFolder::open(key)?;
+    if !matches!(folder.next_key(), Ok(Some(_))) {
+        return Ok(folder);
+    }
+    if let Some(_lock) = files::try_lock(&folder.dir.join(REPLACING_LOCK))?
+        && let Some(next) = folder.next_key()?
+        && let Ok(new) = next.secret.open().map(Organiser::from_seed)
+    {
+        let is_taken = order::visit_as(&new, &folder, target, async |guest| {
+            guest.repeat_orders().await;
+            Ok(guest.orders(|book| book.key().1) == new.id())
+        });
+        if is_taken.unwrap_or(false) {
+            folder.finish_replacement(next)?;
+            println!(
+                "A replacement that was cut off has taken effect. {KEY} holds the new key, so back it up again."
+            );
+        }
+    }
+    Ok(folder)
+}
+
+fn read_recovery_key(path: &Path) -> Result<Organiser> {
+    let file = files::read_json::<RecoveryFile>(path)?.with_context(|| {
+        format!("there is no {}; give the recovery key that `init` made with --recovery", path.display())
+    })?;
+    let seed = file.secret.open().ok();
+    seed.map(Organiser::from_seed).context(
+        "an earlier release sealed this recovery key with the passphrase that `init` was given; give that one, \
+         at a terminal or in HIVEMESH_PASSPHRASE",
+    )
+}
+
+impl ReplaceArgs {
+    /// The members whose issuers are not `known`. Only the organiser can tell a thief's from those that were invited
+    /// after a backup was made.
+    fn outcasts(&self, mut members: BTreeMap<PeerId, Vec<PeerId>>, known: &[PeerId]) -> Result<Vec<PeerId>> {
+        let issuers = members.len();
+        members.retain(|issuer, _| !known.contains(issuer));
+        if members.len() == issuers || !(members.is_empty() || self.void_unknown) {
+            let describe = |(issuer, members): (_, &Vec<_>)| {
+                format!("{issuer} ({})", words::plural(members.len(), "member"))
+            };
+            bail!(
+                "nothing was changed, because this folder has no record of these issuers, whose members would be shut \
+                 out with their saves: {}; give --keep-issuer ID for each of your own, at least one, and --void-unknown \
+                 for a thief's, or --keep-all-invites if the key was not stolen",
+                Vec::from_iter(members.iter().map(describe)).join(", ")
+            );
+        }
+        Ok(members.into_values().flatten().collect())
+    }
+
+    /// `None` if the run goes on with the text that it has.
+    fn text_to_go_back_to(&self, guest: &Guest, folder: &OrganiserFolder) -> Result<Option<Digest>> {
+        let (Some(data), Some(current)) = (&guest.run.data, guest.manifest()) else { return Ok(None) };
+        let corpus = folder.dir.join(CORPUS);
+        if self.keep_text || current == data.manifest || corpus.join(current.file_name()).exists() {
+            return Ok(None);
+        }
+        ensure!(
+            self.void_unknown || self.lift_bans,
+            "nothing was changed, because the run has added text that this folder has no record of; give \
+             --keep-text if you added it, or --void-unknown to drop it"
+        );
+        Ok(Some(newest_manifest(&corpus).unwrap_or(data.manifest)))
+    }
+}
+
+/// Each addition has the sources of the manifest before it, and more.
+fn newest_manifest(corpus: &Path) -> Option<Digest> {
+    let read = |entry: fs::DirEntry| {
+        let mut prefix = [0; FORMAT_PREFIX.len()];
+        File::open(entry.path()).ok()?.read_exact(&mut prefix).ok()?;
+        let file = (prefix == *FORMAT_PREFIX).then(|| fs::read(entry.path()))?.ok()?;
+        let sources = Manifest::decode(&file).ok()?.sources.len();
+        Some((sources, entry.metadata().ok()?.modified().ok()?, Digest::of(&file)))
+    };
+    fs::read_dir(corpus).ok()?.flatten().filter_map(read).max().map(|(.., digest)| digest)
 }

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, bail};
 use crate::control::Control;
 use crate::files;
 use crate::home::Home;
+use crate::page::caller;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -23,8 +24,14 @@ pub struct Args {
 }
 
 pub fn main(args: Args) -> Result<()> {
-    let url = find_or_start(&args.home)?.url();
+    let control = find_or_start(&args.home)?;
+    // A node of an earlier release has no key. Where other users can read a browser's arguments, none is needed.
+    let link = control.get("link").unwrap_or(control.url());
+    let url = if caller::IS_KNOWN { control.url() } else { link.clone() };
     println!("Hivemesh is running. Its page is {url}, and `hivemesh leave` stops it.");
+    if args.no_browser && url != link {
+        println!("Another user of this computer would need {link}");
+    }
     if !args.no_browser {
         webbrowser::open(&url).with_context(|| format!("no browser could be started; go to {url}"))?;
     }

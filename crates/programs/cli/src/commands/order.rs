@@ -3,11 +3,11 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use hivemesh_custody::SnapshotId;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{DialError, Identity};
-use hivemesh_node::{Guest, JoinError};
+use hivemesh_node::{Guest, JoinError, OrderError};
 use hivemesh_run::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Order, Organiser};
 use hivemesh_trust::FoundingKey;
@@ -18,13 +18,8 @@ use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
 use crate::words;
 
-/// A guest knows only its first peer for a moment, and an order is safer with several.
-const TRIES: usize = 3;
-const CONFIRMATIONS_WANTED: usize = 3;
 /// Time for a lookup of several slow round trips.
 const MEMBER_SEARCH: Duration = Duration::from_secs(15);
-const REPLACED: &str =
-    "this key has been replaced; use the new one, or make another with `order replace-key`";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -103,7 +98,10 @@ pub fn main(args: Args) -> Result<()> {
     let key = args
         .key
         .context("an order needs the organiser's key; give the folder that `init` made with --key")?;
-    let folder = OrganiserFolder::open(&key)?;
+    if let OrderCommand::ReplaceKey(replace) = &args.command {
+        return key::replace(&key, &args.target, replace);
+    }
+    let folder = key::settled(&key, &args.target)?;
     let is_forced = matches!(args.command, OrderCommand::Ban { force: true, .. });
     let order = match args.command {
         OrderCommand::Start => Order::Start,
@@ -121,7 +119,7 @@ pub fn main(args: Args) -> Result<()> {
         }
         OrderCommand::Ban { peer, .. } => Order::Ban(parse_peer(&peer)?),
         OrderCommand::Unban { peer } => Order::Admit(parse_peer(&peer)?),
-        OrderCommand::ReplaceKey(replace) => return key::replace(&folder, &args.target, &replace),
+        OrderCommand::ReplaceKey(_) => unreachable!("it needs no key, and was given above"),
         OrderCommand::Snapshot => {
             return visit(&folder, &args.target, async |guest| {
                 snapshots::take(guest, folder.organiser()?).await
@@ -155,7 +153,10 @@ pub fn main(args: Args) -> Result<()> {
                 "no member in touch has that id; check it against `hivemesh members`, or add --force"
             );
         }
-        if let Order::Admit(peer) = order {
+        if let Order::Admit(peer) = order
+            && !guest.orders(|book| book.bans(peer))
+        {
+            guest.catch_up().await?;
             ensure!(
                 guest.orders(|book| book.bans(peer)),
                 "that id is not banned; if its delegate is, unban the delegate"
@@ -167,7 +168,7 @@ pub fn main(args: Args) -> Result<()> {
 
 async fn extend(guest: &Guest, folder: &OrganiserFolder, tokens: u64) -> Result<()> {
     // The member who let this guest in may have missed an earlier extension.
-    guest.repeat_orders().await;
+    guest.catch_up().await?;
     let length = guest.schedule().tokens.context("this run has no planned end, so it needs no extending")?;
     let extended = length.saturating_add(tokens);
     send_order(guest, folder, Order::Extend(extended)).await?;
@@ -176,24 +177,12 @@ async fn extend(guest: &Guest, folder: &OrganiserFolder, tokens: u64) -> Result<
     Ok(())
 }
 
-fn parse_peer(id: &str) -> Result<PeerId> {
+pub(super) fn parse_peer(id: &str) -> Result<PeerId> {
     id.parse().ok().context("that is not a peer's whole id; `hivemesh members` lists them")
 }
 
 pub(super) async fn send_order(guest: &Guest, folder: &OrganiserFolder, order: Order) -> Result<()> {
-    let confirmations = guest.give(folder.organiser()?, order).await;
-    spread(guest, confirmations).await
-}
-
-/// Repeats the orders, if too few members have taken them so far.
-pub(super) async fn spread(guest: &Guest, mut confirmations: usize) -> Result<()> {
-    for _ in 1..TRIES {
-        if confirmations < CONFIRMATIONS_WANTED {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            confirmations = confirmations.max(guest.repeat_orders().await);
-        }
-    }
-    ensure!(confirmations > 0, "no member confirmed the order; check your connection and give it again");
+    let confirmations = guest.try_give(folder.organiser()?, order).await?;
     println!("Handed to {}, who will pass it on.", words::plural(confirmations, "member"));
     Ok(())
 }
@@ -205,11 +194,11 @@ pub(super) fn visit<T>(
 ) -> Result<T> {
     let organiser = folder.organiser()?;
     visit_as(organiser, folder, target, async |guest| {
-        ensure!(guest.orders(|book| book.key().1) == organiser.id(), REPLACED);
+        ensure!(guest.orders(|book| book.key().1) == organiser.id(), OrderError::NotOrganiser);
         act(guest).await
     })
     .map_err(|error| match error.downcast_ref() {
-        Some(JoinError::Refused(_, DialError::Uninvited)) => anyhow!(REPLACED),
+        Some(JoinError::Refused(_, DialError::Uninvited)) => OrderError::NotOrganiser.into(),
         _ => error,
     })
 }

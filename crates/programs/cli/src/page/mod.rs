@@ -1,5 +1,6 @@
 //! The web page on localhost, the API that it and the commands share, and `/metrics`.
 
+pub mod caller;
 mod guard;
 mod metrics;
 pub mod welcome;
@@ -9,8 +10,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use axum::extract::{Path, State};
-use axum::http::{StatusCode, header};
+use axum::extract::{ConnectInfo, Path, State};
+use axum::http::{StatusCode, Uri, header};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -30,6 +31,8 @@ use crate::volunteer::{self, Limits, Volunteer};
 
 /// A council that has a majority answers well within this.
 const COUNCIL_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+
+const NOT_OWN_USER: &str = "This page is for the user who runs the node. Start Hivemesh again, or run `hivemesh open`, to be let in.";
 
 const SCRIPT: &str = "text/javascript";
 /// Name, type and contents.
@@ -122,12 +125,23 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
 /// The listener outlives this, so that a background process keeps its address from one page to the next.
 async fn serve_with(listener: &TcpListener, control: Control, index: &str, api: Router) -> Result<()> {
     let index = index.replace("{token}", &control.token);
-    let mut router = api.route("/", get(async move || Html(index)));
+    let (port, link) = (control.port, caller::with_key(&control.url()));
+    let index = async move |ConnectInfo(from): ConnectInfo<SocketAddr>, uri: Uri| {
+        // Hashes compare in constant time.
+        let has_key = uri.query().map(|key| blake3::hash(key.as_bytes()))
+            == Some(blake3::hash(caller::key().as_bytes()));
+        match has_key || caller::is_own_user(from, port) {
+            true => Ok(Html(index)),
+            false => Err((StatusCode::FORBIDDEN, NOT_OWN_USER)),
+        }
+    };
+    let mut router = api.route("/", get(index)).route("/api/link", get(async move || Json(link)));
     for (path, kind, contents) in ASSETS {
         router = router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], contents)));
     }
     let router = router.layer(middleware::from_fn_with_state(control, guard::guard));
-    Ok(axum::serve(tokio::net::TcpListener::from_std(listener.try_clone()?)?, router).await?)
+    let service = router.into_make_service_with_connect_info::<SocketAddr>();
+    Ok(axum::serve(tokio::net::TcpListener::from_std(listener.try_clone()?)?, service).await?)
 }
 
 fn change(State(volunteer): Shared, action: impl FnOnce(&Volunteer)) -> Json<Status> {

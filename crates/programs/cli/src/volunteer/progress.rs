@@ -13,7 +13,7 @@ const PROGRESS_EVERY: Duration = Duration::from_secs(30);
 pub async fn show_progress(volunteer: &Volunteer) -> ! {
     // By then a node that can't have its port or its folder has said so, and stopped.
     tokio::time::sleep(TICK).await;
-    println!("Watch it at {}. Ctrl-C hands its work over and stops it.", volunteer.page_url);
+    tell!("Watch it at {}. Ctrl-C hands its work over and stops it.", volunteer.page_url);
     let line = ProgressBar::new_spinner();
     let (mut state, mut troubles, mut printed_at) = (None, Vec::new(), Instant::now());
     loop {

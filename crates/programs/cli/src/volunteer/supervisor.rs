@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use hivemesh_corpus::limits::{COPIES_TO_LEAVE, COPIES_WANTED};
 use hivemesh_custody::LeftBehind;
-use hivemesh_node::{JoinError, Node, NodeConfig, follow_names};
+use hivemesh_node::{JoinError, Node, NodeConfig, follow_names, stored_run_file};
 use hivemesh_run::Invite;
+use hivemesh_world::real::Folder;
 use hivemesh_world::{Readings, Socket};
 use time::OffsetDateTime;
 use tokio::time::{sleep, timeout};
@@ -82,7 +83,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
     if let Some(folder) = plan.folder.as_ref().filter(|_| plan.found) {
         config.founding = folder.founding(&config.invite, volunteer.id).await?;
         if config.founding.is_none() && volunteer.state.lock().settings.invite().is_none() {
-            println!("This key has founded its run already, so this node joins as any other does.");
+            tell!("This key has founded its run already, so this node joins as any other does.");
         }
     }
     let founds = config.founding.is_some();
@@ -94,19 +95,30 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
                 volunteer.state.lock().yielded_to = Some(other);
                 return Ok(());
             }
-            started => started?,
+            Ok(node) => node,
+            Err(error) => {
+                // A founder lets nobody in until its run file is on its disk.
+                if let Some(folder) = plan.folder.as_ref().filter(|_| founds)
+                    && stored_run_file(&Folder::open(volunteer.home.store())?).await.is_none()
+                {
+                    folder.release_founding(volunteer.id)?;
+                }
+                return Err(error.into());
+            }
         },
         _ = reason_to_rest(volunteer) => return Ok(()),
         () = new_address(&plan.config.invite, &addresses), if !founds => return Ok(()),
     };
-    plan.folder.iter().try_for_each(|folder| folder.note_founded(node.net().founding()))?;
+    if let Some(Err(error)) = plan.folder.as_ref().map(|folder| folder.note_founded(node.net().founding())) {
+        tracing::warn!("the organiser's folder has no note of the founding: {error:#}");
+    }
     if founds {
         let until = match (&node.run().data, &node.run().import) {
             (Some(_), _) => "`hivemesh status` says that it is safe for you to leave",
             (None, Some(_)) => "`hivemesh status` has stopped warning of imported parts",
             (None, None) => "a few volunteers have joined",
         };
-        println!("Founded the run. It no longer needs this machine once {until}.");
+        tell!("Founded the run. It no longer needs this machine once {until}.");
     }
     // Save the invite only after joining, so that one that leads nowhere doesn't tie the folder to its run.
     volunteer.change_settings(|settings| {
@@ -114,6 +126,10 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         settings.port = Some(plan.address.port());
         settings.folder_needed = true;
     });
+    // On a full disk the settings may not have been saved.
+    if volunteer.home.settings().is_ok_and(|saved| saved.invite == volunteer.state.lock().settings.invite) {
+        volunteer.home.forget_pending_invite();
+    }
     // A node with a limit on flows must not invite strangers in.
     let may_map = plan.map_port && volunteer.state.lock().settings.limits.flows.is_none();
     if may_map && !plan.address.ip().is_loopback() {

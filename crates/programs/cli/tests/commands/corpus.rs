@@ -133,8 +133,10 @@ fn text_is_mixed_by_weight_and_added_to_a_running_swarm_through_a_mirror_and_a_h
         .for_each(|animal| write_jsonl(&workspace, &format!("{animal}.jsonl"), animal));
     let url = web_server(workspace.path("run/corpus"));
     let data = "--data yak.jsonl:3 --data elk.jsonl:1 --column body --replicate-mb 0";
-    let said = workspace
-        .run(&format!("init run --address localhost:{} {SMALL_MODEL} {data} --url {url}", free_port()));
+    let said = workspace.run(&format!(
+        "init run --open --address localhost:{} {SMALL_MODEL} {data} --url {url}",
+        free_port()
+    ));
     assert!(
         said.contains("75.0% of training") && said.contains("the elk saw 0 elks<end of text>the"),
         "{said}"

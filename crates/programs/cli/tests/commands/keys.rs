@@ -70,7 +70,9 @@ fn a_key_has_a_passphrase_and_once_replaced_it_does_nothing() {
     };
     with("", "passphrase --key run").unwrap();
     assert!(with("guess", "order --key run pause").unwrap_err().contains("not the key's passphrase"));
-    with("", "order --key run replace-key --recovery recovery.key").unwrap();
+    let replace = "order --key run replace-key --recovery recovery.key";
+    assert!(with("", replace).unwrap_err().contains("no record of these issuers"));
+    with("", &format!("{replace} --void-unknown")).unwrap();
 
     is_refused(&intruder);
     workspace.refuses("order --key thief pause", "has been replaced");
@@ -79,5 +81,180 @@ fn a_key_has_a_passphrase_and_once_replaced_it_does_nothing() {
     let late = workspace.join("late", &format!("{} --port 0", invites[1]));
     for node in [&founder, &ada, &late] {
         node.until("it obeys the new key", |status| status["node"]["rate_scale"] == 2.0);
+    }
+}
+
+fn copy_keys(workspace: &Workspace, to: &str) {
+    fs::create_dir(workspace.path(to)).unwrap();
+    for name in ["organiser.key", "recovery.key", "invite.txt"] {
+        fs::copy(workspace.path("run").join(name), workspace.path(to).join(name)).unwrap();
+    }
+}
+
+fn all_obey(nodes: &[Node], rate: f64) {
+    nodes.iter().for_each(|node| node.until("it obeys", |status| status["node"]["rate_scale"] == rate));
+}
+
+/// A founder, and three who were invited after the folder `backup` was made.
+fn backed_up_run(workspace: &Workspace) -> Vec<Node<'_>> {
+    workspace.init("--invite-only");
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    copy_keys(workspace, "backup");
+    for (n, invite) in workspace.run("invite --key run --count 3").lines().enumerate() {
+        nodes.push(workspace.join(&format!("v{n}"), &format!("{invite} --port 0")));
+    }
+    nodes.iter().for_each(|node| has_peers(node, 3));
+    nodes
+}
+
+#[test]
+fn a_backup_replaces_a_stolen_key_and_keeps_those_who_were_invited_since() {
+    let workspace = Workspace::new();
+    let mut nodes = backed_up_run(&workspace);
+    drop(nodes.remove(0));
+    let via = format!("--invite {}", nodes[0].invite());
+    let before = fs::read(workspace.path("backup/organiser.key")).unwrap();
+    let key: Value = serde_json::from_slice(&fs::read(workspace.path("run/organiser.key")).unwrap()).unwrap();
+    let issuer = key["issuers"][1][0].as_str().unwrap();
+    workspace.refuses(&format!("order --key backup {via} replace-key"), issuer);
+    workspace.refuses(&format!("order --key backup {via} replace-key --void-unknown"), issuer);
+    assert_eq!(fs::read(workspace.path("backup/organiser.key")).unwrap(), before);
+
+    workspace.run(&format!("order --key backup {via} replace-key --keep-issuer {issuer}"));
+    workspace.refuses(&format!("order --key run {via} rate 0"), "has been replaced");
+    workspace.run(&format!("order --key backup {via} rate 2"));
+    all_obey(&nodes, 2.0);
+}
+
+#[test]
+fn members_whom_a_new_key_shuts_out_obey_the_old_one_no_more() {
+    let workspace = Workspace::new();
+    let nodes = backed_up_run(&workspace);
+    let invites: Vec<_> = nodes.iter().map(Node::invite).collect();
+    workspace.run("order --key backup replace-key --void-unknown");
+    for invite in invites {
+        workspace.refuses(&format!("order --key run --invite {invite} rate 0"), "has been replaced");
+    }
+}
+
+#[test]
+fn a_key_that_is_lost_damaged_or_sealed_for_good_is_replaced() {
+    let workspace = Workspace::new();
+    let with = |passphrase: &str, line: &str| {
+        let variables = [("HIVEMESH_PASSPHRASE", passphrase), ("HIVEMESH_NEW_PASSPHRASE", passphrase)];
+        let output = workspace.command(line).envs(variables).output().unwrap();
+        assert!(output.status.success(), "{line}: {}", String::from_utf8_lossy(&output.stderr));
+    };
+    let address = format!("--address 127.0.0.1:{}", free_port());
+    with("forgotten", &format!("init run {address} {SMALL_MODEL} --invite-only --passphrase"));
+    let unsealed = [("HIVEMESH_PASSPHRASE", "forgotten"), ("HIVEMESH_NEW_PASSPHRASE", "")];
+    assert!(workspace.command("passphrase --key run").envs(unsealed).output().unwrap().status.success());
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    let invites = workspace.run("invite --key run --count 2");
+    let invites: Vec<_> = invites.lines().collect();
+    nodes.push(workspace.join("ada", &format!("{} --port 0", invites[0])));
+    with("forgotten", "passphrase --key run");
+
+    with("new", "order --key run replace-key");
+    with("new", "order --key run rate 2");
+    all_obey(&nodes, 2.0);
+
+    fs::write(workspace.path("run/organiser.key"), "{\"form").unwrap();
+    workspace.refuses("order --key run replace-key", "--keep-all-invites");
+    workspace.run("order --key run replace-key --keep-all-invites");
+    workspace.run("order --key run rate 3");
+    all_obey(&nodes, 3.0);
+
+    let via = format!("--invite {}", nodes[1].invite());
+    workspace
+        .run(&format!("order --key fresh {via} replace-key --recovery run/recovery.key --keep-all-invites"));
+    workspace.refuses("order --key run rate 0", "has been replaced");
+    nodes.push(workspace.join("late", &format!("{} --port 0", invites[1])));
+    nodes.push(workspace.join("new", &format!("{} --port 0", workspace.run("invite --key fresh"))));
+    workspace.run("order --key fresh rate 4");
+    all_obey(&nodes, 4.0);
+}
+
+#[test]
+fn a_replacement_that_is_killed_leaves_a_key_that_works_and_can_be_repeated() {
+    let workspace = Workspace::new();
+    let nodes = backed_up_run(&workspace);
+    let next = workspace.path("run/next-organiser.key");
+    for (rate, wait_ms) in (1..).zip([0, 1, 3, 10, 30]) {
+        let mut replace = workspace.command("order --key run replace-key").spawn().unwrap();
+        let earlier = fs::read(&next).ok();
+        while fs::read(&next).ok() == earlier && replace.try_wait().unwrap().is_none() {}
+        std::thread::sleep(Duration::from_millis(wait_ms));
+        replace.kill().unwrap();
+        replace.wait().unwrap();
+        workspace.run(&format!("order --key run rate {rate}"));
+        all_obey(&nodes, rate.into());
+    }
+
+    // As if it had been killed just before it put the new key in the old one's place.
+    let old = fs::read(workspace.path("run/organiser.key")).unwrap();
+    workspace.run("order --key run replace-key");
+    let new: Value = serde_json::from_slice(&fs::read(workspace.path("run/organiser.key")).unwrap()).unwrap();
+    let format = new["format"].as_str().unwrap().replace("organiser key", "next organiser key");
+    fs::write(
+        &next,
+        serde_json::json!({ "format": format, "number": 9, "secret": new["secret"] }).to_string(),
+    )
+    .unwrap();
+    fs::write(workspace.path("run/organiser.key"), old).unwrap();
+    workspace.refuses("invite --key run", "unfinished");
+    assert!(workspace.run("order --key run rate 0.5").contains("has taken effect") && !next.exists());
+    all_obey(&nodes, 0.5);
+    workspace.refuses("order --key backup rate 0", "has been replaced");
+}
+
+#[test]
+fn a_new_key_undoes_a_thiefs_text_and_bans() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let tokens = |status: &Value| status["node"]["corpus"]["tokens"].as_u64().unwrap_or(0);
+    nodes[0].until("it has the text", |status| tokens(status) > 0);
+    let first = tokens(&nodes[0].json("status"));
+    fs::write(workspace.path("more"), "a few more words. ".repeat(2000)).unwrap();
+    workspace.run("order --key run add-data more --dir founder");
+    nodes[0].until("it has the added text", |status| tokens(status) > first);
+    let honest = tokens(&nodes[0].json("status"));
+
+    copy_keys(&workspace, "stolen");
+    fs::create_dir(workspace.path("stolen/corpus")).unwrap();
+    fs::write(workspace.path("poison"), "buy my pills. ".repeat(2000)).unwrap();
+    let thief = workspace.join("thief", "--key stolen --port 0");
+    workspace.run("order --key stolen add-data poison:1e9 --dir thief");
+    nodes.iter().for_each(|node| node.until("it has the poison", |status| tokens(status) > honest));
+    workspace.refuses("order --key run replace-key", "--keep-text");
+    for node in &nodes {
+        let id = node.json("status")["id"].as_str().unwrap().to_owned();
+        workspace.output(&format!("order --key stolen ban {id} --force --invite {}", thief.invite()));
+    }
+    drop(thief);
+
+    workspace.run("order --key run replace-key --lift-bans");
+    for node in &nodes {
+        node.until("it is back", |status| tokens(status) == honest && status["node"]["banned"] == false);
+    }
+}
+
+#[test]
+fn a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address() {
+    let workspace = Workspace::new();
+    let cases = [
+        ("--address 203.0.113.7", true),
+        ("--address 10.0.0.1 --address 203.0.113.7:9", true),
+        ("--address localhost", true),
+        ("", true),
+        ("--address 127.0.0.1 --invite-only", true),
+        ("--address 203.0.113.7 --open", false),
+        ("--address 192.168.1.2:9 --address 127.0.0.1", false),
+    ];
+    for (n, (flags, is_personal)) in cases.into_iter().enumerate() {
+        let said = workspace.run(&format!("init run{n} {SMALL_MODEL} {flags}"));
+        let run = fs::read_to_string(workspace.path(&format!("run{n}/run.toml"))).unwrap();
+        assert_eq!(hivemesh_run::RunFile::from_toml(&run).unwrap().invite_only, is_personal, "{flags}");
+        assert_eq!(said.contains("hivemesh invite --key"), is_personal, "{said}");
     }
 }

@@ -186,3 +186,34 @@ fn the_full_size_run_gathers_in_little_memory_and_its_members_say_how_many_are_m
         assert!(parts(&status) == 0 && status["memory_bytes"].as_u64().unwrap() < 500_000_000, "{status}");
     }
 }
+
+#[test]
+fn a_founder_waits_for_its_key_and_later_goes_on_without_it() {
+    let workspace = Workspace::new();
+    workspace.init("");
+    let lock = File::create(workspace.path("run/organiser.lock")).unwrap();
+    lock.lock().unwrap();
+    let founder = workspace.start("founder", "--key run --found");
+    until("it has started", || workspace.path("founder/store").exists());
+    // It first asks the invite's address whether the run exists, for 3 s.
+    std::thread::sleep(Duration::from_secs(5));
+    drop(lock);
+    founder.until("it has founded", |status| status["node"].is_object());
+
+    fs::rename(workspace.path("run/organiser.key"), workspace.path("stick.key")).unwrap();
+    founder.json("pause");
+    founder.json("resume");
+    founder.until("it is back", |status| status["node"].is_object());
+}
+
+#[test]
+fn a_key_whose_founding_failed_founds_from_another_folder() {
+    let workspace = Workspace::new();
+    workspace.init("");
+    let run = fs::read_to_string(workspace.path("run/run.toml")).unwrap();
+    // Weights that the folder lacks make the founding fail, after the key has been claimed.
+    fs::write(workspace.path("run/run.toml"), format!("import = \"{}\"\n{run}", "0".repeat(64))).unwrap();
+    workspace.refuses("join --key run --found --dir first --bind 127.0.0.1 --page-port 0", "don't match");
+    fs::write(workspace.path("run/run.toml"), run).unwrap();
+    workspace.join("second", "--key run --found");
+}

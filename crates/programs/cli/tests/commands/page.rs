@@ -89,3 +89,36 @@ fn the_api_needs_the_token_and_the_right_origin_and_metrics_need_neither() {
         });
     }
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn other_users_get_neither_a_members_key_nor_the_pages_token() {
+    use std::os::unix::process::CommandExt;
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let _founder = workspace.join("founder", "--key run --found");
+    let invite = workspace.run("invite --key run");
+    let ada = workspace.join("ada", &format!("{invite} --port 0"));
+    let arguments = fs::read_to_string(format!("/proc/{}/cmdline", ada.process.id())).unwrap();
+    assert!(arguments.contains("join") && !arguments.contains(invite.trim()), "{arguments}");
+
+    let fetch = |url: &str, user: Option<u32>| {
+        let (address, path) = url.trim_start_matches("http://").split_once('/').unwrap();
+        let request = format!("GET /{path} HTTP/1.0\\r\\nHost: {address}\\r\\n\\r\\n");
+        let script =
+            format!("exec 3<>/dev/tcp/{}; printf '{request}' >&3; cat <&3", address.replace(':', "/"));
+        let mut shell = Command::new("bash");
+        user.into_iter().for_each(|user| _ = shell.uid(user));
+        let output = shell.args(["-c", &script]).current_dir("/").output().ok()?;
+        Some(String::from_utf8(output.stdout).unwrap())
+    };
+    let page = format!("{}/", ada.json("status")["page"].as_str().unwrap());
+    let link = workspace.run("open --no-browser --dir ada").split_whitespace().last().unwrap().to_owned();
+    assert!(fetch(&page, None).unwrap().contains("name=\"token\""));
+    // Only root can be another user.
+    if let Some(refusal) = fetch(&page, Some(65534)) {
+        assert!(refusal.contains(" 403 ") && !refusal.contains("name=\"token\""), "{refusal}");
+        assert!(fetch(&format!("{page}?guess"), Some(65534)).unwrap().contains(" 403 "));
+        assert!(fetch(&link, Some(65534)).unwrap().contains("name=\"token\""));
+    }
+}

@@ -117,3 +117,23 @@ fn a_run_can_start_from_the_first_release_of_exports() {
     assert!(versions(&workspace, "new").values().all(|version| *version == [0, 0, 1]));
     assert!((bits_per_byte(&workspace, "new") - bits_per_byte(&workspace, "old")).abs() < 0.01);
 }
+
+#[test]
+fn an_export_that_cant_get_the_held_out_text_keeps_the_earlier_ones() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let held_out = workspace.path("model/held-out.txt");
+    until("it is exported", || {
+        workspace.output("export model --dir v0").status.success() && held_out.exists()
+    });
+    let text = fs::read(&held_out).unwrap();
+    drop(nodes);
+    for node in ["founder", "v0", "v1"] {
+        let files = fs::read_dir(workspace.path(node).join("store")).unwrap().flatten();
+        let pieces = files.filter(|file| file.file_name().to_string_lossy().starts_with("text-"));
+        pieces.for_each(|piece| fs::remove_file(piece.path()).unwrap());
+    }
+    workspace.refuses("export model --from-folders founder v0 v1", "held-out.txt can't be had");
+    workspace.run("export model --from-folders founder v0 v1 --partial");
+    assert_eq!(fs::read(&held_out).unwrap(), text);
+}

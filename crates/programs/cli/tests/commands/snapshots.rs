@@ -41,3 +41,46 @@ fn a_rollback_restores_a_snapshots_weights_and_rate() {
     assert_eq!(saved_bits_per_byte(&workspace, &nodes[1]), old_loss);
     assert!(exported(&workspace, "after", &format!("--snapshot {id}")) == before);
 }
+
+#[cfg(unix)]
+#[test]
+fn an_export_that_spans_a_rollback_has_none_of_what_was_thrown_away() {
+    let workspace = Workspace::new();
+    // Experts so large that an export takes them in several turns.
+    let invite = workspace.init("--data text --set expert_hidden=2048 --set grid=[4,8]");
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    nodes.extend((0..3).map(|n| workspace.join(&format!("v{n}"), &format!("{invite} --port 0"))));
+    let versions = |out: &str| -> serde_json::Map<String, Value> {
+        serde_json::from_slice(&fs::read(workspace.path(out).join("versions.json")).unwrap()).unwrap()
+    };
+    until("every part is saved", || {
+        workspace.output("export earlier --dir v0").status.success() && versions("earlier").len() >= 32
+    });
+    let id = workspace.run("order --key run snapshot").split(' ').nth(1).unwrap().to_owned();
+    let signal = |name: &str, process: &Child| {
+        assert!(Command::new("kill").args([name, &process.id().to_string()]).status().unwrap().success());
+    };
+
+    for is_resumed in [false, true] {
+        workspace.run("export earlier --dir v0");
+        let _ = fs::remove_dir_all(workspace.path("model"));
+        let mut export = workspace.command("export model --dir v0 --download-mbps 1").spawn().unwrap();
+        let weights = workspace.path("model/unfinished-export/model.safetensors");
+        let written =
+            || fs::metadata(&weights).map_or(0, |file| std::os::unix::fs::MetadataExt::blocks(&file) * 512);
+        while written() < 200_000 {
+            assert!(export.try_wait().unwrap().is_none(), "the export was not caught under way");
+        }
+        signal("-STOP", &export);
+        workspace.refuses("export model --dir v0", "another export is writing");
+        let rolled_back = workspace.output(&format!("order --key run rollback {id}"));
+        signal(if is_resumed { "-KILL" } else { "-CONT" }, &export);
+        assert!(rolled_back.status.success());
+        if !export.wait().unwrap().success() {
+            workspace.run("export model --dir v0");
+        }
+        let (earlier, now) = (versions("earlier"), versions("model"));
+        let epoch = |version: &Value| version[1].as_u64().unwrap();
+        assert!(earlier.iter().all(|(part, old)| epoch(&now[part]) > epoch(old)), "{earlier:?} {now:?}");
+    }
+}

@@ -125,3 +125,58 @@ fn the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders() {
     assert!(workspace.run("leave --dir v0").contains("keep its folder"));
     assert_eq!(nodes[0].json("leave")["handed_over"], false);
 }
+
+#[test]
+fn a_node_that_rests_before_it_joins_remembers_its_invite_and_its_limits() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(0);
+    let rests = |node: &Node| node.until("it rests", |status| status["limits"]["idle_minutes"] == 600.0);
+    rests(&workspace.start("ada", &format!("{} --port 0 --name Ada --idle-minutes 600", nodes[0].invite())));
+    let ada = workspace.start("ada", "--port 0");
+    rests(&ada);
+    ada.json("limits --idle-minutes none");
+    ada.until("it has joined", |status| status["node"].is_object() && status["name"] == "Ada");
+    drop(ada);
+
+    rests(&workspace.start("ada", "--idle-minutes 600"));
+    rests(&workspace.start("ada", ""));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_goes_on_when_its_log_cant_be_written() {
+    let workspace = Workspace::new();
+    workspace.init("--data text");
+    let full = || File::options().write(true).open("/dev/full").unwrap();
+    File::create(workspace.path("mute.log")).unwrap();
+    let mut command =
+        workspace.command("join --key run --found --dir mute --bind 127.0.0.1 --page-port 0 --cpu-cores 0.1");
+    let process = command.env("HIVEMESH_LOG", "debug").stdout(full()).stderr(full()).spawn().unwrap();
+    let mut node = Node { workspace: &workspace, name: "mute".into(), process };
+    until("it has trained", || {
+        assert!(node.process.try_wait().unwrap().is_none(), "it has stopped");
+        let status = serde_json::from_slice::<Value>(&workspace.output("status --json --dir mute").stdout);
+        status.is_ok_and(|status| status["totals"]["tokens"].as_u64() > Some(0))
+    });
+}
+
+/// A limit of no bytes on a file's size stands for the full disk. Unlike a mount, it needs no privilege.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_starts_on_a_full_disk() {
+    let workspace = Workspace::new();
+    let mut nodes = workspace.swarm(1);
+    drop(nodes.pop());
+    let join = workspace.command("");
+    let line =
+        "trap '' XFSZ; ulimit -f 0; exec \"$0\" join --dir v0 --bind 127.0.0.1 --page-port 0 --cpu-cores 0.1";
+    let mut shell = Command::new("sh");
+    shell.args(["-c", line]).arg(join.get_program()).current_dir(workspace.path(""));
+    shell.envs(join.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    nodes[0].until("it is alone", |status| status["node"]["peers"] == 0);
+    let mut node = Node { workspace: &workspace, name: "v0".into(), process: shell.spawn().unwrap() };
+    until("it is back", || {
+        assert!(node.process.try_wait().unwrap().is_none(), "it has stopped");
+        nodes[0].json("status")["node"]["peers"] == 1
+    });
+}

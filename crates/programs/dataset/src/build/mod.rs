@@ -42,6 +42,8 @@ pub struct BuildJob<'a> {
     pub held_out: Option<&'a Path>,
     /// The corpus to add to. It keeps its tokenizer and its held-out text, so that losses stay comparable.
     pub base: Option<&'a Manifest>,
+    /// That text, which is left out of the inputs.
+    pub base_held_out: &'a [u8],
     /// How much the swarm is to keep, if there is a mirror for the rest.
     pub replicated_bytes: Option<u64>,
     pub staging: &'a Path,
@@ -108,8 +110,15 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
     if job.inputs.iter().any(|input| input.weight.is_some() != job.inputs[0].weight.is_some()) {
         return Err(DatasetError::Weights);
     }
-    let file_lists =
+    let mut file_lists =
         job.inputs.iter().map(|input| files::list(&input.path)).collect::<Result<Vec<_>, _>>()?;
+    let held_out_files = job.held_out.map(files::list).transpose()?.unwrap_or_default().0;
+    let held_out_paths: Vec<_> = held_out_files.iter().flat_map(|file| file.path.canonicalize()).collect();
+    for (files, left_out) in file_lists.iter_mut().filter(|_| !held_out_paths.is_empty()) {
+        let is_held_out =
+            |file: &mut DataFile| file.path.canonicalize().is_ok_and(|path| held_out_paths.contains(&path));
+        left_out.extend(files.extract_if(.., is_held_out));
+    }
     // So that a missing column or a truncated download is found now, and not after hours.
     for table in file_lists.iter().flat_map(|(files, _)| files).filter(|file| file.table().is_some()) {
         read(table, job.column, &mut |_| false)?;
@@ -140,7 +149,8 @@ impl BuildJob<'_> {
             .flat_map(|(files, _)| files)
             .map(|file| (&file.path, file.bytes, file.modified))
             .collect();
-        let words = format!("{inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
+        // An earlier release left held-out passages in, so its work is not gone on with.
+        let words = format!("sifted {inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {

@@ -10,6 +10,7 @@ use hivemesh_corpus::{Tokens, VolumeStorage};
 
 use super::{BuildJob, BuildState, FORMAT};
 use crate::files::DataFile;
+use crate::held_out::HeldOut;
 use crate::staging::Staging;
 use crate::stream::{Cursor, TextStream};
 use crate::{DatasetError, Tokenizer, TokenizerError};
@@ -38,10 +39,12 @@ pub(super) fn run(
     let (to_collect, chunks) = sync_channel(2 * threads);
     let (to_store, volumes) = sync_channel(0);
     let texts = Mutex::new(texts);
+    let scored = [job.base_held_out, &state.held_out].concat();
+    let scored = HeldOut::new(&scored);
     let (end, held_out) = thread::scope(|scope| {
         let mut stream = TextStream::start(scope, files, job.column, cursor, job.held_out_bytes());
         for _ in 0..threads {
-            scope.spawn(|| encode(job.tokenizer, &texts));
+            scope.spawn(|| encode(job.tokenizer, &scored, &texts));
         }
         // If a later stage fails, its queue closes and these end early. Its error is the one returned.
         let reader = scope.spawn(move || {
@@ -67,12 +70,16 @@ pub(super) fn run(
     Ok(())
 }
 
-fn encode(tokenizer: &Tokenizer, texts: &Mutex<Receiver<(Vec<u8>, SyncSender<Encoded>)>>) {
+fn encode(
+    tokenizer: &Tokenizer,
+    held_out: &HeldOut,
+    texts: &Mutex<Receiver<(Vec<u8>, SyncSender<Encoded>)>>,
+) {
     let width = tokenizer.token_bytes();
     let next = || texts.lock().ok()?.recv().ok();
     while let Some((text, result)) = next() {
         let _unless_the_work_has_failed =
-            result.send(tokenizer.encode(&text).map(|ids| Tokens::pack(&ids, width)));
+            result.send(tokenizer.encode(&held_out.remove_from(text)).map(|ids| Tokens::pack(&ids, width)));
     }
 }
 

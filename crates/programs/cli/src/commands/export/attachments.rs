@@ -1,5 +1,8 @@
 //! What goes into an export beside the model: the files that travel with its corpus, and its contributors.
 
+use std::path::Path;
+
+use anyhow::{Result, ensure};
 use futures::future::select_ok;
 use hivemesh_corpus::{Attachment, Digest, Manifest};
 use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
@@ -9,6 +12,7 @@ use hivemesh_node::Account;
 use super::source::ExportSource;
 
 pub const HELD_OUT_FILE: &str = "held-out.txt";
+const TOKENIZER_CONFIG_FILE: &str = "tokenizer_config.json";
 pub const CONTRIBUTORS_FILE: &str = "contributors.json";
 
 /// Each is empty if the run has none, or if it can't be had.
@@ -21,6 +25,7 @@ pub struct Attachments {
     pub end_of_text: Option<u32>,
     /// A model of words is of no use without its tokenizer. Any model is of use without its held-out text.
     pub lacks_tokenizer: bool,
+    lacks_held_out: bool,
 }
 
 impl Attachments {
@@ -35,25 +40,54 @@ impl Attachments {
             true => (!lacks_tokenizer).then_some(Tokenizer::Bytes),
             false => Tokenizer::from_json(tokenizer.clone()).ok(),
         };
+        let tokenizer = parsed.as_ref().map_or(tokenizer, Tokenizer::json_as_applied);
         let (end_of_text, name) = parsed.and_then(|parsed| parsed.end_of_text()).unzip();
         let config = serde_json::json!({
             "tokenizer_class": "PreTrainedTokenizerFast",
             "model_input_names": ["input_ids", "attention_mask"],
             "eos_token": name,
+            "pad_token": name,
+            "padding_side": "left",
         });
+        let held_out = gather(Attachment::HeldOutText).await;
         Self {
+            lacks_held_out: held_out.is_none(),
             lacks_tokenizer,
             end_of_text,
             tokenizer_config: if tokenizer.is_empty() { String::new() } else { config.to_string() },
             tokenizer,
-            held_out: gather(Attachment::HeldOutText).await.unwrap_or_default(),
+            held_out: held_out.unwrap_or_default(),
         }
+    }
+
+    /// The files in `out` that can't be had now, and may be the last copies. Nothing shows that they are of this run, so
+    /// they stay beside its weights only if the export may be `partial`.
+    pub fn to_keep(&self, out: &Path, partial: bool) -> Result<Vec<&'static str>> {
+        let lacking = [
+            (TOKENIZER_FILE, self.lacks_tokenizer),
+            (TOKENIZER_CONFIG_FILE, self.lacks_tokenizer),
+            (HELD_OUT_FILE, self.lacks_held_out),
+        ];
+        let mut kept = Vec::new();
+        for (name, _) in lacking.into_iter().filter(|&(name, lacks)| lacks && out.join(name).exists()) {
+            ensure!(
+                partial,
+                "the run's {name} can't be had now, and {} has one; run this again later, move that away, or add \
+                 --partial to keep it",
+                out.display()
+            );
+            eprintln!(
+                "Warning: the run's {name} can't be had, so the folder's stays; check that it is this run's."
+            );
+            kept.push(name);
+        }
+        Ok(kept)
     }
 
     pub fn files(&self) -> [(&str, &[u8]); 3] {
         [
             (TOKENIZER_FILE, &self.tokenizer),
-            ("tokenizer_config.json", self.tokenizer_config.as_bytes()),
+            (TOKENIZER_CONFIG_FILE, self.tokenizer_config.as_bytes()),
             (HELD_OUT_FILE, &self.held_out),
         ]
     }

@@ -8,7 +8,7 @@ use futures::future::LocalBoxFuture;
 use hivemesh_node::Guest;
 use hivemesh_run::Invite;
 
-use super::{Args, SwarmSource, export_from_swarm};
+use super::{Args, export_from_swarm};
 
 /// Returns how many parts had a save.
 pub fn export<'a>(
@@ -20,6 +20,6 @@ pub fn export<'a>(
         let flags = Args::augment_args(clap::Command::new("export").no_binary_name(true));
         let args = Args::from_arg_matches(&flags.try_get_matches_from(arguments)?)?;
         args.check_out()?;
-        Ok(export_from_swarm(SwarmSource { guest, invite }, &args).await?.saved)
+        Ok(export_from_swarm(guest, invite, &args).await?.saved)
     })
 }

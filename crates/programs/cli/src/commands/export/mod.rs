@@ -14,6 +14,8 @@ use futures::StreamExt;
 use hivemesh_custody::SnapshotId;
 use hivemesh_ids::PartId;
 use hivemesh_model::files::{ExportWriter, FileError, FloatType, Storage, is_free_for_export};
+use hivemesh_node::Guest;
+use hivemesh_run::Invite;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -27,6 +29,12 @@ use source::{ExportSource, Fetched, SnapshotSource, SwarmSource};
 
 /// Parts are fetched concurrently, so that the round trips of small ones overlap. Large ones wait their turn in the archive.
 const EXPORT_PARTS_AT_ONCE: usize = 128;
+/// How often an export begins, if rollbacks keep coming.
+const BEGINNINGS_MAX: usize = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("the swarm was rolled back during the export, so nothing was replaced; run this again")]
+struct RolledBack;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -78,7 +86,7 @@ pub fn main(args: Args) -> Result<()> {
             args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
         guest::block_on(async {
             let guest = guest::connect(&invite).await?;
-            let outcome = export_from_swarm(SwarmSource { guest: &guest, invite: &invite }, &args).await;
+            let outcome = export_from_swarm(&guest, &invite, &args).await;
             guest.net.close();
             outcome
         })
@@ -105,14 +113,20 @@ impl Args {
     }
 }
 
-async fn export_from_swarm(swarm: SwarmSource<'_>, args: &Args) -> Result<Outcome> {
-    args.download_mbps
-        .into_iter()
-        .for_each(|mbps| swarm.guest.net.assume_downlink(f64::from(mbps) * 1e6 / 8.0));
-    match args.snapshot {
-        Some(id) => export(&SnapshotSource::open(swarm, SnapshotId(id)).await?, args).await,
-        None => export(&swarm, args).await,
+async fn export_from_swarm(guest: &Guest, invite: &Invite, args: &Args) -> Result<Outcome> {
+    args.download_mbps.into_iter().for_each(|mbps| guest.net.assume_downlink(f64::from(mbps) * 1e6 / 8.0));
+    if let Some(id) = args.snapshot {
+        return export(&SnapshotSource::open(guest, invite, SnapshotId(id)).await?, args).await;
     }
+    for _ in 0..BEGINNINGS_MAX {
+        match export(&SwarmSource::open(guest, invite, args.partial).await?, args).await {
+            Err(error) if error.is::<RolledBack>() => {
+                eprintln!("The swarm was rolled back, so the export begins anew.")
+            }
+            outcome => return outcome,
+        }
+    }
+    Err(RolledBack.into())
 }
 
 async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
@@ -132,6 +146,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     // Sync even after a failure, so that the next attempt needn't fetch these parts again.
     writer.sync()?;
     fetched?;
+    ensure!(source.is_unchanged().await?, RolledBack);
     let attachments = Attachments::fetch(source).await;
     if attachments.lacks_tokenizer {
         ensure!(
@@ -140,11 +155,13 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
         );
         eprintln!("Warning: the run's tokenizer can't be had; copy it in yourself.");
     }
+    let kept = attachments.to_keep(&args.out, args.partial)?;
     writer.end_of_text = attachments.end_of_text;
     let contributors = source.credit().await.ranked();
     outcome.contributors = contributors.len();
     let list = attachments::contributors_json(contributors);
-    let files = [&attachments.files()[..], &[(attachments::CONTRIBUTORS_FILE, list.as_bytes())]].concat();
+    let mut files = [&attachments.files()[..], &[(attachments::CONTRIBUTORS_FILE, list.as_bytes())]].concat();
+    files.retain(|(name, _)| !kept.contains(name));
     outcome.saved = writer.finish(&files)?.len() - outcome.older.len();
     Ok(outcome)
 }

@@ -1,16 +1,21 @@
 //! Where an export's parts come from.
 
-use anyhow::Result;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{PartState, SnapshotId, SnapshotReader};
 use hivemesh_ids::PartId;
-use hivemesh_node::{Credit, Guest};
+use hivemesh_node::{Credit, Guest, RollbackState};
 use hivemesh_run::{Invite, RunFile};
 
-use crate::guest;
+use crate::{guest, words};
 
 const EXPORT_TRIES: usize = 4;
+/// Councils take their parts back within seconds of hearing the order, if the snapshot's copies are there.
+const ROLLBACK_WAITS: usize = 20;
+const ROLLBACK_CHECKED_EVERY: Duration = Duration::from_secs(1);
 
 pub enum Fetched {
     Saved(PartState),
@@ -27,6 +32,11 @@ pub trait ExportSource {
 
     async fn fetch(&self, part: PartId) -> Result<Fetched>;
 
+    /// Whether all that has been fetched is of one model. If not, the source must be opened anew.
+    async fn is_unchanged(&self) -> Result<bool> {
+        Ok(true)
+    }
+
     /// A replicated piece of the corpus, checked against its name.
     async fn piece(&self, digest: Digest) -> Option<Bytes>;
 
@@ -38,8 +48,49 @@ pub trait ExportSource {
 
 /// The last saves of a running swarm.
 pub struct SwarmSource<'a> {
-    pub guest: &'a Guest,
-    pub invite: &'a Invite,
+    guest: &'a Guest,
+    invite: &'a Invite,
+    /// As it was before any part was fetched.
+    rollback: RollbackState,
+    /// A council that is recovered may go on from a copy that a rollback threw away, until it goes back again.
+    generation: u32,
+    partial: bool,
+}
+
+impl<'a> SwarmSource<'a> {
+    /// Fails if a rollback has yet to reach some part, unless the export may be `partial`.
+    pub async fn open(guest: &'a Guest, invite: &'a Invite, partial: bool) -> Result<Self> {
+        let mut rollback = guest.rollback_state().await;
+        for _ in 0..ROLLBACK_WAITS {
+            if !rollback.behind.is_empty() && rollback.unheard.is_none() {
+                guest.net.world().sleep(ROLLBACK_CHECKED_EVERY).await;
+                rollback = guest.rollback_state().await;
+            }
+        }
+        let swarm = Self { guest, invite, rollback, generation: guest.archive.generation(), partial };
+        swarm.check(&swarm.rollback)?;
+        Ok(swarm)
+    }
+
+    fn check(&self, rollback: &RollbackState) -> Result<()> {
+        if let Some(error) = rollback.unheard {
+            ensure!(self.partial, "{error}, or add --partial");
+            eprintln!(
+                "Warning: a council doesn't answer, so it is unknown whether a rollback has reached its parts."
+            );
+        }
+        let behind = Vec::from_iter(rollback.behind.iter().map(|&part| self.run().model.part_name(part)));
+        if !behind.is_empty() {
+            let words = format!(
+                "a rollback has yet to reach {}: {}",
+                words::plural(behind.len(), "part"),
+                words::list(&behind)
+            );
+            ensure!(self.partial, "{words}; run this again later, or add --partial to take the mixture");
+            eprintln!("Warning: {words}. They may have the weights that it throws away.");
+        }
+        Ok(())
+    }
 }
 
 impl ExportSource for SwarmSource<'_> {
@@ -47,13 +98,24 @@ impl ExportSource for SwarmSource<'_> {
         &self.guest.run
     }
 
-    /// Parts from before a rollback must not be mixed with those from after it.
+    /// Parts from before a rollback must not be mixed with those from after it, so a mixture is never resumed.
     fn identity(&self) -> Option<String> {
-        Some(format!(
-            "the swarm of {} after rollback {}",
-            self.invite.organiser(),
-            self.guest.last_rollback()
-        ))
+        let Self { guest, invite, rollback: RollbackState { last, behind, unheard }, generation, .. } = self;
+        let (swarm, since) =
+            ((invite.organiser(), guest.net.founding()), (*last > 0).then_some((last, generation)));
+        (behind.is_empty() && unheard.is_none()).then(|| format!("the swarm of {swarm:?} after {since:?}"))
+    }
+
+    async fn is_unchanged(&self) -> Result<bool> {
+        let now = self.guest.rollback_state().await;
+        let is_recovered = now.last > 0 && self.guest.archive.generation() != self.generation;
+        if now.last > self.rollback.last || is_recovered {
+            return Ok(false);
+        }
+        if now != self.rollback {
+            self.check(&now)?;
+        }
+        Ok(true)
     }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
@@ -71,7 +133,7 @@ impl ExportSource for SwarmSource<'_> {
     }
 
     async fn later_manifests(&self) -> Vec<Digest> {
-        self.guest.orders(|orders| orders.manifest().into_iter().chain(orders.earlier_manifest()).collect())
+        ordered_manifests(self.guest)
     }
 
     async fn credit(&self) -> Credit {
@@ -81,24 +143,25 @@ impl ExportSource for SwarmSource<'_> {
 
 /// One of a running swarm's snapshots.
 pub struct SnapshotSource<'a> {
-    swarm: SwarmSource<'a>,
+    guest: &'a Guest,
+    invite: &'a Invite,
     id: SnapshotId,
     reader: SnapshotReader,
 }
 
 impl<'a> SnapshotSource<'a> {
-    pub async fn open(swarm: SwarmSource<'a>, id: SnapshotId) -> Result<Self> {
-        Ok(Self { reader: swarm.guest.archive.open_snapshot(id).await?, swarm, id })
+    pub async fn open(guest: &'a Guest, invite: &'a Invite, id: SnapshotId) -> Result<Self> {
+        Ok(Self { reader: guest.archive.open_snapshot(id).await?, guest, invite, id })
     }
 }
 
 impl ExportSource for SnapshotSource<'_> {
     fn run(&self) -> &RunFile {
-        self.swarm.run()
+        &self.guest.run
     }
 
     fn identity(&self) -> Option<String> {
-        Some(format!("snapshot {} of {}", self.id, self.swarm.invite.organiser()))
+        Some(format!("snapshot {} of {}", self.id, self.invite.organiser()))
     }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
@@ -107,15 +170,19 @@ impl ExportSource for SnapshotSource<'_> {
     }
 
     async fn piece(&self, digest: Digest) -> Option<Bytes> {
-        self.swarm.piece(digest).await
+        guest::piece(self.guest, digest).await
     }
 
     async fn later_manifests(&self) -> Vec<Digest> {
-        self.swarm.later_manifests().await
+        ordered_manifests(self.guest)
     }
 
     /// It is empty, since credit goes on growing and a snapshot must always give the same files.
     async fn credit(&self) -> Credit {
         Credit::default()
     }
+}
+
+fn ordered_manifests(guest: &Guest) -> Vec<Digest> {
+    guest.orders(|orders| orders.manifest().into_iter().chain(orders.earlier_manifest()).collect())
 }

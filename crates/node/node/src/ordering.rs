@@ -1,0 +1,166 @@
+//! Giving the organiser's orders. The member who lets a guest in may be stale or cut off, so its word is never enough.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, UNIX_EPOCH};
+
+use futures::StreamExt;
+use futures::future::join_all;
+use hivemesh_ids::PeerId;
+use hivemesh_run::{ORDERS_MAX, Order, Organiser, Replacement, SignedOrder};
+use rand::seq::SliceRandom;
+
+use crate::Guest;
+use crate::order_gossip::{GOSSIP_FANOUT, WITNESSES};
+
+/// Time for a node that has just started to find the others, over slow links.
+const PATIENCE: Duration = Duration::from_secs(15);
+const SEARCH_TIME: Duration = Duration::from_secs(3);
+const ASKED_EVERY: Duration = Duration::from_millis(300);
+/// How often an order is signed, each time after finding one with a later stamp.
+const STAMPS_MAX: usize = 3;
+/// So many are asked who invited them. That finds all but 1 in 170 of the issuers that have 2% of a large swarm.
+const MEMBERS_SAMPLED: usize = 256;
+const MEMBERS_ASKED_AT_ONCE: usize = 64;
+/// So many of those whom a new key shuts out are told of it. Each gets all the orders.
+const OUTCASTS_TOLD_MAX: usize = 48;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OrderError {
+    #[error(
+        "too few members answer to tell which orders stand; check your connection, or start another member, and try again"
+    )]
+    OutOfTouch,
+    #[error(
+        "too few members confirmed the order, so it may or may not take effect; check your connection and give it again"
+    )]
+    Unconfirmed,
+    #[error(
+        "the swarm has another order that overrides this one; look at `hivemesh status`, and give it again"
+    )]
+    Overridden,
+    #[error("this key has been replaced; use the new one, or make another with `order replace-key`")]
+    NotOrganiser,
+    #[error(
+        "the swarm has no room for the order, as it has {ORDERS_MAX} or one from the far future; `order replace-key --lift-bans` clears both"
+    )]
+    NoRoom,
+}
+
+impl Guest {
+    /// Learns the orders that several members have, and hands them those known here. Returns how many answered.
+    pub async fn catch_up(&self) -> Result<usize, OrderError> {
+        self.witnesses(None).await.map_err(|_| OrderError::OutOfTouch)
+    }
+
+    /// As [`Guest::catch_up`], with zero for a failure.
+    pub async fn repeat_orders(&self) -> usize {
+        self.catch_up().await.unwrap_or(0)
+    }
+
+    /// Signs an order, and returns how many members it stands with. They pass it on.
+    pub async fn try_give(&self, organiser: &Organiser, order: Order) -> Result<usize, OrderError> {
+        for _ in 0..STAMPS_MAX {
+            let signed = organiser.order(order, self.orders.read(|set| set.next_stamp(self.unix_ms())));
+            self.orders.merge(vec![signed.clone()]);
+            if !self.orders.read(|set| set.upholds(&signed)) {
+                let is_organiser = self.orders.read(|set| set.key().1) == organiser.id();
+                return Err(if is_organiser { OrderError::NoRoom } else { OrderError::NotOrganiser });
+            }
+            match self.witnesses(Some(&signed)).await {
+                // An earlier order has a later stamp, since a clock was wrong. Those two kinds build on the last of
+                // their kind, so they would undo it.
+                Err(OrderError::Overridden) if !matches!(order, Order::AddData(_) | Order::Extend(_)) => {}
+                outcome => return outcome,
+            }
+        }
+        Err(OrderError::Overridden)
+    }
+
+    /// As [`Guest::try_give`], with zero for any failure.
+    pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
+        self.try_give(organiser, order).await.unwrap_or(0)
+    }
+
+    /// From now on this guest talks to banned members too. A thief may have banned them all.
+    pub fn ignore_bans(&self) {
+        self.orders.ignore_bans();
+    }
+
+    /// The members that answer, by their issuers. In a large swarm it is a sample, of `others` and this guest's peers.
+    pub async fn members_by_issuer(&self, others: BTreeSet<PeerId>) -> BTreeMap<PeerId, Vec<PeerId>> {
+        self.search().await;
+        let known = others.into_iter().chain(self.dht.peers()).chain(self.dht.members());
+        let mut members = Vec::from_iter(BTreeSet::from_iter(known));
+        members.shuffle(&mut self.net.world().rng());
+        let ask = async |member| {
+            self.orders.check(member, None).await?;
+            Some((self.net.issuer_of(member)?, member))
+        };
+        let asked = futures::stream::iter(members).take(MEMBERS_SAMPLED).map(ask);
+        let answers: Vec<_> = asked.buffer_unordered(MEMBERS_ASKED_AT_ONCE).collect().await;
+        let mut by_issuer = BTreeMap::<_, Vec<_>>::new();
+        for (issuer, member) in answers.into_iter().flatten() {
+            by_issuer.entry(issuer).or_default().push(member);
+        }
+        by_issuer
+    }
+
+    /// Makes `new` the organiser's key, and has it sign the orders `carried_over` with their stamps. Returns how many
+    /// members that stay in the run have taken it.
+    pub async fn replace_key(
+        &self,
+        recovery: &Organiser,
+        new: &Organiser,
+        (number, generation): (u8, u32),
+        carried_over: &[(Order, u64)],
+        outcasts: &[PeerId],
+    ) -> Result<usize, OrderError> {
+        let replacement =
+            Replacement { number, key: new.id(), generation, orders: carried_over.len() as u16 };
+        let replacement = recovery.order(Order::ReplaceKey(replacement), self.unix_ms());
+        let mut signed = vec![replacement.clone()];
+        signed.extend(carried_over.iter().map(|&(order, stamp)| new.order(order, stamp)));
+        // Nobody who has the new key will talk to them, not even this guest, so they would go on obeying the old one.
+        for some in outcasts[..outcasts.len().min(OUTCASTS_TOLD_MAX)].chunks(GOSSIP_FANOUT) {
+            join_all(some.iter().map(|&outcast| self.orders.push(outcast, signed.clone()))).await;
+        }
+        self.orders.merge(signed);
+        self.witnesses(Some(&replacement)).await
+    }
+
+    /// Reconciles orders until three members, or all that there have ever been, have done so and uphold `order`.
+    /// Two will do if no third is found, since neither of them is then alone.
+    async fn witnesses(&self, order: Option<&SignedOrder>) -> Result<usize, OrderError> {
+        let world = self.net.world();
+        let (deadline, mut witnesses, mut wanted) = (world.now() + PATIENCE, BTreeSet::new(), 1);
+        let ask = async |peer| {
+            self.orders.exchange_with(peer).await?;
+            Some((peer, self.orders.check(peer, order).await?))
+        };
+        loop {
+            let peers = self.orders.likeliest_peers().into_iter().filter(|peer| !witnesses.contains(peer));
+            for (peer, checked) in join_all(peers.take(GOSSIP_FANOUT).map(ask)).await.into_iter().flatten() {
+                wanted = (usize::from(checked.others) + 1).clamp(wanted, WITNESSES);
+                witnesses.extend(checked.stands.then_some(peer));
+            }
+            if order.is_some_and(|order| !self.orders.read(|set| set.upholds(order))) {
+                return Err(OrderError::Overridden);
+            }
+            let is_late = world.now() >= deadline;
+            if witnesses.len() >= wanted || (is_late && witnesses.len() > 1) {
+                return Ok(witnesses.len());
+            } else if is_late {
+                return Err(OrderError::Unconfirmed);
+            }
+            futures::future::join(self.search(), world.sleep(ASKED_EVERY)).await;
+        }
+    }
+
+    async fn search(&self) {
+        self.dht.find_peer(self.net.id(), self.net.world().now() + SEARCH_TIME).await;
+    }
+
+    fn unix_ms(&self) -> u64 {
+        self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    }
+}

@@ -1,0 +1,82 @@
+//! Keeps held-out text from being trained on, wherever a source repeats it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::END_OF_TEXT;
+
+/// About twenty words, which seldom come twice by chance. Every shared passage of twice this length is found.
+const BLOCK_BYTES: usize = 128;
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+/// Of a table that spares nearly every byte a look into the map.
+const FILTER_BITS: u32 = 22;
+
+pub(crate) struct HeldOut<'a> {
+    text: &'a [u8],
+    /// Where each block begins, by its hash. One that the text itself repeats is common stuff, and is left out.
+    blocks: BTreeMap<u64, usize>,
+    filter: Vec<bool>,
+}
+
+/// The start and the rolling hash of every window of a block's length.
+fn windows(text: &[u8]) -> impl Iterator<Item = (usize, u64)> {
+    let (mut hash, oldest) = (0_u64, MULTIPLIER.wrapping_pow(BLOCK_BYTES as u32));
+    (0..text.len()).filter_map(move |end| {
+        let gone = end.checked_sub(BLOCK_BYTES).map_or(0, |at| oldest.wrapping_mul(text[at].into()));
+        hash = hash.wrapping_sub(gone).wrapping_add(text[end].into()).wrapping_mul(MULTIPLIER);
+        Some(((end + 1).checked_sub(BLOCK_BYTES)?, hash))
+    })
+}
+
+fn slot(hash: u64) -> usize {
+    (hash >> (u64::BITS - FILTER_BITS)) as usize
+}
+
+impl<'a> HeldOut<'a> {
+    pub fn new(text: &'a [u8]) -> Self {
+        let mut blocks: BTreeMap<_, _> =
+            windows(text).step_by(BLOCK_BYTES).map(|(at, hash)| (hash, at)).collect();
+        let mut filter = vec![false; 1 << FILTER_BITS];
+        blocks.keys().for_each(|&hash| filter[slot(hash)] = true);
+        for (at, hash) in windows(text) {
+            if filter[slot(hash)] && blocks.get(&hash).is_some_and(|&block| block != at) {
+                blocks.remove(&hash);
+            }
+        }
+        Self { text, blocks, filter }
+    }
+
+    /// The chunk without the passages that it shares with the held-out text.
+    pub fn remove_from(&self, chunk: Vec<u8>) -> Vec<u8> {
+        if self.blocks.is_empty() {
+            return chunk;
+        }
+        let (mut kept, mut done) = (Vec::with_capacity(chunk.len()), 0);
+        for (at, hash) in windows(&chunk) {
+            if self.filter[slot(hash)]
+                && at + BLOCK_BYTES > done
+                && let Some(passage) =
+                    self.blocks.get(&hash).and_then(|&block| self.passage(&chunk, at, block))
+            {
+                kept.extend(&chunk[done..passage.start.max(done)]);
+                if chunk[passage.clone()].contains(&END_OF_TEXT) && kept.last() != Some(&END_OF_TEXT) {
+                    kept.push(END_OF_TEXT);
+                }
+                done = passage.end;
+            }
+        }
+        kept.extend(&chunk[done..]);
+        kept
+    }
+
+    /// All that is the same around `at` in the chunk and `block` in the text, in whole letters.
+    fn passage(&self, chunk: &[u8], at: usize, block: usize) -> Option<Range<usize>> {
+        let is_same = |(ours, theirs): &(&u8, &u8)| ours == theirs;
+        let before =
+            chunk[..at].iter().rev().zip(self.text[..block].iter().rev()).take_while(is_same).count();
+        let after = chunk[at..].iter().zip(&self.text[block..]).take_while(is_same).count();
+        let is_edge = |&edge: &usize| chunk.get(edge).is_none_or(|byte| byte & 0xc0 != 0x80);
+        let (start, end) = ((0..=at - before).rfind(is_edge).unwrap_or(0), (at + after..).find(is_edge)?);
+        (after >= BLOCK_BYTES).then_some(start..end)
+    }
+}
