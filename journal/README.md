@@ -165,6 +165,13 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [The head's bias sank for ever](bug-sinking-bias.md): it had no weight decay.
 - [One trainer's flood made the others count for nothing](bug-floods.md): three estimates went by gradients, and not by members.
 - [The count of tokens was wrong, and dipped](bug-count-of-tokens.md): with experts that wait for room, move or restart.
+- [`replace-key` from a backup destroyed the key and left the thief in charge](bug-replace-key.md)
+- [Orders that were reported as given were lost](bug-lost-orders.md)
+- [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)
+- [`RemoteMoE` returned a wrong gradient, and other faults of the Python client](bug-python-gradients.md)
+- [Held-out text was trained on](bug-held-out-trained-on.md)
+- [A node forgot its limits, or stopped for a full disk or a missing key](bug-starting-and-resting.md)
+- [Other users of a computer could read a key and delete a node](bug-other-users.md)
 - [Members that left and came back were locked out](bug-skipped-certificates.md)
 - [A council destroyed its own majority](bug-council-removes-its-majority.md)
 - [An import stalled when a snapshot fell due](bug-import-and-snapshot.md)

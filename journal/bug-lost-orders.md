@@ -1,0 +1,24 @@
+# Orders that were reported as given were lost
+
+**How it showed.** An order was "handed to 1 member", a node that was cut off. Another was confirmed and then displaced
+by one whose clock had been ahead. A replacement of the key through a stale node lifted a ban, and so did one with over
+4,096 issuers.
+
+**Cause.** A guest believed the peers that it knew in its first moment, and counted a push as a confirmation. The orders
+that a new key takes over were cut at the bound.
+
+**Fix.** [`ordering.rs`](../crates/node/node/src/ordering.rs) asks members whether the order stands with them, and wants
+three. Each says whether it has ever known others, so only a founder that nobody has joined can confirm alone; two will do
+after 15 s. A displaced order is stamped again. Commands that build on earlier orders first catch up in the same way. The
+bound is 8,192, and past it the replacement is refused. One issuer for all the organiser's invites would have been
+shorter, but its key would be stolen with the organiser's.
+
+**Tests.** `an_order_that_members_confirm_is_obeyed_though_the_clock_has_gone_back`,
+`a_ban_outlasts_a_replacement_of_the_key_through_a_node_that_missed_it`,
+`an_order_that_only_a_node_out_of_touch_has_taken_is_no_success` and `a_new_key_takes_over_every_ban_and_issuer_or_none`.
+The two reproductions on real processes pass now.
+
+**Left.** Two or more members that are cut off together can still confirm an order, which spreads when they return.
+
+**Cost.** One more round trip, and 15 s in a swarm that has shrunk to two. The last member of a swarm obeys an order, but
+the command reports failure, and `extend`, `add-data` and `replace-key` wait for a second member.

@@ -1,0 +1,23 @@
+# `replace-key` from a backup destroyed the key and left the thief in charge
+
+**How it showed.** The backup predated the volunteers' invites. No member confirmed the replacement, the backup's key was
+gone, and the stolen one still worked. With a forgotten passphrase or a lost key the command didn't run at all, and a
+thief's added text outlived it.
+
+**Cause.** The key's file was overwritten first. The new key voided every issuer that the folder didn't know, so the
+guest refused the very members that it had to tell. The recovery key was sealed with the same passphrase.
+
+**Fix.** The command first asks members who invited them, and changes nothing while an issuer or added text is unknown
+and the organiser has not said whose it is. The new key goes into a file of its own, then to those who will be shut out,
+then to those who stay, and takes the old one's place once they confirm. Any later order finishes a replacement that was
+cut off, and a repeat takes a higher number. The recovery key is not sealed, and a lost or damaged key's file is made anew.
+
+**Tests.** In `tests/commands/keys.rs`: `a_backup_replaces_a_stolen_key_and_keeps_those_who_were_invited_since`,
+`members_whom_a_new_key_shuts_out_obey_the_old_one_no_more`, `a_key_that_is_lost_damaged_or_sealed_for_good_is_replaced`,
+`a_replacement_that_is_killed_leaves_a_key_that_works_and_can_be_repeated` and `a_new_key_undoes_a_thiefs_text_and_bans`.
+All five reproductions on real processes failed before and pass now.
+
+**Left.** Members who are off, or outside the sample of 256, are not found. A recovery key that 1.0.0-rc.1 sealed needs
+its passphrase.
+
+**Cost.** Shutting out a thief's members takes `--void-unknown`. Whoever reads `recovery.key` needs no passphrase.
