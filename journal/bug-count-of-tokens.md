@@ -15,4 +15,7 @@ fallen, and is exact again once the new experts have a third of the rows that th
 **Tests.** `experts_that_wait_for_room_are_not_in_the_count_of_tokens` counted 844 of 848 tokens with 21 of 48 experts running, and 829 of 864 with 35.
 `a_crash_late_in_a_long_run_takes_no_old_points_off_the_curve` used to keep none of 32. `token_count.rs` has the rules' own tests.
 
+On real processes, with 400 of 541 parts running, the count was 611,653 where hosts had answered for 658,087 tokens. With little room, a run of 150,000 tokens ended at 150,984.
+The finished run's test passes with its seeds shifted by 1,000, where it had failed. That proves little, since any change reshuffles it, and the failure itself was not traced.
+
 **What it costs.** A reply has 4 more bytes for each of its host's experts, up to 128. A Python client doesn't ask the councils, so a run that only they train still counts waiting experts as average.

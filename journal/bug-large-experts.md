@@ -14,9 +14,13 @@ gradient is ignored. So one from an old export comes back by itself, and until i
 and the export was 0.031 worse. `an_expert_that_is_far_outside_the_filter_comes_back` stayed 0.22 worse. `an_honest_expert_that_has_grown_large_is_either_trained_or_not_in_the_saved_model`
 has real hosts. The test of finite differences now asks for the loss's gradient without the penalty.
 
+On real processes, a run was started from an export in which five experts' outputs had been made 16 times as large. After 4 million tokens trainers scored 1.803 and the export 1.795, and nobody was accused.
+
 **The long run.** `scripts/long-run.py` trains for 300 million tokens on five processes. Eight times it sets the rate to 0, and compares the export with the trainers' own
 score of the same text. It also compares the export's means over the quarters. It was started before the last two changes of [the flood's fix](bug-floods.md).
 Its first comparison, at 38 million tokens, gave trainers 1.697 and the export 1.685.
 
-**What it costs.** A host whose answers are noise gets gradients of noise until it is sidelined, where its experts used to stand still. Rows that only shrink an expert
+**What it costs.** With all the fixes to learning, `home` in the simulator (12 nodes, 64 experts, 200 s, seed 1) ended at 2.09 bits and 17,354 useful tokens/s, against 2.10 and 16,781 before.
+`home`, `full-size` and `hostile` have not been run at their own sizes since.
+A host whose answers are noise gets gradients of noise until it is sidelined, where its experts used to stand still. Rows that only shrink an expert
 count as learned. Nothing was run at `loom`'s size, where an answer is a row or two, so that single large rows are penalized.

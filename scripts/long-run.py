@@ -52,13 +52,18 @@ class Swarm:
         (out / "held-out.txt").write_text(held_out)
         model = ["--from", self.options.start] if self.options.start else ["--set", "grid=[4,4,4]"]
         address = f"127.0.0.1:{random.randrange(10_000, 30_000)}"
-        made = self.run("init", "run", "--data", "text.txt", "--held-out", "held-out.txt", "--address", address, *model)
+        made = self.run(
+            "init", "run", "--data", "text.txt", "--held-out", "held-out.txt", "--address", address, *model
+        )
         before, found, after = (out / "run/run.toml").read_text().partition("every_s = 120\ntokens = 4096")
         assert found, "the run file's [validation] has changed"
         (out / "run/run.toml").write_text(f"{before}every_s = {SCORE_EVERY_S}\ntokens = {scored}{after}")
 
         for index in range(NODES):
-            name, how = f"node{index}", [made["invite"], "--port", "0"] if index else ["--key", "run", "--found"]
+            name, how = (
+                f"node{index}",
+                [made["invite"], "--port", "0"] if index else ["--key", "run", "--found"],
+            )
             flags = f"--dir {name} --bind 127.0.0.1 --page-port 0 --no-port-mapping --cpu-cores 1"
             if self.options.slow_mbps:
                 flags += f" --upload-mbps {self.options.slow_mbps if index >= NODES - SLOW_NODES else 50}"
@@ -95,7 +100,9 @@ class Swarm:
         self.run("export", "model", "--dir", "node0", "--dtype", "f32")
         file = (self.options.out / "model/model.safetensors").read_bytes()
         start = 8 + int.from_bytes(file[:8], "little")
-        places = {name: one["data_offsets"] for name, one in json.loads(file[8:start]).items() if name[0] != "_"}
+        places = {
+            name: one["data_offsets"] for name, one in json.loads(file[8:start]).items() if name[0] != "_"
+        }
         tensors = {name: file[start + first : start + end] for name, (first, end) in places.items()}
         biases = [bias for (bias,) in struct.iter_unpack("<f", tensors.pop("routing.bias"))]
         return self.run("eval", "model")["bits_per_token"], biases, tensors
@@ -105,7 +112,9 @@ class Swarm:
         (_, _, weights), since = self.export(), time.time() + SCORE_EVERY_S / 2
 
         def scores(progress):
-            points = [point for point in progress["curve"] if point["unix_s"] > since and point["scorers"] >= 3]
+            points = [
+                point for point in progress["curve"] if point["unix_s"] > since and point["scorers"] >= 3
+            ]
             return [point["bits_per_token"] for point in points]
 
         self.until("the trainers have scored it", lambda node: scores(node["progress"]))
@@ -117,16 +126,25 @@ class Swarm:
     def compare(self):
         """The export's loss less the trainers', for the same weights."""
         self.order("pause")
-        self.until("all is saved", lambda node: node["train"]["idle_s"] > 5 and node["run_paused"] and not node["custody"]["unsaved_age_s"])
+        self.until(
+            "all is saved",
+            lambda node: (
+                node["train"]["idle_s"] > 5 and node["run_paused"] and not node["custody"]["unsaved_age_s"]
+            ),
+        )
         self.order("rate", 0)
         self.until("the rate is 0", lambda node: node["rate_scale"] == 0)
         tokens = self.tokens()
         self.order("resume")
         # The served weights may take a few steps to catch up with the optimizer's.
-        exported, trained = next(filter(None, (self.score_both() for _ in range(ATTEMPTS))), (math.nan, math.nan))
+        exported, trained = next(
+            filter(None, (self.score_both() for _ in range(ATTEMPTS))), (math.nan, math.nan)
+        )
         self.order("rate", 1)
         self.idle_tokens += self.tokens() - tokens
-        self.say(f"with the same weights: trainers {trained:.4f}, export {exported:.4f}, gap {exported - trained:+.4f}")
+        self.say(
+            f"with the same weights: trainers {trained:.4f}, export {exported:.4f}, gap {exported - trained:+.4f}"
+        )
         return exported - trained
 
 
@@ -138,7 +156,9 @@ def long_run(swarm, options):
         tokens, (exported, biases, _) = swarm.tokens(), swarm.export()
         quarters[min(3, max(0, int(4 * tokens / options.tokens)))].append(exported)
         nodes = swarm.statuses()
-        scores = [point["bits_per_token"] for point in nodes[0]["progress"]["curve"] if point["bits_per_token"]]
+        scores = [
+            point["bits_per_token"] for point in nodes[0]["progress"]["curve"] if point["bits_per_token"]
+        ]
         swarm.say(
             f"{tokens / 1e6:5.1f}M tokens: export {exported:.3f}, curve {scores[-1] if scores else math.nan:.3f};"
             f" biases {min(biases):.2f} to {max(biases):.2f}, mean {mean(biases):.2f};"
@@ -149,13 +169,19 @@ def long_run(swarm, options):
 
     means = [mean(quarter) if quarter else math.nan for quarter in quarters]
     return {
-        f"the export less the trainers: {', '.join(f'{gap:+.4f}' for gap in gaps)}": all(abs(gap) <= GAP_BITS_MAX for gap in gaps),
-        f"the quarters' means: {', '.join(f'{one:.4f}' for one in means)}": all(map(float.__ge__, means, means[1:])),
+        f"the export less the trainers: {', '.join(f'{gap:+.4f}' for gap in gaps)}": all(
+            abs(gap) <= GAP_BITS_MAX for gap in gaps
+        ),
+        f"the quarters' means: {', '.join(f'{one:.4f}' for one in means)}": all(
+            map(float.__ge__, means, means[1:])
+        ),
     }
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("hivemesh", type=lambda path: Path(path).resolve(), help="the program")
     parser.add_argument("data", type=lambda path: Path(path).resolve(), help="plain text to train on")
     parser.add_argument("out", type=Path, help="a new folder")
@@ -164,7 +190,9 @@ def main():
     parser.add_argument("--sample-s", type=float, default=30, help="between exports")
     parser.add_argument("--held-out-windows", type=int, default=256, help="give fewer with slow nodes")
     parser.add_argument("--slow-mbps", type=float, help="two nodes have this uplink, and the others 50")
-    parser.add_argument("--from", dest="start", type=lambda path: Path(path).resolve(), help="an export to start from")
+    parser.add_argument(
+        "--from", dest="start", type=lambda path: Path(path).resolve(), help="an export to start from"
+    )
     options = parser.parse_args()
     options.out.mkdir(parents=True)
     swarm = Swarm(options)

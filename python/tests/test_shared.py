@@ -59,7 +59,7 @@ def test_the_example_learns_and_is_short():
 
 
 def test_no_gradient_is_applied_over_32_versions_late():
-    """After its one real gradient a trainer has only zeros to send, and another moves the shard 40 versions on."""
+    """After one real gradient a trainer has only zeros to send, and another moves the shard 40 versions."""
     with (
         hivemesh.local_swarm(3, layers=1, grid=[2, 2], dense_params=1024) as local,
         hivemesh.connect(local.invite) as first,
