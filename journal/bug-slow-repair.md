@@ -8,9 +8,13 @@ with nothing in `status`.
 **Fix.** It sends one copy of the saved checkpoint to one new holder, and has the link to itself. `status` names a part
 that has been short of copies for a minute, or unsaved for three.
 
-**Not changed.** Ordinary saves still take at most a quarter of a node's time, so such a host's work can stay unsaved for
-about four times as long as one round of saves takes its link. Only an owner repairs, so repair still waits for a failover.
+Where saves would come over five minutes apart, they may now take half of a node's time and not a quarter. By arithmetic,
+that host saves every 800 s and not every 1,600. We didn't run the whole `loom` again.
 
-**Test.** `on_a_slow_link_repair_goes_ahead_of_ordinary_saves`.
+**Not changed.** Only an owner repairs, so repair still waits for a failover, and for a leader to notice a death.
 
-**Cost.** What an ordinary batch had sent when it was broken off is sent again.
+**Tests.** `on_a_slow_link_repair_goes_ahead_of_ordinary_saves` and
+`saves_take_up_to_half_of_a_link_before_they_come_over_five_minutes_apart`.
+
+**Cost.** What an ordinary batch had sent when it was broken off is sent again. A host of very many experts has less
+of its link left for training.

@@ -13,6 +13,10 @@ const UNSAVED_AGE_AIM: Duration = Duration::from_secs(85);
 /// That aim gives way where it would take more than this share of a node's time. A host of twenty experts would
 /// otherwise do nothing but save, and a crash loses far less than that (journal/the-whole-loom.md).
 const SHARE_MAX: f32 = 0.25;
+/// Where that would leave work unsaved for longer than this, saves may take up to the share below. The rest is for
+/// serving the parts, without which there would be nothing to save.
+const UNSAVED_AGE_LONG: Duration = Duration::from_secs(300);
+const SHARE_WHEN_LONG: f32 = 0.5;
 /// A save takes 2 to 3 s: a round trip to the holders, and two to commit.
 const INTERVAL_MIN: Duration = Duration::from_secs(2);
 
@@ -21,7 +25,8 @@ const INTERVAL_MIN: Duration = Duration::from_secs(2);
 pub(super) fn save_interval(cost: Duration, age: Duration, took: Duration, load: f32) -> Duration {
     let young = Duration::from_secs_f64(2.0 * (cost.as_secs_f64() * age.as_secs_f64()).sqrt());
     let negligible = cost.div_f32(load.max(*NEGLIGIBLE_SHARE.start()).min(*NEGLIGIBLE_SHARE.end()));
-    let aim = UNSAVED_AGE_AIM.saturating_sub(took).max(cost.div_f32(SHARE_MAX));
+    let affordable = cost.div_f32(SHARE_MAX).min(UNSAVED_AGE_LONG.max(cost.div_f32(SHARE_WHEN_LONG)));
+    let aim = UNSAVED_AGE_AIM.saturating_sub(took).max(affordable);
     young.min(negligible).min(aim).max(INTERVAL_MIN)
 }
 
@@ -52,5 +57,10 @@ mod tests {
     #[test]
     fn a_host_of_many_experts_does_not_spend_all_its_time_saving() {
         assert_eq!(intervals_s(50.0, 200, 0.5), [2, 71, 141, 200]);
+    }
+
+    #[test]
+    fn saves_take_up_to_half_of_a_link_before_they_come_over_five_minutes_apart() {
+        assert_eq!([100.0, 150.0, 400.0].map(|cost_s| intervals_s(cost_s, 400, 0.5)[3]), [300, 300, 800]);
     }
 }

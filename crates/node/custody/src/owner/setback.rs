@@ -110,7 +110,7 @@ impl PartOwner {
             (Some(Hindrance::Unreached), "it does not reach three nodes; check this machine's connection"),
             (
                 None,
-                "its council is slow to answer, or this node has more parts than its upload can save any sooner",
+                "too few nodes have room for copies, its council is slow to answer, or this node's upload can't save so many parts any sooner",
             ),
         ];
         let of_reason = |(why, reason): (Option<Hindrance>, &str)| {
