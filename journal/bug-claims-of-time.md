@@ -7,7 +7,13 @@ turnarounds could claim any age. Either lifted the bound on a save.
 because an owner claims only as much as it needs, and no more than it knows that this leader will believe. No date had to
 go into the record. A young part is taken to have a pace of one turnaround a second.
 
-**Still open.** A leader checks nobody's receipts for its own parts, and an owner that also lies about its age gains as
+**The seeds.** 995236 now passes. 993531 and 982032 still fail, and not for a claim of time: in each the wrecker's part had
+truly trained unsaved for about a minute, for 403 and 132 steps, and the bound for so many steps is wider than the noise.
+We considered a bound on how much a save may grow the weights. But honest steps on features that are not centred go
+further than the old bound allowed, so it would hold back the very saves that [must go through](bug-held-back-saves.md).
+We didn't try it. `known_bug_noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` shows the gap.
+
+**Also open.** A leader checks nobody's receipts for its own parts, and an owner that also lies about its age gains as
 much by waiting a minute or two. Both are the patient owner, whose harm only a rollback undoes.
 
 **Tests.** `a_new_leader_believes_no_more_training_time_than_has_passed` and

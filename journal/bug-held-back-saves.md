@@ -19,5 +19,8 @@ repair doesn't use up the time that the leader has credited to the part.
 **Tests.** `stories/unsaved.rs`; `a_save_is_copied_again_though_...` and `one_part_that_cannot_be_saved_...` in
 `stories/durability.rs`; `honest_training_can_always_be_saved_in_the_end`; `noise_is_refused_however_long_its_owner_has_waited`.
 
+**Run again.** On eight real processes, 90 s after `rate 10`, `rate 1` and `pause`, no work was more than 10 s old unsaved.
+All eight machines were then destroyed in turn, and no part was lost. We didn't run the cases from Python again.
+
 **Cost.** The bound is 2.2 times as wide for a part that has been unsaved for a minute, and a lowered rate is believed for
 10 more minutes. A part that is frozen for a handover and then held back takes no gradients until it passes.

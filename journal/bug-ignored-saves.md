@@ -7,4 +7,12 @@
 **Fix.** The waits under one leader add up until a second replica confirms a save. Waits of under 10 s don't count, so
 handovers accuse nobody. A leader that records one of an owner's saves every 2 minutes is still not accused.
 
-**Test.** `a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs`.
+An heir's wait to have its epoch confirmed is timed in the same way.
+
+**Still open.** With the first of those changes the seed still failed: after a rollback its leader's parts never started
+again, so no save was asked for. We didn't trace why, and didn't replay it with the second. A leader that ends epochs
+every few seconds, or gives out no parts, makes nobody wait and is not accused.
+
+**Tests.** `a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs`,
+`a_leader_that_confirms_no_heir_is_accused`, and
+`known_bug_a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused`.

@@ -263,6 +263,18 @@ mod tests {
         }
     }
 
+    /// So many honest steps in one direction would go as far, and the checkpoint doesn't show which steps were taken.
+    #[test]
+    #[should_panic(expected = "noise passes")]
+    fn known_bug_noise_is_refused_after_a_minute_of_training_that_could_not_be_saved() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let base = train(&mut TrainablePart::initial(&spec, PART), &spec, 0..4);
+        let mut noise = noise_for(&spec, &base);
+        noise.age.turnarounds += 240.0;
+        noise.age.seconds += 60.0;
+        assert!(spec.movement(PART, Some(&base), &noise.encode(), 60.0, 1.0).unwrap() > 1.0, "noise passes");
+    }
+
     /// A leader checks nobody's receipts for its own parts, so an heir may begin from any checkpoint that decodes.
     #[test]
     fn an_heir_can_save_whatever_ages_and_bias_it_was_left() {

@@ -170,27 +170,57 @@ fn a_leader_that_only_records_no_saves_is_accused_and_once_named_cannot_lead() {
     });
 }
 
+/// The liar leads, and ends the epoch of every other member's part this often, for 400 s. Two must then accuse it.
+async fn keep_ending_epochs(swarm: &Swarm, liar: usize, usurper: &Usurper, every_s: u64) {
+    let id = swarm.life(liar).net.id();
+    swarm.train(true);
+    for _ in 0..400 / every_s {
+        let state = swarm.life(liar).custody.member().memberships[0].replica().unwrap().council_state();
+        let again = |(part, record): (_, crate::state_machine::PartRecord)| {
+            let to = record.owner.filter(|owner| owner.peer != id)?;
+            Some(crate::state_machine::Command::Assign { by: id, to, parts: vec![(part, record.epoch)] })
+        };
+        let grants = state.unwrap().records.into_iter().filter_map(again).collect();
+        swarm.machine(liar).run(usurper.propose(grants)).await;
+        swarm.wait(every_s).await;
+    }
+    let (accused, accusers) = accusations(swarm);
+    assert!(accused == [id].into() && accusers >= 2, "the leader is not named: {accused:?} by {accusers}");
+}
+
+async fn led_by_a_liar(bed: hivemesh_testbed::Testbed) -> (Swarm, usize, Usurper) {
+    let (swarm, liar) = rested(bed).await;
+    let usurper = Usurper::new(&swarm.life(liar).custody.member()).unwrap();
+    assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(true));
+    (swarm, liar, usurper)
+}
+
 #[test]
 fn a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs() {
     run(71, async |bed| {
-        let (swarm, liar) = rested(bed).await;
-        let (id, usurper) =
-            (swarm.life(liar).net.id(), Usurper::new(&swarm.life(liar).custody.member()).unwrap());
-        assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(true));
+        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
         swarm.life(liar).net.serve(|_, _: crate::wire::Commit| std::future::ready(None));
-        swarm.train(true);
-        for _ in 0..5 {
-            swarm.wait(80).await;
-            let state = swarm.life(liar).custody.member().memberships[0].replica().unwrap().council_state();
-            let again = |(part, record): (_, crate::state_machine::PartRecord)| {
-                let to = record.owner.filter(|owner| owner.peer != id)?;
-                Some(crate::state_machine::Command::Assign { by: id, to, parts: vec![(part, record.epoch)] })
-            };
-            let grants = state.unwrap().records.into_iter().filter_map(again).collect();
-            swarm.machine(liar).run(usurper.propose(grants)).await;
-        }
-        let (accused, accusers) = accusations(&swarm);
-        assert!(accused == [id].into() && accusers >= 2, "{accused:?} by {accusers}");
+        keep_ending_epochs(&swarm, liar, &usurper, 80).await;
+    });
+}
+
+#[test]
+fn a_leader_that_confirms_no_heir_is_accused() {
+    run(72, async |bed| {
+        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+        swarm.life(liar).net.serve(|_, _: crate::wire::ConfirmOwner| std::future::ready(None));
+        keep_ending_epochs(&swarm, liar, &usurper, 80).await;
+    });
+}
+
+/// No owner waits for long, so none has anything to time.
+#[test]
+#[should_panic(expected = "the leader is not named")]
+fn known_bug_a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused() {
+    run(73, async |bed| {
+        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+        swarm.life(liar).net.serve(|_, _: crate::wire::Commit| std::future::ready(None));
+        keep_ending_epochs(&swarm, liar, &usurper, 5).await;
     });
 }
 

@@ -55,7 +55,7 @@ impl IgnoredSave {
             return None;
         }
         let evidence = format!(
-            "as the leader of council {council}, it polled this owner for {} s and did not record its save",
+            "as the leader of council {council}, it polled this owner for {} s and let it save nothing",
             (earlier + present).as_secs()
         );
         Some(Suspicion { suspect: leader, offence: Offence::SavesIgnored, part: None, evidence })

@@ -62,6 +62,7 @@ struct CouncilParts {
     /// The leader's rank, and when this node learned of it.
     led_since: Option<((u32, u64), Instant)>,
     ignored_saves: [IgnoredSave; SizeClass::ALL.len()],
+    ignored_starts: IgnoredSave,
     /// When each of these parts was last given back with steps that could not be saved.
     given_back_unsaved: BTreeMap<PartId, Instant>,
 }

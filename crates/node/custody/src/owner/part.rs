@@ -23,6 +23,8 @@ pub struct OwnedPart {
     /// What the leader last told this node to do with it.
     pub task: TaskKind,
     pub phase: PartPhase,
+    /// The host has its weights. It is still loading until the council has confirmed the epoch.
+    pub is_installed: bool,
     /// Where the part's present branch begins: its [`Lineage::since`](crate::state_machine::Lineage).
     pub branch_start: Version,
     pub leased_until: Option<Instant>,
@@ -95,6 +97,7 @@ impl OwnedPart {
             rollback,
             task,
             phase,
+            is_installed: false,
             branch_start: Version::default(),
             leased_until: None,
             proof: OwnershipProof { origin, must_show_origin: origin.is_some(), ..Default::default() },

@@ -31,6 +31,7 @@ impl PartOwner {
     pub fn tick(self: &Arc<Self>, council: u16, is_leaving: bool) {
         // 1. Notice which parts the host has stepped since their last saves.
         self.refresh(council);
+        self.time_confirmations(council);
         for size in SizeClass::ALL {
             // 2. Wait until a save is worth its cost (`due.rs`, `interval.rs`). One batch of each size runs at a time.
             if let Some(jobs) = self.begin_batch(council, size, is_leaving) {

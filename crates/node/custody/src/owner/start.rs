@@ -7,8 +7,8 @@ use futures::FutureExt;
 use futures::future::join;
 use hivemesh_ids::{PartId, Version};
 
-use super::PartOwner;
 use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
+use super::{CouncilParts, PartOwner};
 use crate::limits::RESTORE_RETRY;
 use crate::scheduler::{PartTask, TaskKind};
 
@@ -56,6 +56,7 @@ impl PartOwner {
         let question = self.with_part(part, epoch, |owned| self.ownership_question(part, owned))?;
         let load_and_confirm = async {
             let saved = self.load_part(part, epoch).await?;
+            self.with_part(part, epoch, |owned| owned.is_installed = true)?;
             Some((saved, self.confirm_with_leader(&question).await))
         };
         let (loaded, countersigned) = join(load_and_confirm, self.seek_countersignature(&question)).await;
@@ -70,9 +71,23 @@ impl PartOwner {
         })?;
         let council = self.context.layout.council_of(part);
         self.council(council).begun.insert(part, epoch);
+        self.council(council).ignored_starts = Default::default();
         self.context.host.entitle(part, certificate);
         self.refresh(council);
         Some(())
+    }
+
+    /// A leader that confirms no heir is never asked to record a save, so the wait for it counts in the same way.
+    pub(super) fn time_confirmations(&self, council: u16) {
+        let leader = self.context.directory.leader(council).filter(|_| self.membership(council).is_led());
+        let complaint = {
+            let CouncilParts { parts, ignored_starts, .. } = &mut *self.council(council);
+            if !parts.values().any(|owned| owned.is_installed && !owned.has_loaded()) {
+                return ignored_starts.begin_save();
+            }
+            ignored_starts.note_attempt(self.world().now(), council, leader)
+        };
+        complaint.into_iter().for_each(|suspicion| self.world().suspect(suspicion));
     }
 
     /// Waits for a holder for as long as it takes, and installs its copy. Returns the save that it loaded, if the part
