@@ -55,6 +55,7 @@ impl OfflineArchive {
     pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
         let (copies, newest_saves, logs, newest_recorded) = Default::default();
         let mut archive = Self { disks, councils, copies, newest_saves, logs, newest_recorded };
+        let mut confirmed = BTreeMap::<PartId, Version>::new();
         for (number, disk) in archive.disks.iter().enumerate() {
             for name in disk
                 .list("")
@@ -63,7 +64,8 @@ impl OfflineArchive {
                 .filter(|name| is_checkpoint_file(name) || is_snapshot_file(name))
             {
                 let name = Arc::<str>::from(name);
-                for Checkpoint { part, label, .. } in read_file(&**disk, &name).await {
+                for (Checkpoint { part, label, .. }, last_save) in read_file(&**disk, &name).await {
+                    confirmed.extend(last_save.max(confirmed.get(&part).copied()).map(|save| (part, save)));
                     archive.copies.entry(part).or_default().insert(label, (number, name.clone()));
                     if is_checkpoint_file(&name) {
                         let newest = archive.newest_saves.entry(part).or_insert(label);
@@ -80,7 +82,8 @@ impl OfflineArchive {
             images.sort_by_key(|image| image.generation);
             while let Some(generation) = images.first().map(|image| image.generation) {
                 let of_generation = images.extract_if(.., |image| image.generation == generation).collect();
-                let log = ReplayedLog::best_of(of_generation);
+                let mut log = ReplayedLog::best_of(of_generation);
+                log.iter_mut().for_each(|log| log.is_complete &= !log.has_gone_back(&confirmed));
                 for (&part, record) in log.iter().flat_map(|log| &log.council_state.records) {
                     archive.newest_recorded.extend(record.saved_version().map(|saved| (part, saved)));
                 }
@@ -121,7 +124,8 @@ impl OfflineArchive {
     pub async fn fetch(&self, part: PartId) -> Option<PartState> {
         let label = self.choose(part).1?;
         let (disk, name) = self.copies.get(&part)?.get(&label)?;
-        let mut checkpoints = read_file(&*self.disks[*disk], name).await.into_iter();
+        let mut checkpoints =
+            read_file(&*self.disks[*disk], name).await.into_iter().map(|(checkpoint, _)| checkpoint);
         Some(checkpoints.find(|found| (found.part, found.label) == (part, label))?.into_state())
     }
 
@@ -183,15 +187,29 @@ fn choose(
 
 /// A file that can't be read hides nothing: what it held is found elsewhere, or is reported as missing.
 /// Snapshots are read too, since just after a rollback the last save is one of theirs.
-async fn read_file(disk: &dyn Disk, name: &str) -> Vec<Checkpoint> {
+/// Each copy comes with the save that its council had confirmed when it was made, if that is known.
+async fn read_file(disk: &dyn Disk, name: &str) -> Vec<(Checkpoint, Option<Version>)> {
     let file = disk.read(name).await.ok().flatten().unwrap_or_default();
     if is_snapshot_file(name) {
-        return read_snapshot_file(name, &file).into_iter().collect();
+        return read_snapshot_file(name, &file).into_iter().map(|checkpoint| (checkpoint, None)).collect();
     }
-    Bundle::read(&file).0.into_iter().flat_map(|bundle| bundle.copies).map(|one| one.checkpoint).collect()
+    let copies = Bundle::read(&file).0.into_iter().flat_map(|bundle| bundle.copies);
+    copies.map(|one| (one.checkpoint, one.last_save.map(|save| save.version))).collect()
 }
 
 impl ReplayedLog {
+    /// Whether holders know of a confirmed save that this log lacks, as they do if its voters' disks are old ones.
+    fn has_gone_back(&self, confirmed: &BTreeMap<PartId, Version>) -> bool {
+        self.council_state.records.iter().any(|(part, record)| {
+            confirmed.get(part).is_some_and(|&save| {
+                save.generation == self.council_state.generation()
+                    && save >= record.lineage.since
+                    && Some(save) > record.saved_version()
+                    && !record.rewound
+            })
+        })
+    }
+
     /// The log that would win an election among these, as it would be once its leader had committed it.
     fn best_of(images: Vec<PersistentState<CouncilState>>) -> Option<Self> {
         let generation = images.iter().map(|persistent_state| persistent_state.generation).max()?;

@@ -38,6 +38,28 @@ fn a_blackout_in_the_middle_of_training_leaves_every_confirmed_save() {
 }
 
 #[test]
+fn logs_that_have_gone_back_do_not_hide_the_later_saves_on_other_disks() {
+    run(220, async |bed| {
+        let swarm = Swarm::training(bed, 24, 26).await;
+        swarm.wait(60).await;
+        let has_log = |node: &usize| !swarm.life(*node).custody.status().replicas.is_empty();
+        let (replicas, others): (Vec<_>, Vec<_>) = swarm.up().into_iter().partition(has_log);
+        let disks: Vec<_> = replicas.iter().map(|&node| swarm.machine(node).disk().snapshot()).collect();
+        for _ in 0..3 {
+            swarm.save_all(40).await;
+        }
+        swarm.kill(&swarm.up());
+        replicas.iter().zip(&disks).for_each(|(&node, old)| swarm.machine(node).disk().restore(old));
+
+        let archive = open(&swarm, 0..24).await;
+        assert_eq!(archive.unconfirmed_councils(), [0]);
+        for part in swarm.parts().filter(|&part| swarm.holders(part).iter().any(|one| others.contains(one))) {
+            assert!(Some(archive.fetch(part).await.unwrap().version) >= swarm.saved(part));
+        }
+    });
+}
+
+#[test]
 fn after_a_recovery_the_saves_of_the_council_that_was_cut_off_are_passed_over() {
     run(73, async |bed| {
         let swarm = Swarm::training(bed, 16, 18).await;
