@@ -122,6 +122,10 @@ impl Availability {
         self.machine.is_some() && self.peers.values().any(is_here)
     }
 
+    pub fn has_any_copy(&self) -> bool {
+        self.peers.values().any(|peer| peer.is_replica && !peer.bitfield.bits.is_empty())
+    }
+
     pub fn leavers(&self) -> usize {
         self.peers.values().filter(|peer| peer.bitfield.is_leaving).count()
     }

@@ -16,7 +16,7 @@ use crate::availability::Bitfield;
 use crate::limits::{PIECE_BYTES_MAX, PIECES_MAX, RETRY_EVERY};
 
 /// Chunks yield the link to calls, so this is far more than their size needs.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A place outside the swarm that has the corpus, such as the run file's URLs.
 #[async_trait]
@@ -60,6 +60,19 @@ impl Rpc for AskPiece {
     const PURPOSE: Purpose = Purpose::Saves;
     const BYTES_MAX: usize = 32;
     const REPLY_BYTES_MAX: usize = PIECE_BYTES_MAX + 8;
+}
+
+/// The same to the organiser, from one of the members that look after a piece of a large corpus. It may say no.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskFirstCopy(pub Digest);
+
+impl Rpc for AskFirstCopy {
+    type Reply = Option<Bytes>;
+    const METHOD: u8 = 134;
+    const CLASS: Class = AskPiece::CLASS;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 32;
+    const REPLY_BYTES_MAX: usize = AskPiece::REPLY_BYTES_MAX;
 }
 
 /// Asks for the name of any mirrored chunk of a source that the peer has.
@@ -140,5 +153,6 @@ fn golden() {
     hivemesh_testbed::golden::call::<AskBitfield>();
     hivemesh_testbed::golden::call::<AskToTakeOver>();
     hivemesh_testbed::golden::call::<AskPiece>();
+    hivemesh_testbed::golden::call::<AskFirstCopy>();
     hivemesh_testbed::golden::call::<AskMirroredChunk>();
 }

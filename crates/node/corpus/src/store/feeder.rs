@@ -85,9 +85,15 @@ impl StoreInner {
     }
 
     fn choose_replicated(&self, corpus: &Corpus, source: usize) -> Option<usize> {
+        // Of a large corpus, a sample misses most pieces, and the organiser would be asked for all of those.
+        let spares_organiser = self.keeps_only_near(corpus);
         let (availability, pieces) = (corpus.availability.lock(), &corpus.manifest.pieces);
+        let is_offered = |piece| match spares_organiser && availability.has_any_copy() {
+            true => availability.replicas(piece).next().is_some(),
+            false => availability.is_seen(piece),
+        };
         let within_reach = |&piece: &usize| {
-            self.mirror.is_some() || self.holds(pieces[piece]) || availability.is_seen(piece)
+            self.mirror.is_some() || self.holds(pieces[piece]) || is_offered(piece)
         };
         let chunks = corpus.manifest.sources[source].replicated().cloned().flatten();
         let fresh = chunks.filter(|&piece| !self.is_in_memory(source, pieces[piece]));

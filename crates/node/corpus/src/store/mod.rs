@@ -34,9 +34,10 @@ use crate::losses::Losses;
 use crate::originals::Originals;
 use crate::piece::FILE_PREFIX;
 use crate::seeding::Seeding;
-use crate::transfer::{self, AskBitfield, AskMirroredChunk, AskPiece, AskToTakeOver};
+use crate::transfer::{self, AskBitfield, AskFirstCopy, AskMirroredChunk, AskPiece, AskToTakeOver};
 use crate::{Attachment, Batches, Digest, Manifest, Mirror, Token};
 use feeder::Mixture;
+use neighbours::FirstCopies;
 use read_ahead::ReadAhead;
 pub use survey::Replication;
 
@@ -101,6 +102,7 @@ struct StoreInner {
     /// The one that the newest adds to, if the organiser has named it.
     earlier: Mutex<Option<Digest>>,
     machine: Mutex<Option<Machine>>,
+    first_copies: Mutex<FirstCopies>,
     corpus: Mutex<Option<Arc<Corpus>>>,
     mixture: Mutex<Mixture>,
 }
@@ -136,6 +138,7 @@ impl CorpusStore {
             ordered: Mutex::new(config.manifest),
             earlier: Mutex::default(),
             machine: Mutex::default(),
+            first_copies: Mutex::default(),
             corpus: Mutex::default(),
             mixture: Mutex::default(),
         });
@@ -146,6 +149,11 @@ impl CorpusStore {
         let weak = Arc::downgrade(&inner);
         net.serve::<AskToTakeOver, _, _>(move |from, request| {
             std::future::ready(weak.upgrade().and_then(|inner| inner.hear_of_leaving(from, request)))
+        });
+        let weak = Arc::downgrade(&inner);
+        net.serve::<AskFirstCopy, _, _>(move |_, AskFirstCopy(digest)| {
+            let inner = weak.upgrade();
+            async move { inner?.give_first_copy(digest).await }
         });
         let weak = Arc::downgrade(&inner);
         net.serve::<AskPiece, _, _>(move |from, AskPiece(digest)| {
@@ -357,6 +365,10 @@ impl StoreInner {
             return Some(bytes);
         }
         let holder = source?;
+        let is_organiser = corpus.availability.lock().organiser() == source;
+        if is_organiser && self.keeps_only_near(corpus) {
+            return self.ask_for_first_copy(holder, digest).await;
+        }
         let bytes = transfer::from_peer(&self.net, holder, digest).await;
         if bytes.is_none() {
             corpus.availability.lock().forget(holder);

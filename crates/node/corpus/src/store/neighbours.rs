@@ -2,15 +2,18 @@
 //! say which are rare. Instead the members nearest to a piece's hash look after it. They know each other, and whoever
 //! wants to count a piece's copies asks them.
 
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::future::join_all;
 use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom;
 
 use super::{Corpus, StoreInner};
 use crate::Digest;
-use crate::limits::{COPIES_WANTED, SAMPLE_PEERS_MAX};
+use crate::limits::{COPIES_WANTED, SAMPLE_PEERS_MAX, SURVEY_EVERY};
+use crate::transfer::{AskFirstCopy, FETCH_TIMEOUT};
 
 /// So many members look after each piece. Four of them must have room for it.
 pub(super) const KEEPERS: usize = 16;
@@ -19,8 +22,46 @@ const NEIGHBOURS: usize = 2 * KEEPERS;
 /// Up to so many caches, a sample of [`SAMPLE_PEERS_MAX`] sees six copies of a piece.
 const CACHES_SAMPLED_MAX: u64 = 4;
 const LOOKUP_TIME: Duration = Duration::from_secs(4);
+/// The organiser takes on no more first copies than half of its uplink can carry in this time.
+const QUEUE_MAX: Duration = Duration::from_secs(4);
+
+/// All keepers find at once that only the organiser has their pieces. If it answered them all, no fetch would end in
+/// time. So it sends a few at a time, and each piece once; the other keepers get it from the first.
+#[derive(Default)]
+pub(super) struct FirstCopies {
+    /// When the uplink will have carried what has been promised.
+    busy_until: Option<Instant>,
+    sent: BTreeMap<Digest, Instant>,
+}
 
 impl StoreInner {
+    pub(super) async fn give_first_copy(&self, digest: Digest) -> Option<Bytes> {
+        let (now, bytes) = (self.net.world().now(), self.corpus()?.manifest.piece_bytes);
+        {
+            let FirstCopies { busy_until, sent } = &mut *self.first_copies.lock();
+            sent.retain(|_, when| now < *when + FETCH_TIMEOUT);
+            let begins = busy_until.map_or(now, |until| until.max(now));
+            if !self.holds(digest) || sent.contains_key(&digest) || begins > now + QUEUE_MAX {
+                return None;
+            }
+            let takes = 2.0 * f64::from(bytes) / self.net.uplink_bytes_per_s().max(1) as f64;
+            *busy_until = Some(begins + Duration::from_secs_f64(takes).min(FETCH_TIMEOUT));
+            sent.insert(digest, now);
+        }
+        self.read(digest).await
+    }
+
+    /// A refusal returns only after a pause, in which nothing else is asked of the organiser.
+    pub(super) async fn ask_for_first_copy(&self, organiser: PeerId, digest: Digest) -> Option<Bytes> {
+        let world = self.net.world();
+        let reply = self.net.call(organiser, &AskFirstCopy(digest), world.now() + FETCH_TIMEOUT).await;
+        let piece = reply.ok().flatten().filter(|piece| Digest::of(piece) == digest);
+        if piece.is_none() {
+            world.sleep(SURVEY_EVERY).await;
+        }
+        piece
+    }
+
     /// Whether a sample could have every member in it.
     pub(super) fn is_swarm_small(&self) -> bool {
         self.dht.members().len() <= SAMPLE_PEERS_MAX
