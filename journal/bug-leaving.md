@@ -16,6 +16,9 @@ holders that have reported, and keeps every member that has copies during a sear
 **Tests.** The five cases in `stories/durability.rs`, which failed before; `stories/leaving.rs`; the three `holders_...`
 tests in `corpus/tests/sharing.rs`; `the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders`.
 
+**On real processes.** Of five that left in turn, the last three were told to keep their folders, and all 541 parts were
+exported from those. The drill in which the text's holders leave through the page lost no piece.
+
 **Cost.** Three new calls, and two more round trips to leave. The last three nodes of a run are always told to keep their
 folders. So is a node with a copy that nobody replicates: a save that its part went on without, until `order discard`, or
 a stray copy for a snapshot that never took that part. Where peers have no room for its text, a node waits 10 s longer.

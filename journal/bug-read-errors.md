@@ -4,7 +4,8 @@
 them, and renamed its snapshots' files. Any error was read as an empty file. Now the file stays, and is tried again
 (`checkpoint_store/read_failures.rs`). Meanwhile the node vouches for no leaver's copies. After ten minutes, or five tries
 at a start, its copies are left to be replaced, and the node won't say that it has handed over. The tests are the two
-`files_that_fail_...` in `stories/unreadable.rs`. The cost is that a bad sector is repaired up to ten minutes later.
+`files_that_fail_...` in `stories/unreadable.rs`. On real processes, after a minute without file handles, no file was set aside.
+The cost is that a bad sector is repaired up to ten minutes later.
 
 **Stopped nodes.** `export --from-folders` took a snapshot's copy for the last save of a part in a census, with no
 warning. With no record it took the newest copy of any kind. Now such a council is warned of, and a copy counts as older

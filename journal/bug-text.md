@@ -8,6 +8,8 @@ if neither the organiser's folder nor any member has the newest. The tests are
 `added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_nor_later_nor_the_export` and
 `a_newcomer_keeps_the_text_that_was_added_before_while_the_last_addition_has_not_gone_out`.
 
+The four drills of `add-data` on real processes now pass.
+
 **Four keys on one disk.** "Safe to leave" counted keys. A node now says which computer it is on, by a hash. Those on one
 count once, and those on the organiser's not at all, unless the invite leads only to loopback; `status` then says that all
 are on this machine. The tests are `nodes_that_share_a_machine_count_as_one_disk_...` and
@@ -16,8 +18,10 @@ are on this machine. The tests are `nodes_that_share_a_machine_count_as_one_disk
 **A large corpus.** When the text filled twenty caches, a sample of 24 peers made every piece look rare. Caches filled
 with the first pieces, others got no copy, and volunteers warned of losses that were none. Now the 16 members nearest to a
 piece look after it, if the text fills over four caches and the swarm is larger than a sample
-(`corpus/src/store/neighbours.rs`). The organiser offers rare pieces to them, and keeps in its sample whoever it needs. The
-test is `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave`, which failed before.
+(`corpus/src/store/neighbours.rs`). The organiser offers rare pieces to them, and keeps in its sample whoever it needs. That
+alone failed: 90 of 100 pieces were never counted, probably because everybody fetched from the organiser at once. So it
+sends each piece once, a few at a time, and trainers leave it alone. Early holders pass on pieces that are far from them. The
+test is `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave`, with a smaller one beside it.
 
 **Cost.** A new kind of order. With a large corpus a volunteer asks 12 peers in a survey, where it asked 4, and warns only
 of lost pieces that are near to it.

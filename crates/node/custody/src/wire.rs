@@ -469,6 +469,8 @@ pub struct PartLocation {
     pub salvaged: bool,
     /// They are older than a save that readers may have seen.
     pub rewound: bool,
+    /// The part's epoch, if it has gone back to these copies and has not been saved since.
+    pub restored_in: Option<u32>,
     /// The part's [`Lineage::since`].
     pub since: Version,
     /// The number of the last rollback that the part has been through, or zero.

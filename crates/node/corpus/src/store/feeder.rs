@@ -92,9 +92,8 @@ impl StoreInner {
             true => availability.replicas(piece).next().is_some(),
             false => availability.is_seen(piece),
         };
-        let within_reach = |&piece: &usize| {
-            self.mirror.is_some() || self.holds(pieces[piece]) || is_offered(piece)
-        };
+        let within_reach =
+            |&piece: &usize| self.mirror.is_some() || self.holds(pieces[piece]) || is_offered(piece);
         let chunks = corpus.manifest.sources[source].replicated().cloned().flatten();
         let fresh = chunks.filter(|&piece| !self.is_in_memory(source, pieces[piece]));
         fresh.filter(within_reach).choose(&mut self.net.world().rng())

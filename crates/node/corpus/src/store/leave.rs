@@ -24,7 +24,9 @@ const SWAP_WAIT: Duration = SURVEY_EVERY;
 /// Of the peers that are asked, this many are waited for at once.
 const ASKS_AT_ONCE: usize = 16;
 /// In a large swarm, it also asks the members that are nearest to so many of the pieces that its peers lack.
-const LOOKUPS_MAX: usize = 8;
+const LOOKUPS_MAX: usize = 4;
+/// Then it asks so many of the other members that it knows.
+const MEMBERS_ASKED_MAX: usize = 128;
 
 /// What one round of questions has found.
 struct Shortage {
@@ -83,6 +85,10 @@ impl StoreInner {
                 let rare = short.iter().filter_map(|&(piece, _)| piece).choose(&mut self.net.world().rng());
                 let Some(piece) = rare.filter(|_| lookups > 0) else { break };
                 lookups -= 1;
+                if lookups == 0 {
+                    let members = self.dht.members().into_iter().filter(|&one| known.insert(one));
+                    unasked.extend(members.take(MEMBERS_ASKED_MAX));
+                }
                 unasked.extend(
                     self.find_keepers(pieces[piece]).await.into_iter().filter(|&one| known.insert(one)),
                 );

@@ -116,13 +116,23 @@ impl StoreInner {
         join_all(keepers.into_iter().map(offer)).await;
     }
 
-    /// The pieces here of which this node is no keeper, and that it can't yet give up.
-    pub(super) fn strays(&self, corpus: &Corpus) -> Vec<usize> {
+    /// A node that came early has pieces of which it is no longer a keeper, and nobody would look for them here. It
+    /// offers them to their keepers, and gives each up once enough of those have it.
+    pub(super) async fn pass_on_strays(&self, corpus: &Corpus) {
         let (members, pieces) = (self.dht.members(), &corpus.manifest.pieces);
-        let is_stray = |&piece: &usize| {
-            !self.is_among_nearest(&members, pieces[piece], KEEPERS)
-                && corpus.availability.lock().replicas(piece).count() < COPIES_WANTED
-        };
-        self.held(&corpus.manifest).filter(is_stray).collect()
+        let is_stray = |&piece: &usize| !self.is_among_nearest(&members, pieces[piece], KEEPERS);
+        let strays = Vec::from_iter(self.held(&corpus.manifest).filter(is_stray));
+        self.offer_to_keepers(corpus, strays.clone(), 1).await;
+        for piece in strays {
+            if self.nearer_replicas(corpus, piece) >= COPIES_WANTED {
+                self.cache.remove(pieces[piece]).await;
+            }
+        }
+    }
+
+    pub(super) fn nearer_replicas(&self, corpus: &Corpus, piece: usize) -> usize {
+        let distance = |peer| corpus.manifest.pieces[piece].distance_to(peer);
+        let own = distance(self.net.id());
+        corpus.availability.lock().replicas(piece).filter(|&holder| distance(holder) < own).count()
     }
 }

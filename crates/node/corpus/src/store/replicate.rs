@@ -134,13 +134,9 @@ impl StoreInner {
     /// Counting all holders would not do: each would see the others, and all would drop it together.
     /// The holders nearest to a piece never see enough nearer ones, however stale their view, so they keep it.
     fn most_spare(&self, corpus: &Corpus) -> Option<(usize, usize)> {
-        let (availability, pieces) = (corpus.availability.lock(), &corpus.manifest.pieces);
-        let nearer = |piece: usize| {
-            let distance = |peer| pieces[piece].distance_to(peer);
-            availability.replicas(piece).filter(|&holder| distance(holder) < distance(self.net.id())).count()
-        };
+        let pieces = &corpus.manifest.pieces;
         let cached = (0..pieces.len()).filter(|&piece| self.cache.holds(pieces[piece]));
-        cached.map(|piece| (nearer(piece), piece)).max()
+        cached.map(|piece| (self.nearer_replicas(corpus, piece), piece)).max()
     }
 
     /// Counts each piece as the largest, so it is never too low.

@@ -81,7 +81,7 @@ impl StoreInner {
             self.ask(corpus, others.into_iter().take(SURVEY_ASKS_AT_ONCE).chain(near)).await;
             corpus.availability.lock().keep_newest(self.net.world().now(), &pinned);
             if keeps_only_near {
-                self.offer_to_keepers(corpus, self.strays(corpus), 1).await;
+                self.pass_on_strays(corpus).await;
             }
             return;
         }

@@ -132,10 +132,11 @@ impl Replica {
                 .map(|(&part, record)| {
                     let owner = record.owner.map(|owner| owner.peer);
                     let copies = record.saved.clone().map(|saved| scheduler.likeliest_first(saved));
+                    let restored_in = (record.rewound && !record.in_census).then_some(record.epoch);
                     let (salvaged, rewound) =
                         (record.salvaged || record.in_census, record.rewound || record.in_census);
                     let (since, rollback) = (record.lineage.since, record.rollback);
-                    (part, PartLocation { owner, copies, salvaged, rewound, since, rollback })
+                    (part, PartLocation { owner, copies, restored_in, salvaged, rewound, since, rollback })
                 })
                 .collect();
             // "Nothing is saved" would be a wrong answer while a census or a review lasts. But a part whose review waits

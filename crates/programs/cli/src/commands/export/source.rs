@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{PartState, SnapshotId, SnapshotReader};
+use hivemesh_custody::{ArchiveError, PartState, SnapshotId, SnapshotReader};
 use hivemesh_ids::PartId;
 use hivemesh_node::{Credit, Guest, RollbackState};
 use hivemesh_run::{Invite, RunFile};
@@ -121,9 +121,14 @@ impl ExportSource for SwarmSource<'_> {
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
         let mut fetched = self.guest.fetch(part).await;
         for _ in 1..EXPORT_TRIES {
-            if fetched.is_err() {
-                fetched = self.guest.fetch(part).await;
-            }
+            fetched = match fetched {
+                Ok(_) => break,
+                // The members' disks may be too full for that save ever to come.
+                Err(ArchiveError::NotYetSaved(_)) => {
+                    self.guest.archive.fetch_restored(part, self.run().model.checkpoint_bytes(part)).await
+                }
+                Err(_) => self.guest.fetch(part).await,
+            };
         }
         Ok(fetched?.map_or(Fetched::NeverSaved, Fetched::Saved))
     }
