@@ -29,6 +29,11 @@ impl Losses {
         }
     }
 
+    /// The pieces that are halfway to counting as lost, or more.
+    pub fn doubted(&self) -> Vec<usize> {
+        (0..self.missed.len()).filter(|&piece| 2 * self.missed[piece] >= self.enough).collect()
+    }
+
     pub fn count(&self) -> usize {
         self.missed.iter().filter(|&&missed| missed >= self.enough).count()
     }

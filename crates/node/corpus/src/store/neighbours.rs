@@ -69,9 +69,13 @@ impl StoreInner {
 
     /// Whether this node looks only after the pieces that are near to it.
     pub(super) fn keeps_only_near(&self, corpus: &Corpus) -> bool {
+        self.fills_many_caches(corpus) && !self.is_swarm_small()
+    }
+
+    pub(super) fn fills_many_caches(&self, corpus: &Corpus) -> bool {
         let manifest = &corpus.manifest;
         let bytes = manifest.pieces.len() as u64 * u64::from(manifest.piece_bytes);
-        bytes / CACHES_SAMPLED_MAX > self.replica_bytes_max(manifest) && !self.is_swarm_small()
+        bytes / CACHES_SAMPLED_MAX > self.replica_bytes_max(manifest)
     }
 
     /// Whether fewer than `count` of the `members` are nearer to the piece than this node.

@@ -40,6 +40,11 @@ impl StoreInner {
     pub(super) async fn survey_forever(&self, corpus: &Corpus) -> Infallible {
         loop {
             self.survey(corpus).await;
+            // This node may know too few members to have met a piece's keepers.
+            if self.fills_many_caches(corpus) {
+                let doubted = corpus.losses.lock().doubted();
+                self.offer_to_keepers(corpus, doubted, 1).await;
+            }
             // A node that keeps only the pieces near to it can't judge the others.
             let members = if self.keeps_only_near(corpus) { self.dht.members() } else { Vec::new() };
             let is_judged =
