@@ -13,5 +13,6 @@ if only a snapshot has it, or if an earlier generation's log has a later save. T
 `stopped_nodes_do_not_pass_off_a_snapshot_as_the_last_save_of_a_part_in_census`, which failed before.
 
 **A user's files.** A node overwrote a `control.json` or `ledger.json` that it found in a new folder. It now refuses a
-folder without its mark that has any of the names that it writes, unless that is a node's own key or settings. The test is
+folder without its mark that has any of the names that it writes, unless that is a node's own key or settings. The drill
+for it waits for the node to join, which it now refuses to. The test is
 `a_node_refuses_a_folder_in_which_it_would_overwrite_somebodys_files`.

@@ -16,5 +16,7 @@ version at which an owner starts it (`archive/restored.rs`).
 **Tests.** `parts_that_wait_for_room_can_be_read_after_a_rollback`, which failed before, and
 `a_swarm_whose_disks_are_too_full_to_save_can_be_exported_after_a_rollback`.
 
+The drill on real processes now exports all 541 parts.
+
 **Cost.** Experts are swapped in and out until each has been saved once. With full disks `order rollback` still
 ends by saying that parts have yet to go back, and only `export` can read them.

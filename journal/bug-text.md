@@ -20,7 +20,8 @@ with the first pieces, others got no copy, and volunteers warned of losses that 
 piece look after it, if the text fills over four caches and the swarm is larger than a sample
 (`corpus/src/store/neighbours.rs`). The organiser offers rare pieces to them, and keeps in its sample whoever it needs. That
 alone failed: 90 of 100 pieces were never counted, probably because everybody fetched from the organiser at once. So it
-sends each piece once, a few at a time, and trainers leave it alone. Early holders pass on pieces that are far from them. The
+sends each piece once, a few at a time, and trainers leave it alone. Early holders pass on pieces that are far from them. Two of
+240 volunteers then still warned of losses, so a node now asks a piece's keepers before it calls the piece lost. The
 test is `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave`, with a smaller one beside it.
 
 **Cost.** A new kind of order. With a large corpus a volunteer asks 12 peers in a survey, where it asked 4, and warns only
