@@ -27,3 +27,6 @@ new voters. That council would be saving on its side, with its own holders, so a
 confirm saves, and one side's would be lost. That is a loss within the bound of two forgetful voters, where now there is
 only a wait, which `status` explains and `order recover` ends. Four restarted voters of five, as in seed 984030, are the
 same case. `known_bug_saving_goes_on_when_four_voters_are_destroyed_and_a_fifth_restarts` shows the wait.
+
+Seeds 983129 and 984030 now pass, though perhaps only by taking another course. Seed 992355 still fails, and was not
+traced again.

@@ -23,6 +23,10 @@ kept its own address among those to try, so it waited for itself to answer.
 and the three after it; `a_founder_that_is_still_alone_hosts_again_after_a_restart` in the node's tests; and those of
 `fork.rs`.
 
+On real processes a lone founder hosts again, also after each of 12 kills around its founding. With a first disk, three
+newcomers and a partition of 40 s, one leader was left and no version had two sets of weights. But the check from outside
+still finds saved versions that fell and two exports that lacked a save, from the time when both councils answered.
+
 **Cost.** What the second council learned is lost, and the first loses its unsaved steps once. Until they meet, the
 second one's clients get weights that began again from the initial ones.
 

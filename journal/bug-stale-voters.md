@@ -29,6 +29,11 @@ and pass. `stories/stale.rs` adds all nine voters, small councils, every disk ag
 and voters that return with the forgotten entries. `hostile/review.rs` has a lying member and a lying leader. The model
 checker and the tests in `consensus/tests` still run the rules for two forgetful voters, without these additions.
 
+On real processes, with seven stale voters and two away for 50 s, no saved version fell and none had two sets of weights.
+No expert was served during the review, so the check from outside counted missed joins and experts without an owner,
+and one `saved` took 43 s. An export from stopped nodes also notices logs that have gone back
+(`logs_that_have_gone_back_do_not_hide_the_later_saves_on_other_disks`, which failed before).
+
 **Cost.** After a blackout, or when about half of a council's voters restart together, all its parts stop for 12 s, or
 for a minute if a voter or one of their holders is away, and running owners lose their unsaved steps. One member that
 doesn't answer can make it the minute. A checkpoint that was never committed is reported as abandoned if all who had it
