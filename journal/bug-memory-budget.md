@@ -25,7 +25,9 @@ limit on how many ran at once. The charge was kept for each key, for up to ten m
 **Not built.** Charging bytes as they arrive: one byte at a high offset would take the same room, and it does nothing about
 replies that nobody reads.
 
-**Tests.** `node/tests/peers/memory.rs`, with personal invites and with an open one.
+**Tests.** `node/tests/peers/memory.rs`, with personal invites and with an open one. On real processes again, 5,000
+challenges from five keys took the holder from 170 to 204 MB, where they had taken it to 3,797. The list of empty offers
+took a node from 94 to 119 MB. The stalled uploads left all ten calls, the save and the download working.
 
 **Cost.** A holder's rebuilding no longer overlaps its question to the council. A member and its pure clients share 48 MB.
 Each byte of a long reply is copied once more.

@@ -17,6 +17,7 @@ forwarded anywhere. The mirror's client followed any redirect, and counted only 
 
 **Tests.** `a_node_sends_an_address_that_has_never_answered_little_more_than_it_was_sent` and
 `a_relay_sends_nothing_to_its_own_loopback_or_lan` failed before and pass now. The mirror's two are in `cli/src/mirror.rs`.
+On real processes again, on loopback, 1,665 bytes made a node send 312, and its relay sent nothing.
 
 **Cost.** A peer with a limit on flows loses its first packet to a node that hasn't yet probed its relay, which is about a
 second. In a swarm on one LAN, such a peer can't dial through its relay to those who have never sent through it.
