@@ -13,7 +13,8 @@ until a later one is complete.
 | The last snapshot could lack the last steps. | It came after two minutes, whatever was saved. | It waits until no member reports unsaved steps, for a day at most. | `the_last_snapshot_waits_for_the_last_steps_to_be_saved` |
 | It was never taken after sixteen ordered ones. | It shared their places. | There are eight spare ones. | `the_last_snapshot_is_taken_after_sixteen_ordered_ones` |
 
-The first test in each of the first five rows is the one that first showed the bug, and passes unchanged.
+The first test in each of the first five rows is the one that first showed the bug, and passes unchanged. The drill on
+real processes that showed the last row now exports the snapshot that `status` names. Seeds 0 to 29 of the simulator pass.
 
 **Cost.** A part whose holders are away for the whole ten minutes is missing from that snapshot for good. Snapshots that
 are kept past their time take room. A leader asks thirty members for the date each minute, and not six.
