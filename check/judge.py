@@ -62,7 +62,6 @@ def doubts(events, verdicts):
     """Why a record with no violation would still not be a pass."""
     for name, verdict in verdicts.items():
         yield from (f"never happened: {what}" for what in MUST_BE_SEEN.get(name, ()) if not verdict.seen[what])
-        yield from (what for what in verdict.seen if what.startswith("STARVED"))
     if verdicts["overload"].seen[guides.STORM_TOO_WEAK]:
         yield guides.STORM_TOO_WEAK
     if events["woke"] and not verdicts["waking"].seen[guides.JOINS_AT_WAKING]:

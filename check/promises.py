@@ -4,7 +4,7 @@ from bisect import bisect_right
 from itertools import accumulate, pairwise
 from math import dist, hypot, inf
 
-from timeline import answered, grouped, with_version
+from timeline import FAULTS, answered, grouped, with_version
 from verdict import COPIES, DEAD_RECORD_S, DEADLINE_S, JOIN_S, STALENESS_MAX, Verdict
 
 #: Sums of 32-bit numbers in another order differ by less than this share.
@@ -21,6 +21,8 @@ UNSAVED_S_MAX = 85
 LARGE_EXPERT_BYTES = 2_000_000
 #: Once the faults are over, no trainer goes this long without a step.
 TRAINS_WITHIN_S = 60
+#: `saved` gives up after 40 s, and then has yet to return.
+SAVED_WAIT_S = 41
 #: Only these answers say that a gradient was not taken. After any other, it may have been.
 REFUSALS = ("Busy", "Stale", "Expired", "Invalid")
 UNREADABLE = "can't be read"
@@ -121,8 +123,11 @@ def saved(events, timeline):
 
 def versions(events, timeline):
     verdict, forwards = Verdict(), with_version(events["forward"])
-    for (client, _), calls in grouped(forwards, "by", "part").items():
-        known = highest_before(calls)
+    reads = grouped(with_version(events["download"] + events["saved"]), "by", "part")
+    for (client, part), calls in grouped(forwards, "by", "part").items():
+        # A save that the client was shown counts as seen. A later save may be below a served version, though,
+        # so `saved` holds those only to earlier saves.
+        known = highest_before(calls + reads[client, part])
         verdict.seen["changes of owner seen by a client"] += len({tuple(epoch(e)) for e in calls}) - 1
         for e in calls:
             lag_s = THREAD_LAG_S + timeline.stalled_s(client, e["t0"], e["t"])
@@ -153,10 +158,12 @@ def deadline(events, timeline):
         late_s = e["t"] - e["t0"] - DEADLINE_S
         if late_s > 0 and timeline.struck(e["host"], e["t0"], e["t"], ("paused",)):
             verdict.seen["late calls excused: the caller was paused"] += 1
-        elif 0 < late_s <= timeline.stalled_s(e["by"], e["t0"], e["t"]):
-            verdict.seen["STARVED: late calls whose caller wasn't being run"] += 1
-        else:
-            verdict.require(late_s <= 0, "a call took over 3 s", e)
+        elif not verdict.require(late_s <= 0, "a call took over 3 s", e):
+            stalled = late_s <= timeline.stalled_s(e["by"], e["t0"], e["t"])
+            verdict.seen["late calls whose caller was short of processor, which is no excuse"] += stalled
+    for e in events["saved"]:
+        holds = e["t"] - e["t0"] <= SAVED_WAIT_S or timeline.struck(e["host"], e["t0"], e["t"], ("paused",))
+        verdict.require(holds, "`saved` waited for over 40 s", e)
     for e in calls + events["lookup"] + events["saved"] + events["download"]:
         verdict.require(not e["outcome"].startswith("untyped"), "a call failed with no error of the client's", e)
     returned = {(e["by"], e["id"]) for e in calls}
@@ -231,13 +238,13 @@ def join(events, timeline):
         if e["answered"] and e["answered"] <= t1:
             verdict.checked += 1
             verdict.seen["experts reached in time"] += 1
-        elif timeline.struck(e["bootstrap"], t0, t1) or timeline.struck(e["host"], t0, t1):
+        elif timeline.struck(e["bootstrap"], t0, t1, FAULTS) or timeline.struck(e["host"], t0, t1, FAULTS):
             verdict.seen["misses excused: a fault on the bootstrap node or the joiner"] += 1
         elif e["part"] and not timeline.owners_were_healthy(e["part"], t0, t1):
             verdict.seen["misses excused: no owner, or a fault on it"] += 1
-        elif e["answered"] and e["answered"] - t1 <= e.get("waited_s", 0):
-            verdict.seen["STARVED: late joins on a machine that wasn't running them"] += 1
         else:
+            stalled = bool(e["answered"]) and e["answered"] - t1 <= e.get("waited_s", 0)
+            verdict.seen["late joins that were short of processor, which is no excuse"] += stalled
             verdict.require(False, "a live expert wasn't reached in 10 s", e)
     return verdict
 

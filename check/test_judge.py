@@ -134,11 +134,50 @@ class Planted(Story):
         self.call("forward", 40, "TimedOut", took_s=3.01)
         self.finds("deadline: a call took over 3 s")
 
-    def test_a_slow_call_on_a_starved_machine_is_no_pass(self):
+    def test_a_slow_call_is_excused_by_a_pause_and_not_by_a_busy_machine(self):
         self.call("forward", 40, "TimedOut", took_s=3.5)
         self.add("stall", 43.5, t0=42.5)
+        self.finds("deadline: a call took over 3 s")
+        self.add("fault", 42.5, kind="paused")
+        self.add("fault", 43.5, kind="resumed")
         self.finds()
-        self.assertIn("STARVED", self.doubts())
+
+    def test_saved_waits_too_long(self):
+        self.call("saved", 20, "Unavailable", took_s=40.2)
+        self.finds()
+        self.call("saved", 20, "Unavailable", took_s=42)
+        self.finds("deadline: `saved` waited for over 40 s")
+
+    def test_a_call_falls_below_a_save_that_the_same_client_was_shown(self):
+        self.forward(33, [0, 1, 5])
+        self.finds()
+        for op in ("download", "saved"):
+            save = self.call(op, 31, version=[0, 2, 5], output=OUTPUT, hash="five", holders=["B", "C", "D"])
+            self.finds("versions: a client saw a version fall")
+            save["by"] = "another"
+            self.finds()
+
+    def test_a_save_may_be_below_a_version_that_was_served(self):
+        self.call("download", 37, version=[0, 1, 5], output=OUTPUT, hash="five")
+        self.finds()
+
+    def test_a_busy_machine_excuses_no_join(self):
+        self.add("join", 80, t0=60, part=PART, bootstrap="c", answered=71, waited_s=5)
+        self.finds("join: a live expert wasn't reached in 10 s")
+
+    def test_an_owner_that_is_too_busy_to_give_its_status_excuses_no_join(self):
+        self.events["status"] = [e for e in self.events["status"] if not (e["host"] == "b" and 55 < e["t"] < 90)]
+        self.join(60, None)
+        self.finds("join: a live expert wasn't reached in 10 s")
+        self.add("status", 58, "b", id="B", parts=[], trains=False, troubles=[])
+        self.finds()
+
+    def test_an_owner_that_is_leaving_excuses_no_join_until_it_is_down(self):
+        self.add("fault", 55, "b", kind="leaving")
+        self.join(60, None)
+        self.finds("join: a live expert wasn't reached in 10 s")
+        self.add("fault", 69, "b", kind="down")
+        self.finds()
 
     def test_a_call_hangs(self):
         self.add("ask", 40, op="forward", id=-1)

@@ -10,6 +10,8 @@ SPELLS = {
     "paused": ("resumed", "down"),
     "cut": ("mended",),
 }
+#: What can excuse a late join. A node that is leaving serves until its heirs can be found.
+FAULTS = ("down", "paused", "cut")
 #: A status this long before or after a moment still counts as that moment's.
 STATUS_GAP_S = 5
 
@@ -66,6 +68,7 @@ class Timeline:
                     # Two cuts can overlap, and each has a line of its own that ends it.
                     still_open = sum(end > fault["t"] for _, end in spells) if fault["kind"] == "cut" else 0
                     spells.append((fault["t"], times[still_open] if still_open < len(times) else inf))
+        self.statuses = grouped(events["status"], "host")
         self.host_of = {status["id"]: status["host"] for status in events["status"]}
         self.saves = grouped(with_version(events["saved"]), "part")
         self.trained = any(status["trains"] for status in events["status"])
@@ -106,17 +109,26 @@ class Timeline:
         claims = [claim for claim in self.claims[part] if claim["t"] <= t1 + STATUS_GAP_S]
         epoch = max((claim["version"][:-1] for claim in claims), default=None)
         claims = [claim for claim in claims if claim["version"][:-1] == epoch]
-        if claims and claims[0]["t"] <= t0 and t1 <= claims[-1]["t"] and not self.struck(claims[0]["host"], t0, t1):
-            return claims[0]["host"]
+        if claims and claims[0]["t"] <= t0 and t1 <= claims[-1]["t"]:
+            return None if self.struck(claims[0]["host"], t0, t1, FAULTS) else claims[0]["host"]
         return None
+
+    def has_silent_owner(self, part, t0, t1):
+        """An owner that is too busy to give its status is still running, and still the owner."""
+        claims = [claim for claim in self.claims[part] if claim["t"] <= t1]
+        last = max(claims, key=lambda claim: (claim["version"][:-1], claim["t"]), default=None)
+        if last is None or not any(c["t"] <= t0 and c["version"][:-1] == last["version"][:-1] for c in claims):
+            return False
+        has_let_go = any(last["t"] < status["t"] <= t1 for status in self.statuses[last["host"]])
+        return not has_let_go and not self.struck(last["host"], min(last["t"], t0), t1, FAULTS)
 
     def owners_were_healthy(self, part, t0, t1):
         """Whether the part was owned throughout, handovers included, by machines with no fault on them."""
-        if self.steady_owner(part, t0, t1):
+        if self.steady_owner(part, t0, t1) or self.has_silent_owner(part, t0, t1):
             return True
         near = [claim for claim in self.claims[part] if t0 - STATUS_GAP_S <= claim["t"] <= t1 + STATUS_GAP_S]
         times = [claim["t"] for claim in near]
         covered = bool(near) and times[0] <= t0 and t1 <= times[-1]
         unbroken = all(b - a <= STATUS_GAP_S for a, b in zip(times, times[1:], strict=False))
         # A new owner of a crashed node's part has its first claim after t0, and isn't covered.
-        return covered and unbroken and not any(self.struck(claim["host"], t0, t1) for claim in near)
+        return covered and unbroken and not any(self.struck(claim["host"], t0, t1, FAULTS) for claim in near)

@@ -1,0 +1,265 @@
+"""Nodes and clients as processes in homelinks' namespaces, and the faults that can be done to them."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+from contextlib import suppress
+from pathlib import Path
+
+PORT = 7423
+ENVIRONMENT = os.environ | {
+    "HIVEMESH_BACK_OFF": "never",
+    "OMP_NUM_THREADS": "1",
+    "OPENBLAS_NUM_THREADS": "1",
+    "PYTHONPATH": os.pathsep.join(
+        [str(Path(__file__).resolve().parent.parent), *filter(None, [os.environ.get("PYTHONPATH")])]
+    ),
+}
+
+
+def summary(told):
+    """The keys of check/watch.py, so that the project's judge can read the record too, and some more."""
+    node = told["node"] or {"host": {"parts": []}, "custody": {"replicas": []}, "train": None}
+    custody, progress, corpus = node["custody"], node.get("progress", {}), node.get("corpus") or {}
+    charges = {f"{c['id']} {c['offence']}": c["named"] for c in node.get("suspects", ())}
+    return (
+        {key: told[key] for key in ("id", "troubles", "memory_bytes", "state")}
+        | {
+            "parts": [[p["part"], list(p["version"].values()), p["serving"]] for p in node["host"]["parts"]],
+            "leads": [r["council"] for r in custody["replicas"] if r["leads"]],
+            "votes": [r["council"] for r in custody["replicas"] if r["votes"]],
+            "council": [
+                [r["generation"], [bytes(v).hex()[:6] for v in r["voters"]], r["settled"]] for r in custody["replicas"]
+            ],
+            "trains": node["train"] is not None,
+            "tokens": node["train"] and node["train"]["tokens"],
+            "rate": node.get("rate_scale"),
+            "waiting": [w["part"] for w in told["waiting"]],
+            "abandoned": [c["part"] for c in told["abandoned"]],
+            "safe_to_leave": (corpus.get("replication") or {}).get("safe_to_leave"),
+            "text": [corpus.get(key) for key in ("pieces", "held", "lost", "manifest_lost")],
+            "gathering": custody.get("gathering"),
+            "count": progress.get("tokens"),
+            "last_point": [progress["curve"][-1][k] for k in ("unix_s", "tokens")] if progress.get("curve") else None,
+            "schedule_rate": progress.get("rate"),
+            "accused": list(charges),
+            "named": [charge for charge, named in charges.items() if named],
+            "load": os.getloadavg()[0],
+        }
+        | {key: node.get(key) for key in ("reachability", "founding", "peers", "duplicate", "run_paused")}
+    )
+
+
+class Place:
+    """One namespace. Its link can be changed for another, which gives it a new address."""
+
+    def __init__(self, rig, index):
+        self.rig, self.index, self.link, self.host = rig, index, rig.table[index], f"host{index}"
+        self.inside = ["nsenter", f"--net=/run/netns/{rig.options.prefix}{index}"]
+        self.process, self.rules, self.faults = None, {}, set()
+
+    @property
+    def address(self):
+        return self.link["ip"]
+
+    def fault(self, kind, **fields):
+        self.rig.log.write("fault", host=self.host, kind=kind, **fields)
+
+    def spell(self, begins, ends, seconds, begin, end, **fields):
+        self.faults.add(begins)
+        self.fault(begins, **fields)
+        try:
+            begin()
+            seconds() if callable(seconds) else time.sleep(seconds)
+        finally:
+            end()
+            self.fault(ends)
+            self.faults.discard(begins)
+
+    def run(self, *words, **more):
+        return subprocess.run([*self.inside, *map(str, words)], check=True, text=True, **more)
+
+    def filter(self, name, rule=None):
+        self.rules.pop(name, None) if rule is None else self.rules.update({name: rule})
+        self.run(
+            "nft",
+            "-f",
+            "-",
+            input="\n".join(
+                [
+                    "add table ip f",
+                    "add set ip f flows { type ipv4_addr . inet_service . inet_service;"
+                    " flags dynamic,timeout; timeout 30s; size 65535; }",
+                    "add chain ip f o { type filter hook output priority 0; }",
+                    "add chain ip f i { type filter hook input priority 0; }",
+                    "flush chain ip f i",
+                    "flush chain ip f o",
+                    "add rule ip f o update @flows { ip daddr . udp dport . udp sport }",
+                    *(f"add rule ip f i iifname home0 {rule}" for rule in self.rules.values()),
+                ]
+            ),
+        )
+
+    def deaf(self, seconds, to=None):
+        rule = "drop" if to is None else f"ip saddr {{ {', '.join(p.address for p in to)} }} drop"
+        kinds = ("cut", "mended") if to is None else ("half_cut", "half_mended")
+        self.spell(*kinds, seconds, lambda: self.filter("deaf", rule), lambda: self.filter("deaf"), how="deaf")
+
+    def queue(self, *words):
+        self.run(
+            "tc", "qdisc", *(("replace", "dev", "home0", "root", *words) if words else ("del", "dev", "home0", "root"))
+        )
+
+    def mute(self, seconds):
+        self.spell("cut", "mended", seconds, lambda: self.queue("pfifo", "limit", 0), self.queue, how="mute")
+
+    def slow(self, seconds, kbit):
+        shape = ("tbf", "rate", f"{kbit}kbit", "burst", 3000, "latency", "200ms")
+        self.spell("slow", "fast", seconds, lambda: self.queue(*shape), self.queue, kbit=kbit)
+
+    def move(self):
+        new = next(link for link in self.rig.spare_links if link["nat"] == self.link["nat"])
+        self.rig.spare_links.remove(new)
+        self.fault("moved", to=new["ip"])
+        self.run(
+            "ip",
+            "-batch",
+            "-",
+            input=f"addr flush dev home0\nlink set home0 down\nlink set home0 name old{self.link['host']}\n",
+        )
+        subprocess.run(
+            ["ip", "-n", new["netns"], "link", "set", "home0", "netns", f"{self.rig.options.prefix}{self.index}"],
+            check=True,
+        )
+        self.run(
+            "ip",
+            "-batch",
+            "-",
+            input=f"addr add {new['ip']}/16 dev home0 noprefixroute\nlink set home0 up\nroute add default dev home0\n",
+        )
+        self.link = new
+
+    def pause(self, seconds):
+        send = self.process.send_signal
+        self.spell("paused", "resumed", seconds, lambda: send(signal.SIGSTOP), lambda: send(signal.SIGCONT))
+
+    def starve(self, seconds, core, nice, **fields):
+        """The process shares one core with whatever `Rig.hogs` runs there. It is never stopped."""
+
+        def pin(cores, nice):
+            for _ in range(3):
+                for task in os.listdir(f"/proc/{self.process.pid}/task"):
+                    with suppress(OSError):
+                        os.sched_setaffinity(int(task), cores)
+                        os.setpriority(os.PRIO_PROCESS, int(task), nice)
+
+        self.spell(
+            "starved",
+            "fed",
+            seconds,
+            lambda: pin({core}, nice),
+            lambda: pin(os.sched_getaffinity(0), 0),
+            nice=nice,
+            **fields,
+        )
+
+
+class Node(Place):
+    def __init__(self, rig, index, trains):
+        super().__init__(rig, index)
+        out = rig.options.out
+        self.disk, self.log = out / "nodes" / self.host, out / "logs" / f"{self.host}.log"
+        self.disk.mkdir(parents=True)
+        if rig.options.small_disks:
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=60m", "none", self.disk], check=True)
+            rig.mounts.append(self.disk)
+        self.folder, self.hivemesh = self.disk / "node", [*self.inside, rig.options.hivemesh]
+        self.flags = ["--no-port-mapping", *([] if trains else ["--host-only"]), *rig.options.flag]
+        self.status, self.id, self.exists, self.old, self.hidden = None, None, False, None, False
+        self.busy = threading.Lock()
+        threading.Thread(target=self.watch, daemon=True).start()
+
+    def start(self, *arguments, disk="own"):
+        if disk == "stale":
+            shutil.rmtree(self.folder)
+            shutil.copytree(self.old, self.folder)
+        elif disk == "empty":
+            key = (self.folder / "node.key").read_bytes()
+            shutil.rmtree(self.folder)
+            self.folder.mkdir()
+            (self.folder / "node.key").write_bytes(key)
+        self.rig.control("restore", self.link["host"])
+        self.fault("up", disk=disk)
+        with self.log.open("a") as log:
+            print(f"--- {time.time():.1f}: starts with its {disk} disk", file=log, flush=True)
+            command = [*self.hivemesh, "join", *arguments, "--dir", self.folder, "--port", str(PORT), *self.flags]
+            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=ENVIRONMENT)
+        self.exists = True
+
+    def kill(self):
+        process, self.process, self.status = self.process, None, None
+        if process:
+            process.kill()
+            process.wait()
+            self.rig.control("blackhole", self.link["host"])
+            self.fault("down")
+
+    def destroy(self):
+        self.exists = False
+        self.kill()
+        self.rig.log.write("destroyed", host=self.host)
+
+    def restart(self, away_s, disk="own"):
+        self.kill()
+        time.sleep(away_s)
+        self.start(*[self.rig.fresh_invite()] * (disk == "empty" and "--key" not in self.flags), disk=disk)
+
+    def keep_disk(self):
+        """A copy of the folder as it is at one instant, to come back with later."""
+        self.old = self.disk.with_name(f"{self.host}.old")
+        shutil.rmtree(self.old, ignore_errors=True)
+        self.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.01)
+        subprocess.run(["cp", "-a", self.folder, self.old], check=False)
+        self.process.send_signal(signal.SIGCONT)
+
+    def full(self, seconds):
+        """Another program takes every byte that is free, or that comes free."""
+        filler = self.disk / "filler"
+
+        def fill():
+            end = time.time() + seconds
+            with filler.open("ab", buffering=0) as file:
+                while time.time() < end:
+                    try:
+                        file.write(bytes(1 << 16))
+                    except OSError:
+                        time.sleep(0.02)
+
+        self.spell("full", "freed", fill, lambda: None, filler.unlink)
+
+    def look(self):
+        t0 = time.time()
+        with suppress(subprocess.SubprocessError):
+            command = [*self.hivemesh, "status", "--json", "--dir", self.folder]
+            return {"t0": t0} | summary(
+                json.loads(subprocess.check_output(command, stderr=subprocess.DEVNULL, timeout=2))
+            )
+
+    def watch(self):
+        reported = None
+        while not self.rig.ending.wait(1.5):
+            if (process := self.process) is None:
+                continue
+            if process.poll() is not None:
+                if process is self.process and process is not reported:
+                    self.rig.log.write("exit", host=self.host, code=process.returncode)
+                    self.fault("down")
+                    self.status, reported = None, process
+            elif (status := self.look()) and process is self.process:
+                self.status, self.id = status, status["id"]
+                self.rig.log.write("status", host=self.host, **status)
