@@ -2,6 +2,7 @@
 
 import hashlib
 import http.client
+import itertools
 import json
 import os
 import random
@@ -9,6 +10,8 @@ import shutil
 import socket
 import subprocess
 import time
+from collections import Counter
+from contextlib import suppress
 from pathlib import Path
 
 from strict.bench import LocalNode, wait
@@ -167,4 +170,24 @@ def limits(bench):
     bench.need("P56", rests, "a node rests outside its hours", night.status().get("summary"))
 
 
-ALL = (lone_founder, full_disk, page, folders, limits)
+def gradients(bench):
+    """A client sends the largest gradients that it can to one expert, while a node trains. Needs the Python client."""
+    import hivemesh
+    import numpy as np
+
+    nodes, taken = bench.swarm(4), Counter()
+    with hivemesh.connect(bench.invite, bits=32) as swarm:
+        part, rows, end = swarm.experts()[0], np.ones((4, swarm.run.expert_width), np.float32), time.time() + 40
+        for size in itertools.cycle((1e3, -1e4, 1e6, 1e30, np.inf, np.nan)):
+            if time.time() > end:
+                break
+            with suppress(hivemesh.Error, ValueError):
+                swarm.backward(swarm.forward(part, rows).ticket, rows * np.float32(size))
+                taken[size] += 1
+        weights = swarm.expert_weights(part)
+    bench.need("P66", taken and all(np.isfinite(list(taken))), "only finite gradients are taken", dict(taken))
+    finite = np.isfinite(weights.input).all() and np.isfinite(weights.output).all()
+    bench.need("P66", finite and all(node.hosts() for node in nodes), "the save is finite", weights.version)
+
+
+ALL = (lone_founder, full_disk, page, folders, limits, gradients)

@@ -13,7 +13,7 @@ from strict.node_drills import digests
 
 def _snapshots(node):
     told = node.ask("snapshots", "--json")
-    return [entry["id"] for entry in json.loads(told.stdout) if entry["complete"]] if told.returncode == 0 else []
+    return [str(entry["id"]) for entry in json.loads(told.stdout) if entry["complete"]] if told.returncode == 0 else []
 
 
 def _export(bench, node, name, *words):
@@ -41,15 +41,19 @@ def short_run(bench):
 
     bench.need("P52", wait(finished, 400), "every member says that the run has ended", founder.status().get("summary"))
     time.sleep(10)
-    t0, tokens = time.time(), founder.inner("train", "tokens")
+    tokens = founder.inner("train", "tokens")
     time.sleep(140)
+    # The curve has a point every two minutes, and the snapshot comes two minutes after the first past the end.
+    last_id = wait(lambda: founder.inner("last_snapshot"), 180)
     bench.need("P52", finished() and founder.inner("train", "tokens") == tokens, "it trains no more")
+    bench.need("P52", last_id and wait(lambda: str(last_id) in _snapshots(founder), 40), "it takes a last snapshot")
     ids = _snapshots(founder)
     due = [id for id in map(int, ids) if id % 60 == 0]
     holds = len(due) >= 2 and due == list(range(due[0], due[-1] + 1, 60)) and due[-1] > time.time() - 90
     bench.need("P41", holds, "a snapshot is complete for each minute", ids)
-    last, model = _export(bench, founder, "last", "--snapshot", ids[-1]), _export(bench, founder, "model")
-    bench.need("P52", int(ids[-1]) > t0 - 10 and _versions(last) == _versions(model), "a snapshot has the last steps")
+    last, model = _export(bench, founder, "last", "--snapshot", last_id), _export(bench, founder, "model")
+    behind = {part: [_versions(last)[part], v] for part, v in _versions(model).items() if v != _versions(last)[part]}
+    bench.need("P52", not behind, "the last snapshot has the last steps", last_id, behind)
     bits = _bits(bench, model)
     bench.need("P53", bits < 4.64, "the export beats counting bytes", bits)
     bench.order(founder, "extend", "--tokens", 10_000_000)
