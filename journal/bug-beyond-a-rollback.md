@@ -4,7 +4,9 @@
 the record, no heir started and no order outranked it: not a rollback, a give-up or a recovery. And a leader that obeyed a
 rollback with an empty list of holders could then resume the part from nothing; 21 of 28 parts began from random weights.
 
-**Cause.** The state machine stored what one member supplied. We went through every field of every command.
+**Cause.** The state machine stored what one member supplied.
+
+**Fix.** We went through every field of every command.
 
 | field | rule now |
 | --- | --- |

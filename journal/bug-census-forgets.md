@@ -1,5 +1,9 @@
 # What `order recover` forgot, or waited for in vain
 
+These showed in the guides' own list of limits and in the check from outside, and have separate causes. The cost of the first
+fix is that a part now waits, for its holders or for `order give-up`, where it used to go on from an older copy. The others only
+add to what members tell a census.
+
 **An older copy.** A holder keeps an old copy just when the later save's holders are away, and a census took it for the
 last if no replica remembered better. The holder had been told of the later save in every audit. It now tells the census,
 and the part waits. Test: `a_census_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard`.

@@ -9,6 +9,8 @@ handovers accuse nobody. A leader that records one of an owner's saves every 2 m
 
 An heir's wait to have its epoch confirmed is timed in the same way.
 
+**Cost.** None in bytes or time. An honest leader whose saves keep waiting for over 10 s has those waits added up too.
+
 **Still open.** With the first of those changes the seed still failed: after a rollback its leader's parts never started
 again, so no save was asked for. We didn't trace why, and didn't replay it with the second. A leader that ends epochs
 every few seconds, or gives out no parts, makes nobody wait and is not accused.

@@ -10,5 +10,7 @@ certificate names that node.
 
 **Test.** `a_council_that_is_recovered_on_its_founder_finds_the_import`, which is the case above, passes.
 
+**Cost.** That node's word is enough for an import, where any other copy takes two members'.
+
 **What is left.** If the council is recovered on another node, and no other surviving replica remembers the import, the
 parts wait. Recovering it again on the founder mends that.

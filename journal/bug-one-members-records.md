@@ -1,7 +1,7 @@
 # One member controlled what lookups listed
 
-**A live host was hidden by its own last life.** Between two incarnations of a writer the later lease won, and a liar
-chooses the lease. Gates could choose the host's expert in 157 of 420 readings. Now the writer's own renewal wins, and
+**A live host was hidden by its own last life.** That showed as gates that could choose the host's expert in only 157 of 420
+readings. The cause: between two incarnations of a writer the later lease won, and a liar chooses the lease. The fix: the writer's own renewal wins, and
 otherwise the higher sequence of the contact that it signed.
 
 **Pure clients filled the store,** so that no newcomer reached a live expert. Servers now refuse their announcements. A

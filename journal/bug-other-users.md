@@ -18,5 +18,6 @@ public for the instant before the program starts again.
 ## Personal invites are the default
 
 With an open invite one person can hold two of a council's keys, and no check tells one person's keys apart. So `init`
-asks for personal invites, unless it is given `--open`, or only loopback and private IP addresses. The test is
+asks for personal invites, unless it is given `--open`, or only loopback and private IP addresses. The cost is that a script
+which hands out `invite.txt` must now give `--open`. The test is
 `a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address`.

@@ -10,5 +10,8 @@
 | After a founding had failed, no other folder could found | The key stayed claimed | It is released if no run file was stored | `a_key_whose_founding_failed_founds_from_another_folder` |
 | One id of 2^31 in a tokenizer took 8 GB | The library makes room for every id | Ids from 2^24 are refused first | `an_enormous_id_is_refused_before_room_is_made_for_it` |
 
+**Cost.** One more file in a node's folder until it has joined. Lines that can't be printed are lost, and a tokenizer with an id
+of 2^24 or more is refused.
+
 The reproductions on real processes of the first, fourth, fifth and sixth pass now. A clock that jumps forward past a
 billing day still begins a new period, since that can't be told from a machine that was off.

@@ -1,5 +1,7 @@
 # Text that was added, or called safe, could be lost
 
+Three bugs showed, the first two on real processes. Each paragraph has the cause, the fix and the tests.
+
 **After `add-data`.** Export looked for the tokenizer through the run file's manifest, which nobody keeps once text has
 been added. It now takes any manifest that the organiser has named. While an addition had not gone out, nodes that
 started went back to the founding text, and if it never did, every later `add-data` failed. A second order, `KeepData`,

@@ -1,5 +1,7 @@
 # Four ways in which a live host could not be reached
 
+Each showed as joins or calls that failed although the host was running. Here are their causes and fixes.
+
 **A node behind a router took itself for open,** after one stray packet, or for good if the router filters by address
 alone. It dropped its relays, and 0 of 5 joins reached it. Now a dial to an open node that goes unanswered is also sent
 through other members, as one to a node behind a router always was. A node that is reached in that way keeps relays for

@@ -18,5 +18,8 @@ damaged. Another saved the last step that a version can have, and its heir's nex
 The optimizer's state is not saved. A false age still lowers a part's learning rate until a rollback. The fixes are on the
 heir's side, because a leader checks nobody's receipts for its own parts.
 
+**Cost.** No format changes, and no call is added. An honest part whose pace is outside those limits is judged as if it were
+at the limit.
+
 **Tests.** `an_owners_false_count_of_rows_does_not_keep_its_heirs_from_saving`,
 `an_owners_false_step_does_not_make_its_heirs_versions_fall` and `an_heir_can_save_whatever_ages_and_bias_it_was_left`.

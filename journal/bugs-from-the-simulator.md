@@ -1,7 +1,7 @@
 # Bugs that the simulator found
 
-**Decision.** Every failing seed is traced to a cause and fixed in the node, unless the simulator was wrong, and the
-race becomes a scripted test that forces it. Of the first 64 seeds, 10 failed. After the first fixes, between none and
+**Decision.** A failing seed is to be traced to a cause and fixed in the node, unless the simulator was wrong, and the
+race becomes a scripted test that forces it. [Seventeen](#the-releases-seeds) were not, by 1.0.0-rc.1. Of the first 64 seeds, 10 failed. After the first fixes, between none and
 six of each 2,000 new seeds did. Nearly all were failures of availability, where each crate was doing just what it was
 meant to do. But two broke the wording of promise 1, and once faults could last for hours, two bugs lost a save.
 [Seeds with hostile members](checking-the-trust.md) came later.
@@ -134,7 +134,6 @@ Three other tests changed when quicker elections shifted their timing:
   ([waking](waking.md#an-owner-that-wakes-to-no-leader)).
 - The simulator acts as the organiser when too few voters are left, but counts only the old configuration of a council
   that is changing. Where only the new one is short, it would report a stall that the design allows.
-- A node that has once passed the test of reachability tests again only when its address or its port mapping changes.
 
 ## The tally
 
@@ -187,7 +186,9 @@ before a rebase, so not from exactly those commits.
 
 ## The release's seeds
 
-**These 15 failures of 6,576 are not mended.** None lost a save without an order, and the only wrong weights were a hostile owner's. For each stall we made the simulator's organiser give
+**These 15 failures of 6,576 were not mended in 1.0.0-rc.1,** nor were the earlier seeds 960166 and 960328. The entries under
+[Bugs](README.md#bugs) say what has been done since, such as [for the two councils that elected nobody](bug-council-removes-its-majority.md).
+Of the 15, none lost a save without an order, and the only wrong weights were a hostile owner's. For each stall we made the simulator's organiser give
 `order recover` and `order give-up` without its usual scruples, and every one of those swarms then went on (974521 was only read).
 
 | seeds | what happened |

@@ -3,7 +3,8 @@
 **Decision.** The GPU is an optional build feature, off by default. It takes the binary from 37 to 83 MB, and one CPU
 core already runs `loom`'s trunk at 132 tokens/s, several times what a home link lets a trainer use.
 [The forecast](the-forecast.md) says that a GPU would raise the swarm's rate by 1%. **We had no card for this work, so
-its gain was not measured.** Through a software driver, the gradient was within 3e-6 of the CPU's.
+its gain was not measured.** Through a software driver, the gradient was within 3e-6 of the CPU's. It was later
+checked on a real card, an H200, with 1.0.0-rc.1, and was within 2.7e-6.
 
 `cargo build --release --features gpu` adds burn's wgpu backend. A trainer of a model at least 256 wide then puts its
 trunk on the first discrete or integrated card that gets a small matrix product right, and otherwise on the CPU. The
@@ -49,7 +50,7 @@ back. One run each ([output](../docs/results/gpu.txt)):
 
 After the same tokens, about 100,000, both were at 2.74 to 2.79. So the path learns, and a step of 15 s breaks no
 deadline. The driver is slower than the CPU that it runs on, which is why the real build refuses it. Still never run:
-any card, and the Python client with CUDA tensors.
+a node that trains on a card, and the Python client with CUDA tensors.
 
 We also gave the `gpu` build a Vulkan driver of our own that ends in a segmentation fault. The node trained on the CPU, and said why.
 

@@ -31,7 +31,8 @@ the volunteers' download held the simulator. [Former names](former-names.md) lis
   lost the simulator and the testbed. The Docker image has no testing crate at all.
 
 `scripts/check-dependencies` checks these separations in CI, and runs `cargo deny` for licences, bans and sources. The
-check for advisories needs a database from the web, so it is a job of the release workflow, and **has never been run**.
+check for advisories needs a database from the web, so it is a job of the release workflow, which has never run. The locked crates
+were once compared with the advisories of 2026-08-20. Only `protobuf` 2.28 had a vulnerability, in a decoder that the node doesn't call.
 
 Simulator seeds 3 and 4 gave the same history digests and the same `report.json` before and after the moves, the merges
 and the renames in `cli` and the testing crates.

@@ -1,0 +1,28 @@
+# Eleven tests that were loosened after a failure
+
+**How it showed.** A reading of the history found eleven tests that ask for less than they once did. The cause in each was
+a failure that was met by changing the test, or in one case a limit of the node.
+
+Someone who made none of the changes has read each against its first form. **None was run for this, and none has been
+restored,** so there is no fix or cost to record yet. Six are right as they are, or nearly, and five are not.
+
+## The old test was wrong, or the new one is as strict
+
+| test | change | reading |
+| --- | --- | --- |
+| `a_partition_splits_a_council_and_only_the_majority_saves` | 20 s became 23 s, from the last save or a new owner | Parts of that age are due only every 20.4 s, so 20 s contradicted the rule for saves. The new limit is that rule and 2 s. It has little to spare. |
+| `the_first_machine_keeps_the_record_of_one_that_is_lost` | round trips of 300 ms, and 15 s to form | The race was the recorder's, which assumes links slower than its 20 ms. The assertions are the same. |
+| `a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away` | some fetch fails, and not part 0's | Nothing promises that a fetch fails. It now checks the kind of every failure, which is stricter. |
+| `test_two_trainers_each_train_half_and_a_latecomer_knows_both` | 1,250 tokens for 50 rows | The workload is easier, but the losses demanded are the same, and [were also reached with 50](python.md), at the very end of the time allowed. It tests sharing, and no rate of learning is promised. |
+| `a_node_whose_link_falls_to_one_mbps_finds_out_and_is_rid_of_its_shards` | the node's own wait went to 27 s | Here the system was changed and not the test, which still allows no dropped step. The cost is a later failover for a member whose packets come and whose reports don't. |
+| `an_heir_that_slept_takes_up_no_part_that_it_could_not_serve`, and its sibling | seeds in which the heir has loaded its part are skipped | Such an heir may rightly begin, so the old test was wrong on them. It fails if no seed has the case. Forcing the case would be better. |
+
+## Still to be restored
+
+| test | change | reading |
+| --- | --- | --- |
+| `trainers_train_one_shared_model_and_a_broken_one_does_it_little_harm` | 0.05 on one seed became 0.1 on each of six, and 0.05 in the mean | The old one was wrong: it compared three working trainers with four, which alone is 0.035. But the new one is not as strict. It should compare with three healthy trainers, and hold each seed to 0.05. |
+| `honest_members_count_almost_in_full_whether_or_not_they_have_a_signal_in_common` | 0.99 became 0.98, and 1.98 became 1.85 | The old one was right. A smoother rule against liars made honest members lose up to 7%, and the test was fitted to that. |
+| `trainers_that_a_shards_owner_has_framed_find_it_out` | the attacker makes the accusations itself, and `outcome.failures` is ignored | It no longer shows that a framing owner is found out unaided, and a node that exited would pass. |
+| `test_the_example_learns_and_is_short` | a longer text, but three losses judged and not one | The old failure was real: on a text that is learned by heart the loss jumps about. No test has that case now. |
+| `rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_their_errors_cancel` | two widths and one scale, where it was every width to 200 and 25 scales | The old bound was for another format, so it had to change. The widths and scales didn't. No width that 8 doesn't divide is checked for accuracy. |
