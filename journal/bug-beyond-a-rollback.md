@@ -27,3 +27,7 @@ Listing snapshots no longer waits for the last part of a census, since one membe
 `one_member_can_give_a_council_that_is_founded_anew_no_false_snapshot_and_no_false_rollback`.
 
 **Cost.** A part that has gone back, and whose copies are then all lost, waits for `order give-up`.
+
+**A bug in the fix.** The rule for a part that has gone back also caught one that had gone back for a loss. If the older
+copy then proved lost too, the part waited for an order. `a_part_that_loses_every_copy_says_so_and_goes_on_at_a_higher_version`
+caught it, and the rule is now for rollbacks alone.

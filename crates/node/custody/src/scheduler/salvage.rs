@@ -126,7 +126,9 @@ impl SearchResults {
         newest_first.retain(|(label, _)| {
             (label.version.generation, label.version.epoch) <= (generation, record.epoch)
                 && (label.rollback <= ordered || !record.given_up)
-                && (record.given_up || !record.rewound || record.saved_digest() == Some(label.digest))
+                && (record.given_up
+                    || !record.is_just_rolled_back()
+                    || record.saved_digest() == Some(label.digest))
         });
         newest_first.sort_by_key(|(label, evidence)| Reverse((label.version, evidence.holders.len())));
 

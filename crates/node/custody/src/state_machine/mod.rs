@@ -218,6 +218,11 @@ impl PartRecord {
         Some(self.saved.as_ref()?.label.version)
     }
 
+    /// Whether `saved` is what a rollback restored. A part that is rewound for a loss may have to go further back.
+    pub fn is_just_rolled_back(&self) -> bool {
+        self.rewound && self.saved.as_ref().is_none_or(|saved| saved.label.rollback < self.rollback)
+    }
+
     /// Whether the part may go on from the version `from`.
     ///
     /// Going back past the last save takes the organiser's order, or a report from every holder that its copy is
@@ -225,10 +230,10 @@ impl PartRecord {
     /// Nor are they for an import, before which there were only random weights, or for what a review has adopted, whose
     /// holders the leader chose.
     ///
-    /// A part that has just gone back goes on from nothing else without the order. Its holders are only those whom a
+    /// A part that has just been rolled back goes on from nothing else without the order. Its holders are only those whom a
     /// leader named, and the newer copies are the ones that were thrown away.
     pub fn may_resume(&self, from: Option<Version>, generation: u32) -> bool {
-        if self.rewound {
+        if self.is_just_rolled_back() {
             return self.given_up || (from.is_some() && from == self.saved_version());
         }
         let is_lost =
