@@ -114,6 +114,11 @@ impl Args {
         if let Some(outcome) = outcome.as_ref().ok().filter(|_| self.is_verbose()) {
             lines += &format!("{}\nhistory {}\n", outcome.report, outcome.digest());
         }
+        if let Some(outcome) =
+            outcome.as_ref().ok().filter(|outcome| passed && !outcome.allowances.is_empty())
+        {
+            lines += &format!("seed {seed} passed, but {}\n", outcome.allowances.join(", and "));
+        }
         if !passed {
             let why = outcome.map_or_else(|error| format!("  {error}\n"), |outcome| outcome.to_string());
             lines += &format!("seed {seed} failed:\n{why}");

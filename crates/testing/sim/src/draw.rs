@@ -9,6 +9,8 @@ use hivemesh_world::Rng;
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
+use crate::Sequel;
+
 /// Faults begin within this time. More than a minute, so that a stale disk can hold something.
 const LAST_FAULT_S: u32 = 90;
 /// Faults other than a long absence last at most this long: more than a lease and a record's life.
@@ -29,6 +31,10 @@ const ROLLBACK_SHARE: f64 = 0.3;
 /// The share of seeds in which one member turns hostile, and what it may do.
 const HOSTILE_SHARE: f64 = 0.3;
 const ATTACKS: &[&str] = &["wreck", "no_store", "flip", "garbage", "coup"];
+
+/// The share of the other seeds that go on to a sequel, which about doubles their cost.
+const SEQUEL_SHARE: f64 = 0.5;
+const DOWNLOADS_SHARE: f64 = 0.5;
 
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
 const NODES_TO_LOSE_ONE: u32 = 9;
@@ -53,6 +59,9 @@ pub struct Extras {
     pub idle: Range<Duration>,
     /// How long the organiser waits before it orders a snapshot, and then, once that is safe, a rollback.
     pub rollback: Option<[Duration; 2]>,
+    /// Whether a probe downloads saves beside its calls.
+    pub downloads: bool,
+    pub sequel: Option<Sequel>,
 }
 
 pub fn draw(seed: u64) -> Draw {
@@ -78,7 +87,10 @@ pub fn draw(seed: u64) -> Draw {
     extras.rollback = generator.chance(ROLLBACK_SHARE).then_some(pauses);
     if generator.chance(HOSTILE_SHARE) {
         scenario += &generator.attack();
+    } else if generator.chance(SEQUEL_SHARE) {
+        extras.sequel = Some(generator.sequel(nodes));
     }
+    extras.downloads = generator.chance(DOWNLOADS_SHARE);
     Draw { scenario, extras }
 }
 
@@ -187,6 +199,25 @@ join_probe_every_s = 25
         let keys =
             format!("kind = \"hostile\"\nattack = {attack:?}\nselect = {{ role = {role:?}, count = 1 }}");
         self.table(at_s, &keys)
+    }
+
+    fn seconds(&mut self, range: RangeInclusive<u32>) -> Duration {
+        Duration::from_millis(self.number(range.start() * 1000..=range.end() * 1000).into())
+    }
+
+    fn sequel(&mut self, nodes: u32) -> Sequel {
+        let away = self.seconds(1..=FAULT_LENGTH_MAX_S);
+        match self.number(0..=7) {
+            0..=2 => {
+                let gap_max_s = self.pick(&[0, 5, 40]);
+                Sequel::Exodus { stay: self.pick(&[0, 1, 1, 2, 3]), gap: self.seconds(0..=gap_max_s), away }
+            }
+            3..=5 => {
+                Sequel::OldDisks { count: self.number(3..=nodes) as usize, age: self.seconds(10..=120), away }
+            }
+            6 => Sequel::FirstDisk { age: self.seconds(1..=8), apart: away + self.seconds(0..=45) },
+            _ => Sequel::Attrition { rate: self.pick(&[1.0, 4.0, 10.0]), trained: self.seconds(5..=40) },
+        }
     }
 
     fn crash(&mut self, lasts: &str) -> String {

@@ -5,6 +5,7 @@
 //! drive a [`Swarm`] by hand.
 
 mod command;
+mod downloads;
 mod draw;
 mod fault_budget;
 mod growth;
@@ -16,6 +17,7 @@ mod logging;
 mod lone_liar;
 mod organiser;
 mod rollback;
+mod sequel;
 mod simulation;
 mod swarm;
 
@@ -26,6 +28,7 @@ pub use draw::Extras;
 pub use growth::CouncilGrowth;
 pub use history::events;
 pub use logging::start as start_logging;
+pub use sequel::Sequel;
 pub use simulation::{Outcome, Simulation};
 pub use swarm::Swarm;
 

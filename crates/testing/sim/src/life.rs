@@ -47,7 +47,7 @@ impl Switch {
         }
     }
 
-    async fn until(&self, on: bool) {
+    pub async fn until(&self, on: bool) {
         while self.on.load(Relaxed) != on {
             self.flipped.notified().await;
         }
@@ -72,6 +72,8 @@ pub struct Mailbox {
     pub node: OnceLock<Node>,
     pub guest: OnceLock<Guest>,
     pub leave: SetOnce<()>,
+    /// The node has left, and has said that its folder may be deleted.
+    pub handed_over: AtomicBool,
     pub storm: SetOnce<Storm>,
     pub sabotage: Mutex<bool>,
 }
@@ -146,7 +148,7 @@ impl Life {
             failed = serve => return failed,
         }
         if let Some(node) = self.mailbox.node.get() {
-            node.leave().await;
+            self.mailbox.handed_over.store(node.leave().await, Relaxed);
         }
         Ok(())
     }

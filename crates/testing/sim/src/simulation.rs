@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use futures::future::{OptionFuture, join};
 use hivemesh_corpus::{Text, Token};
 use hivemesh_history::{Gathered, Report, RunRecord, Scorer, View};
 use hivemesh_scenario::{Action, Nemesis, Overrides, Plan, Role, Scenario};
@@ -12,11 +13,14 @@ use crate::fault_budget::FaultBudget;
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
-use crate::{CouncilGrowth, Swarm, logging};
+use crate::{CouncilGrowth, Sequel, Swarm, downloads, logging};
 
 /// The meters are sampled, and the model is scored, as often as in the lab.
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const SCORE_EVERY: Duration = Duration::from_secs(20);
+
+/// Guessing scores 8 bits a byte, and initial weights score up to 0.2 more.
+const GUESSING_BITS: f64 = 8.25;
 
 pub struct Simulation {
     pub scenario: Scenario,
@@ -29,6 +33,8 @@ pub struct Outcome {
     pub report: Report,
     /// What went wrong, other than a broken promise.
     pub failures: Vec<String>,
+    /// What a run that passed was let off with: the organiser's help, or a harm against which there is no defence.
+    pub allowances: Vec<String>,
     pub record: RunRecord,
     /// Each machine's id, by its number in the log.
     pub hosts: Vec<String>,
@@ -47,21 +53,29 @@ impl Simulation {
             let _logging = logging::start(&bed);
             let plan = Plan::new(&self.scenario);
             let swarm = Swarm::new(&bed, &plan, self.text.train.clone());
-            let result = self.play(&swarm, &mut Nemesis::new(&plan)).await;
-            let mut outcome = Outcome::of(&swarm);
+            let mut allowances = Vec::new();
+            let result = self.play(&swarm, &mut Nemesis::new(&plan), &mut allowances).await;
+            let mut outcome = Outcome { allowances, ..Outcome::of(&swarm) };
             outcome.failures.extend(result.err());
             outcome
         })
     }
 
-    async fn play(&self, swarm: &Swarm, nemesis: &mut Nemesis) -> Result<(), String> {
-        let formed = swarm.form(nemesis).await;
+    async fn play(
+        &self,
+        swarm: &Swarm,
+        nemesis: &mut Nemesis,
+        allowances: &mut Vec<String>,
+    ) -> Result<(), String> {
+        let Extras { idle, rollback, downloads, sequel } = self.drawn.clone().unwrap_or_default();
+        let preparing = OptionFuture::from(sequel.as_ref().map(|sequel| sequel.prepare(swarm)));
+        let (formed, _) = join(swarm.form(nemesis), preparing).await;
         swarm.begin();
         formed?;
         let scorer = Scorer::new(&swarm.record().setup().spec, &Token::of_bytes(&self.text.held_out), 1);
         let (bed, zero, length) = (swarm.bed(), swarm.bed().now(), self.scenario.length());
         let (mut budget, mut view) = (FaultBudget::default(), View::new(swarm.record().setup()));
-        let Extras { idle, rollback } = self.drawn.clone().unwrap_or_default();
+        let _downloading = downloads.then(|| downloads::start(swarm));
         let drill = rollback.map(RollbackDrill::new);
         let drilling = drill.as_ref().and_then(|drill| drill.start(swarm));
         let (mut elapsed, mut growth) = (Duration::ZERO, CouncilGrowth::default());
@@ -94,9 +108,11 @@ impl Simulation {
             }
             if every(SCORE_EVERY) {
                 let bits = score(swarm, &scorer, &mut view, elapsed + POLL_EVERY > length).await?;
-                // Guessing at random scores 8.
-                if !(..16.0).contains(&lone_liar.discount(bits)) {
+                if !(..GUESSING_BITS).contains(&lone_liar.discount(bits)) {
                     return Err(format!("the saved model was wrecked at {elapsed:?}: {bits} bits per byte"));
+                }
+                if bits >= GUESSING_BITS && allowances.is_empty() {
+                    allowances.push("a liar that was the only trainer at work wrecked the model".into());
                 }
             }
             elapsed += POLL_EVERY;
@@ -104,9 +120,13 @@ impl Simulation {
         swarm.log().callable(swarm.reachability_sweep().await);
         drop(drilling);
         if self.drawn.is_some() {
-            demand_progress(swarm, &growth).await?;
+            demand_progress(swarm, &growth, allowances).await?;
         }
-        if let Some(drill) = drill { drill.judge(swarm).await } else { Ok(()) }
+        if let Some(drill) = drill {
+            drill.judge(swarm).await?;
+        }
+        let Some(sequel) = sequel else { return Ok(()) };
+        play_sequel(swarm, &sequel).await.map_err(|why| format!("after {sequel:?}: {why}"))
     }
 }
 
@@ -127,14 +147,33 @@ async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> R
     Ok(bits_per_byte)
 }
 
-async fn demand_progress(swarm: &Swarm, growth: &CouncilGrowth) -> Result<(), String> {
+/// Nobody has gone for good in a sequel, so the organiser isn't needed.
+async fn play_sequel(swarm: &Swarm, sequel: &Sequel) -> Result<(), String> {
+    let losses = swarm.losses();
+    sequel.play(swarm).await?;
+    let before = swarm.saved_versions();
+    let result = swarm.wait_until_clear(HEALING_MAX, async || swarm.stalled(&before).await).await;
+    result.map_err(|why| format!("no progress: {why}\n{}", swarm.describe()))?;
+    match swarm.losses() - losses {
+        0 => Ok(()),
+        lost => Err(format!("{lost} saves were lost")),
+    }
+}
+
+async fn demand_progress(
+    swarm: &Swarm,
+    growth: &CouncilGrowth,
+    allowances: &mut Vec<String>,
+) -> Result<(), String> {
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     if result.is_err() && swarm.refound_hopeless_councils(growth).await {
+        allowances.push("it needed `order recover`".into());
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     if result.is_err() && swarm.give_up_waiting_parts().await {
+        allowances.push("it needed `order give-up`".into());
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     result.map_err(|why| format!("no progress after healing: {why}\n{}", swarm.describe()))
@@ -155,7 +194,7 @@ impl Outcome {
             .chain(framed.map(ToString::to_string))
             .collect();
         let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
-        Self { report, failures, hosts, record: swarm.record().clone() }
+        Self { report, failures, allowances: Vec::new(), hosts, record: swarm.record().clone() }
     }
 
     pub fn passed(&self) -> bool {

@@ -33,6 +33,12 @@ pub struct CallLine {
     pub version: Option<Version>,
 }
 
+pub struct ReadLine {
+    pub client: Name,
+    pub t: f64,
+    pub version: Version,
+}
+
 /// A step, or a new owner: the two ways in which a version is created.
 pub struct NewVersion {
     pub node: Name,
@@ -56,6 +62,7 @@ pub struct SavedLine {
 pub struct PartFacts {
     pub asks: Vec<AskLine>,
     pub calls: Vec<CallLine>,
+    pub reads: Vec<ReadLine>,
     pub steps: Vec<NewVersion>,
     pub owns: Vec<NewVersion>,
     pub deposed: Vec<(Version, f64)>,
@@ -139,6 +146,7 @@ impl Facts {
             let copies = |save: &SavedLine| stored.get(&(save.version, save.weights)).map_or(0, Vec::len);
             part.saves.retain(|save| !save.is_from_liar || copies(save) >= COPIES_MIN);
             part.calls.sort_by(|a, b| a.t1.total_cmp(&b.t1));
+            part.reads.sort_by(|a, b| a.t.total_cmp(&b.t));
             part.owns.sort_by_key(|own| own.version);
             part.saves.sort_by(|a, b| a.version.cmp(&b.version).then(a.t.total_cmp(&b.t)));
         }
@@ -176,6 +184,10 @@ impl Facts {
                 }
                 let (client, node, outcome) = (name(client), name(node), name(outcome));
                 part.calls.push(CallLine { call: (name(id), op), client, node, t0, t1, outcome, version });
+            }
+            Line::Read { client, part, t, version: read } => {
+                let read = ReadLine { client: name(client), t, version: version(read) };
+                group.part(parts, part)?.reads.push(read);
             }
             Line::Step { node, part, t, parent, version: made, weights, gradients, .. } => {
                 let (made, gradients) = (version(made), gradients.unwrap_or_default());

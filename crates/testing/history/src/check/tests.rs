@@ -80,6 +80,10 @@ impl History {
         }))
     }
 
+    fn read(self, t: f64, at: At) -> Self {
+        self.with(json!({"ev": "read", "client": "p1", "t": t, "version": version(at)}))
+    }
+
     fn join(self, t0: f64, t1: f64, outcome: &str) -> Self {
         self.with(json!({"ev": "join", "t0": t0, "t1": t1, "bootstrap": "b", "outcome": outcome}))
     }
@@ -236,6 +240,18 @@ fn versions_never_fall_in_the_order_in_which_one_clients_calls_return() {
     first.clone().call(20.5, 21.0, "y", (1, 20)).holds();
     first.clone().call(20.5, 22.5, "y", (1, 20)).but("client", "p2").holds();
     first.call(20.5, 22.5, "y", (1, 20)).breaks("versions");
+}
+
+#[test]
+fn what_a_client_has_downloaded_counts_as_seen() {
+    let downloaded = History::trained().read(30.0, (1, 20));
+    downloaded.clone().call(29.0, 31.0, "x", (1, 20)).read(32.0, (1, 20)).holds();
+    downloaded.clone().call(28.0, 29.0, "x", (1, 19)).holds();
+    downloaded.clone().call(29.0, 31.0, "x", (1, 19)).breaks("versions");
+    downloaded.clone().read(31.0, (1, 10)).but("client", "p2").holds();
+    downloaded.clone().read(31.0, (1, 10)).breaks("versions");
+    // The last save is older than what is served.
+    downloaded.call(31.0, 32.0, "x", (1, 30)).read(33.0, (1, 25)).holds();
 }
 
 #[test]

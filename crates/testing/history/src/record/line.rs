@@ -55,6 +55,13 @@ pub enum Line {
         #[serde(skip_serializing_if = "Option::is_none")]
         weights: Option<String>,
     },
+    /// A client has downloaded a part's last save, or been told which version that is.
+    Read {
+        client: String,
+        part: String,
+        t: f64,
+        version: VersionTuple,
+    },
     Step {
         node: String,
         part: String,
@@ -168,6 +175,7 @@ impl Line {
             }
             Self::Fault { t, until, .. } => (*t, *until) = (change(*t), until.map(&change)),
             Self::Ask { t, .. }
+            | Self::Read { t, .. }
             | Self::Step { t, .. }
             | Self::Own { t, .. }
             | Self::Deposed { t, .. }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hivemesh_ids::{CallId, PartId, PeerId};
+use hivemesh_ids::{CallId, ClientId, PartId, PeerId, Version};
 use hivemesh_world::Readings;
 use hivemesh_world::history::{self, Event, Recorder};
 use parking_lot::Mutex;
@@ -99,6 +99,12 @@ impl NodeRecorder {
             writer.history(line.clone());
         }
         writer.event(line);
+    }
+
+    /// `client` has just downloaded the part's last save, or been told which version that is.
+    pub fn read(&self, client: ClientId, part: PartId, version: Version) {
+        let (client, part, t) = (client.to_string(), self.record.part_name(part), self.record.clock());
+        self.writer.lock().history(Line::Read { client, part, t, version: stamp(version) });
     }
 
     fn note_trunk_exchange(&self, part: PartId, pushed: bool) {
