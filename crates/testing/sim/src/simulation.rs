@@ -19,8 +19,9 @@ use crate::{CouncilGrowth, Sequel, Swarm, downloads, logging};
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const SCORE_EVERY: Duration = Duration::from_secs(20);
 
-/// Guessing scores 8 bits a byte, and initial weights score up to 0.2 more.
-const GUESSING_BITS: f64 = 8.25;
+/// A model is wrecked if it scores this much worse than guessing does, which is 8, and than its initial weights did.
+/// The margin is a guess, for a young model in which some parts have gone back and others haven't.
+const WRECKED_BY_BITS: f64 = 0.25;
 
 pub struct Simulation {
     pub scenario: Scenario,
@@ -79,7 +80,7 @@ impl Simulation {
         let drill = rollback.map(RollbackDrill::new);
         let drilling = drill.as_ref().and_then(|drill| drill.start(swarm));
         let (mut elapsed, mut growth) = (Duration::ZERO, CouncilGrowth::default());
-        let mut lone_liar = LoneLiar::default();
+        let (mut lone_liar, mut wrecked_at) = (LoneLiar::default(), None);
         while elapsed <= length {
             while let Some(due) = nemesis.next_due().filter(|&due| due < elapsed) {
                 bed.sleep_until(zero + due).await;
@@ -108,10 +109,11 @@ impl Simulation {
             }
             if every(SCORE_EVERY) {
                 let bits = score(swarm, &scorer, &mut view, elapsed + POLL_EVERY > length).await?;
-                if !(..GUESSING_BITS).contains(&lone_liar.discount(bits)) {
+                let wrecked_at = *wrecked_at.get_or_insert(bits.clamp(8.0, 9.0) + WRECKED_BY_BITS);
+                if !(..wrecked_at).contains(&lone_liar.discount(bits)) {
                     return Err(format!("the saved model was wrecked at {elapsed:?}: {bits} bits per byte"));
                 }
-                if bits >= GUESSING_BITS && allowances.is_empty() {
+                if bits >= wrecked_at && allowances.is_empty() {
                     allowances.push("a liar that was the only trainer at work wrecked the model".into());
                 }
             }
