@@ -70,6 +70,7 @@ pub fn race_in(sets: &[&str], story: impl AsyncFn(&Harness)) -> Outcome {
 pub fn play(sets: &[&str], story: impl AsyncFn(&Harness)) -> Outcome {
     let scenario = scenario(sets);
     hivemesh_testbed::run(scenario.seed, async |bed| {
+        let _logging = hivemesh_sim::start_logging(&bed);
         let plan = Plan::new(&scenario);
         let harness = Harness { swarm: Swarm::new(&bed, &plan, small_text().train), newcomers: Cell::new(0) };
         harness.form(&mut Nemesis::new(&plan)).await.unwrap();
