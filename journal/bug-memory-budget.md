@@ -33,5 +33,8 @@ took a node from 94 to 119 MB. The stalled uploads left all ten calls, the save 
 Each byte of a long reply is copied once more.
 
 **What is left.** A handler that is running can't be dropped. So in an open run, some thousands of calls a second that
-each wait for a council can still take the total. And several keys that lose most of what they are sent make the pacer
-blame its own uplink: eight brought a holder's estimate down to 54 KB/s. That has a `known_bug_` test.
+each wait for a council can still take the total. That has a `known_bug_` test. What QUIC keeps until it is
+acknowledged is not charged either.
+
+**Tried against it.** Two ways to take a node's link for next to nothing worked, and are mended:
+[callers that lose their replies](bug-lossy-callers.md), and requests that never come, which are in the same entry.

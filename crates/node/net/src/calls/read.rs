@@ -37,6 +37,13 @@ impl CallLayer {
                 let in_order = length < QUANTUM_BYTES;
                 let outcome =
                     stream.read(in_order).map(|chunks| read_body(chunks, *header_bytes, body, filled));
+                if let Some(method) = exchange.method.filter(|_| exchange.side == CallSide::Server) {
+                    let reserved = unscheduled_bytes(method.class, transport.link.is_backing_off());
+                    transport
+                        .link
+                        .down
+                        .count_reserved(with_headers(reserved.min(*filled).saturating_sub(before)));
+                }
                 if self.flow_control.is_granted(key) {
                     connection.calls.grant_use.count(*filled - before);
                     transport.link.down.count_granted(with_headers(*filled - before));

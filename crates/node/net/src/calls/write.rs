@@ -142,10 +142,13 @@ impl CallLayer {
         } else {
             Duration::ZERO
         };
-        if side == CallSide::Server && unsent.is_scheduled(connection) {
-            let is_trickling = connection.transfers.rate() < transport.link.up.rate() * TRICKLE_SHARE;
-            self.exchanges.get_mut(&key)?.unsent.as_mut()?.is_trickling = is_trickling;
-        }
+        let (choke, is_long) = (&connection.transfers.choke, unsent.body_bytes > QUANTUM_BYTES);
+        let wait = if is_long { wait.max(choke.data_wait(now)) } else { wait };
+        let is_trickling = is_long && choke.is_on()
+            || side == CallSide::Server
+                && unsent.is_scheduled(connection)
+                && connection.transfers.rate() < transport.link.up.rate() * TRICKLE_SHARE;
+        self.exchanges.get_mut(&key)?.unsent.as_mut()?.is_trickling = is_trickling;
         if !wait.is_zero() {
             self.enqueue(key, QueuePosition::Back(now + wait));
             return None;

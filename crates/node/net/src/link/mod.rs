@@ -14,7 +14,7 @@ pub use flows::Flows;
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
 use crate::limits::HEADER_BYTES;
-use crate::pace::{BackOff, Downlink, Rtt, StandingQueue, Uplink, Utilisation, with_parity};
+use crate::pace::{BackOff, Downlink, Rtt, StandingQueue, Uplink, Utilisation, Witnesses, with_parity};
 use crate::quic::AckReport;
 use crate::wire::envelope::{Packet, PacketCodec, Route};
 use crate::wire::parity::RecentPackets;
@@ -139,8 +139,8 @@ impl Link {
     }
 
     /// Call it once a second. Returns whether the uplink's own queue has lately been full.
-    pub fn tick(&mut self, now: Instant, lag: Duration, meter: &Meter) -> bool {
-        let was_uplink_full = self.up.tick(now);
+    pub fn tick(&mut self, now: Instant, lag: Duration, witnesses: Witnesses, meter: &Meter) -> bool {
+        let was_uplink_full = self.up.tick(now, witnesses);
         self.down.tick(now);
         let own_bytes = [self.sent, self.received].map(|totals| totals.iter().sum());
         self.standing_queue.tick(now, own_bytes, [self.up.rate(), self.down.rate()], lag);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crate::handles::ConnectionNumber;
 
 /// It covers the second by which an estimate is judged, which ended up to two seconds ago.
-const LATELY: Duration = Duration::from_secs(3);
+pub(super) const LATELY: Duration = Duration::from_secs(3);
 
 /// Remembers whether an event has lately happened on more than one connection.
 #[derive(Default)]

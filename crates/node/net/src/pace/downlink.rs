@@ -17,6 +17,10 @@ const RESERVABLE_MIN: f64 = 0.4;
 /// Peers' requests are negligible below this share of the link. It is more than the DHT asks of a node, and less than
 /// one full-size call a second.
 const REQUESTS_SHARE_NEGLIGIBLE: f64 = 0.02;
+/// A header can claim any size. So requests reserve no more than this many seconds of the link beyond what has really
+/// come of them, and each second this share of the link is written off, for those that were given up.
+const UNARRIVED_SECONDS_MAX: f64 = 4.0;
+const UNARRIVED_SHARE_FORGIVEN: f64 = 0.03;
 /// Calls come in bursts, so grants leave them this much more than they have just taken.
 const CALLS_HEADROOM: f64 = 1.25;
 
@@ -36,6 +40,8 @@ pub struct Downlink {
     /// reservation, so at the full rate a flood would never end.
     reservable: f64,
     reservations: Reservations,
+    /// What requests have reserved, less what has come of them.
+    unarrived_bytes: usize,
     /// When the last request that is being held back will leave.
     held_until: Instant,
     /// Bytes that arrived, newest slot first: in all, and as part of granted transfers.
@@ -69,6 +75,7 @@ impl Downlink {
             share: 1.0,
             reservable: 1.0,
             reservations: Reservations::new(now),
+            unarrived_bytes: 0,
             held_until: now,
             arrived: [0; SLOTS],
             granted: [0; SLOTS],
@@ -138,8 +145,15 @@ impl Downlink {
 
     /// A request has begun to arrive.
     pub fn reserve_request(&mut self, now: Instant, bytes: usize) {
+        let room = ((self.rate() * UNARRIVED_SECONDS_MAX) as usize).saturating_sub(self.unarrived_bytes);
         self.second.request_bytes += bytes;
-        self.reservations.reserve(now, now, bytes, self.rate());
+        self.unarrived_bytes += bytes.min(room);
+        self.reservations.reserve(now, now, bytes.min(room), self.rate());
+    }
+
+    /// Says that so much of what requests reserved has come.
+    pub fn count_reserved(&mut self, bytes: usize) {
+        self.unarrived_bytes = self.unarrived_bytes.saturating_sub(bytes);
     }
 
     /// The rate to grant each of `senders`, in bytes a second.
@@ -155,6 +169,7 @@ impl Downlink {
     pub fn tick(&mut self, now: Instant) {
         let Second { bytes, granted_bytes, request_bytes, best_rate, held, granting, acks, late_acks } =
             std::mem::take(&mut self.second);
+        self.count_reserved((self.rate() * UNARRIVED_SHARE_FORGIVEN) as usize);
         let saturated = late_acks * 4 > acks * 3 && bytes as f64 > 0.8 * best_rate;
         // A long-standing queue becomes part of the minimum RTT and stops showing as delay, so the bytes count too.
         let flooded = saturated && !granting || bytes.saturating_sub(granted_bytes) as f64 > self.rate();

@@ -2,6 +2,7 @@
 
 mod affected;
 mod back_off;
+mod choke;
 mod downlink;
 mod estimate;
 mod leaky_bucket;
@@ -13,6 +14,7 @@ mod uplink;
 mod utilisation;
 
 pub use back_off::{BackOff, StandingQueue};
+pub use choke::Witnesses;
 pub use downlink::Downlink;
 pub use leaky_bucket::LeakyBucket;
 pub use queue::{FairQueue, QueuePosition};

@@ -1,16 +1,18 @@
 use std::time::{Duration, Instant};
 
 use super::LeakyBucket;
+use super::choke::Choke;
 use crate::limits::{INITIAL_RATE, PACING_GAIN, QUANTUM_BYTES, RATE_MIN};
 
 /// Loss above this share means that a queue is overflowing. Random loss is only a few in a hundred.
-const OVERFLOW_LOSS: f64 = 0.08;
+pub(super) const OVERFLOW_LOSS: f64 = 0.08;
 /// The factor by which a ceiling rises each second.
 const RECOVERY: f64 = 1.04;
 
 /// The rate of long messages on one connection, in bytes a second: what the receiver grants, unless
 /// something between us, such as a relay, has shown that it carries less.
 pub struct TransferPacer {
+    pub choke: Choke,
     grant: f64,
     ceiling: f64,
     bucket: LeakyBucket,
@@ -23,6 +25,7 @@ impl TransferPacer {
     pub fn new(now: Instant) -> Self {
         let grant = INITIAL_RATE * PACING_GAIN;
         Self {
+            choke: Choke::new(now),
             grant,
             ceiling: f64::INFINITY,
             bucket: LeakyBucket::new(now),
@@ -60,6 +63,7 @@ impl TransferPacer {
     /// Call it once a second.
     pub fn tick(&mut self) {
         let (acked, lost) = (std::mem::take(&mut self.acked) as f64, std::mem::take(&mut self.lost) as f64);
+        self.choke.tick(acked, lost);
         let overflowed =
             lost > OVERFLOW_LOSS * (acked + lost) && lost.min(acked) > QUANTUM_BYTES as f64 / 2.0;
         // One bad second may have been somebody else's burst.

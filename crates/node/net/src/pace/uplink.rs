@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use super::affected::AffectedConnections;
 use super::estimate::RateEstimate;
-use super::{LeakyBucket, time_for};
+use super::{LeakyBucket, Witnesses, time_for};
 use crate::handles::ConnectionNumber;
-use crate::limits::{HEADER_BYTES, PACING_GAIN, RATE_MIN};
+use crate::limits::{HEADER_BYTES, INITIAL_RATE, PACING_GAIN, RATE_MIN};
 
 const SLOT: Duration = Duration::from_millis(16);
 /// They cover four seconds, after which no more acknowledgements are expected.
@@ -22,9 +22,12 @@ const WINDOWS: [u64; 3] = [6, 16, 80];
 /// Added to every window, for the error in a shortest round trip.
 const MARGIN: Duration = Duration::from_millis(8);
 /// If every packet of a whole second, to any peer, has queued for this long, the queue is in our own link.
-const STANDING_QUEUE: Duration = Duration::from_millis(100);
+pub(super) const STANDING_QUEUE: Duration = Duration::from_millis(100);
 /// A second in which less was sent says nothing about the rate.
 const SAMPLE_BYTES_MIN: usize = 40_000;
+/// The estimate falls no lower than this on the evidence of choked peers. If the link really is slower, their chokes
+/// relieve it.
+const DOUBTFUL_RATE_MIN: f64 = INITIAL_RATE / 2.0;
 /// How often the bounds are worked out while the link is in demand.
 const REVIEW_SLOTS: u64 = 4;
 
@@ -158,7 +161,7 @@ impl Uplink {
 
     /// Call it once a second. It judges the second that ended two seconds ago, and returns whether
     /// our own link's queue was full then.
-    pub fn tick(&mut self, now: Instant) -> bool {
+    pub fn tick(&mut self, now: Instant, witnesses: Witnesses) -> bool {
         let Some(first) = self.number(now).checked_sub(3 * SLOTS_A_SECOND) else { return false };
         let second = || (first..first + SLOTS_A_SECOND).map(|number| self.slot(number));
         let (tracked, acked) = second().fold((0, 0), |sum, slot| (sum.0 + slot.tracked, sum.1 + slot.acked));
@@ -171,12 +174,15 @@ impl Uplink {
         let lossy = acked * 100 < tracked * 96 && self.losing.could_be_ours(&self.acknowledging, now);
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
         let saturated = [backlogged, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;
-        if saturated {
-            self.estimate.saturated(self.best_bound(first, first + SLOTS_A_SECOND));
-        } else {
+        if !saturated {
             self.estimate.unsaturated();
+            return false;
         }
-        saturated && standing
+        let carried = self.best_bound(first, first + SLOTS_A_SECOND);
+        let is_doubtful = witnesses.some_are_choked && !(standing && witnesses.others_were_late);
+        let least = if is_doubtful { DOUBTFUL_RATE_MIN } else { 0.0 };
+        self.estimate.saturated(carried.max(least));
+        standing && carried >= least
     }
 
     /// The best lower bound from windows that end in these slots.

@@ -30,7 +30,7 @@ pub use receive::Received;
 use crate::handles::ConnectionNumber;
 use crate::link::Link;
 use crate::online::OnlineTracker;
-use crate::pace::LeakyBucket;
+use crate::pace::{LeakyBucket, Witnesses};
 use crate::peers::{OwnContact, Peers};
 use crate::quic::{self, AckFeed};
 use crate::{Contact, Flows, NetConfig, TlsSetupError};
@@ -78,7 +78,11 @@ impl Transport {
     }
 
     pub fn tick_link(&mut self, lag: Duration, meter: &Meter) {
-        let was_uplink_full = self.link.tick(self.now, lag, meter);
+        let mut witnesses = Witnesses::default();
+        for connection in self.connections.values_mut() {
+            connection.transfers.choke.testify(self.now, &mut witnesses);
+        }
+        let was_uplink_full = self.link.tick(self.now, lag, witnesses, meter);
         if was_uplink_full {
             // Our own link caused the losses that lowered these ceilings.
             self.connections

@@ -106,6 +106,8 @@ impl Transport {
             connection.path.rtt.sample(self.now, self.now - newest, self.link.up.queue_at(newest));
             report.acked.iter().for_each(|&(sent, bytes)| connection.sending.tails.on_ack(sent, bytes));
             self.link.on_acks(self.now, number, report, connection.rtt());
+            let queued = (self.now - newest).saturating_sub(connection.rtt().min());
+            connection.transfers.choke.acked(self.now, queued);
             self.online.on_ack(self.now, newest);
         }
         if report.all_acked {

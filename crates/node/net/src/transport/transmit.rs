@@ -40,7 +40,7 @@ impl Transport {
     }
 
     /// Sends all that QUIC has ready. New data has been paced already, since the pacer decides what QUIC is given.
-    /// Retransmissions have not, so they wait while the link is full.
+    /// Retransmissions have not, so they wait while the link is full or the peer is choked.
     pub fn flush(&mut self, number: ConnectionNumber) {
         let mut burst = std::mem::take(&mut self.burst);
         burst.bytes.clear();
@@ -50,12 +50,15 @@ impl Transport {
             burst.scratch.clear();
             let queue = self.link.up.delay(self.now, 0);
             let is_link_full = queue > QUEUE_FULL;
-            self.acks.set_window_closed(is_link_full && !connection.quic.is_closed());
+            let choked = connection.transfers.choke.packet_wait(self.now);
+            self.acks.set_window_closed((is_link_full || !choked.is_zero()) && !connection.quic.is_closed());
             let sent = connection.quic.poll_transmit(self.now, 1, &mut burst.scratch);
             self.acks.set_window_closed(false);
             if sent.is_none() {
                 if is_link_full {
                     connection.sending.flush_due = Some(self.now + queue - QUEUE_PROBING);
+                } else if !choked.is_zero() {
+                    connection.sending.flush_due = Some(self.now + choked);
                 }
                 break;
             }
@@ -68,6 +71,7 @@ impl Transport {
             let has_data =
                 after.stream + after.crypto > before.stream + before.crypto || connection.quic.is_closed();
             if has_data {
+                connection.transfers.choke.sent(self.now, burst.scratch.len());
                 burst.bytes.extend_from_slice(&burst.scratch);
                 burst.ends.push(burst.bytes.len());
             }

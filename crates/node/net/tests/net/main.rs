@@ -7,6 +7,7 @@ mod compatibility;
 mod connections;
 mod flood;
 mod flows;
+mod greed;
 mod household;
 mod nat;
 mod pacing;

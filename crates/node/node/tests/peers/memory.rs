@@ -129,25 +129,32 @@ fn a_holder_reads_few_files_at_once_for_anyone_and_still_serves_others() {
 
 #[test]
 fn replies_that_fill_a_holders_memory_keep_no_save_from_a_reader_in_an_open_run() {
-    a_save_is_read_beside_many_others(50.0, seconds(3));
+    a_save_is_read_beside_many_others(false, 8, 50.0, seconds(3));
 }
 
 #[test]
-#[should_panic(expected = "the holder takes its uplink for")]
-fn known_bug_keys_that_lose_their_replies_keep_no_save_from_a_reader_in_an_open_run() {
-    a_save_is_read_beside_many_others(0.1, seconds(15));
+fn keys_that_lose_their_replies_keep_no_save_from_a_reader_in_an_open_run() {
+    a_save_is_read_beside_many_others(false, 8, 0.1, seconds(15));
 }
 
-/// Eight keys, each behind such a downlink, ask a holder for 350 MB.
-fn a_save_is_read_beside_many_others(down_mbps: f64, head_start: Duration) {
+#[test]
+fn one_member_that_loses_its_replies_keeps_no_save_from_a_reader() {
+    for (keys, down_mbps, head_start) in [(1, 0.02, 15), (2, 0.1, 60), (1, 0.5, 120)] {
+        a_save_is_read_beside_many_others(true, keys, down_mbps, seconds(head_start));
+    }
+}
+
+/// So many keys, each behind such a downlink, ask a holder for 44 MB each.
+fn a_save_is_read_beside_many_others(invite_only: bool, keys: usize, down_mbps: f64, head_start: Duration) {
     run(seed(), |bed| async move {
         bed.set_links(Links::steady(20.0));
-        let swarm = Swarm::admitting(&bed, 4, HIDDEN, false).await;
+        let swarm = Swarm::admitting(&bed, 4, HIDDEN, invite_only).await;
         let (digest, holder) = a_save(&swarm).await;
         let (id, fetch) = (holder.id(), FetchCheckpoint(PART, digest));
+        let liar = if invite_only { swarm.personal_invite() } else { swarm.invite.clone() };
         let mut liars = Vec::new();
-        for _ in 0..8 {
-            let (machine, net, _) = swarm.endpoint(&swarm.invite, true);
+        for _ in 0..keys {
+            let (machine, net, _) = swarm.endpoint(&liar, true);
             call(&net, id, &AskDate).await.unwrap();
             machine.set_mbps(10.0, down_mbps);
             for _ in 0..40 {

@@ -1,0 +1,85 @@
+//! A limit on everything that is sent to a peer that loses most of it, retransmissions included.
+//!
+//! Retransmissions are otherwise paced only by the uplink, and go before any new data. So a few such peers would take
+//! the whole link, and make it seem as slow as they are.
+
+use std::time::{Duration, Instant};
+
+use super::LeakyBucket;
+use super::affected::LATELY;
+use super::transfer::OVERFLOW_LOSS;
+use super::uplink::STANDING_QUEUE;
+use crate::limits::{QUANTUM_BYTES, QUEUE_PROBING, RATE_MIN};
+
+/// Three packets a second.
+const CHOKED_RATE_MIN: f64 = RATE_MIN / 4.0;
+/// The limit doubles in each second without an overflow, and is lifted after this many in a row.
+const SECONDS_TO_LIFT: u32 = 6;
+
+pub struct Choke {
+    /// In bytes a second.
+    limit: Option<f64>,
+    bucket: LeakyBucket,
+    lost_most: bool,
+    good_seconds: u32,
+    /// When an acknowledgement last showed a standing queue.
+    late_at: Option<Instant>,
+}
+
+/// What the connections say of a full uplink. Choked peers alone prove nothing of it, since anyone can lose packets.
+#[derive(Clone, Copy, Default)]
+pub struct Witnesses {
+    pub some_are_choked: bool,
+    pub others_were_late: bool,
+}
+
+impl Choke {
+    pub fn new(now: Instant) -> Self {
+        Self { limit: None, bucket: LeakyBucket::new(now), lost_most: false, good_seconds: 0, late_at: None }
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    pub fn acked(&mut self, now: Instant, queued: Duration) {
+        if queued > STANDING_QUEUE {
+            self.late_at = Some(now);
+        }
+    }
+
+    pub fn testify(&self, now: Instant, witnesses: &mut Witnesses) {
+        witnesses.some_are_choked |= self.is_on();
+        witnesses.others_were_late |= !self.is_on() && self.late_at.is_some_and(|then| now < then + LATELY);
+    }
+
+    pub fn sent(&mut self, now: Instant, bytes: usize) {
+        if let Some(limit) = self.limit {
+            self.bucket.charge(now, bytes, limit);
+        }
+    }
+
+    /// How long until QUIC may send another packet.
+    pub fn packet_wait(&self, now: Instant) -> Duration {
+        self.bucket.queue(now).saturating_sub(QUEUE_PROBING)
+    }
+
+    /// How long until QUIC may be given more. It is longer, so that what QUIC has already goes first.
+    pub fn data_wait(&self, now: Instant) -> Duration {
+        self.bucket.wait_without_probing(now)
+    }
+
+    /// Call it once a second, with that second's bytes.
+    pub fn tick(&mut self, acked: f64, lost: f64) {
+        // An outage shows as one bad second, when it ends. A second without news says nothing.
+        let lost_most = lost > acked.max(QUANTUM_BYTES as f64 / 2.0);
+        let did_so_again =
+            acked + lost > 0.0 && std::mem::replace(&mut self.lost_most, lost_most) && lost_most;
+        if did_so_again || self.is_on() && lost > OVERFLOW_LOSS * (acked + lost) {
+            (self.limit, self.good_seconds) = (Some((acked * 0.85).max(CHOKED_RATE_MIN)), 0);
+        } else if let Some(limit) = self.limit {
+            self.good_seconds += 1;
+            self.limit = (self.good_seconds < SECONDS_TO_LIFT).then_some(limit * 2.0);
+        }
+    }
+}

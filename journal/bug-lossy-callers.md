@@ -1,0 +1,26 @@
+# Callers that lost their replies took a node's uplink
+
+**How it showed.** Eight keys behind 0.1 Mbps asked a holder for saves, and it took its own uplink for 54 KB/s. One key proved to be
+enough. Behind 0.02 Mbps, it made every other peer's calls and downloads time out for the minutes that it was tried, and the estimate fell to 15 KB/s.
+
+**Causes.** Retransmissions were paced only by the whole uplink, and go before any new data, so a peer that lost most of a megabyte
+had the link to itself. And the uplink's estimate took those losses for its own.
+
+**Fix.** A peer that loses most of what it is sent, in two seconds running, is choked (`net/src/pace/choke.rs`). All its packets keep to
+0.85 of what it last took, and its long messages are no part of the backlog. The limit doubles in each good second, and ends after six. While any peer
+is choked, the estimate falls below 5 Mbps only if the queue also stood for a peer that isn't.
+
+**A sibling.** A request reserved the downlink by the size that its header named. Twenty keys that sent 4 KB/s each had a node's own calls
+refused as `Busy`. Requests now reserve at most 4 s of the link beyond what has come of them.
+
+**Tests.** `net/tests/net/greed.rs`, and two in `node/tests/peers/memory.rs`, of which the original had been expected to fail. The net's
+cases failed with their fixes switched off. Of 36 mixes of 1 to 20 callers, their downlinks and their round trips, 35 let each honest download through but
+the first, if the node had any other traffic; that was with a floor of 10 Mbps. In the last, twenty callers really took 10 Mbps between them.
+
+**Attempts that failed.** The choke alone left the estimate to collapse in about a quarter of the mixes. Admitting a member's first download
+whatever the estimate said changed next to nothing. A floor of 10 Mbps kept a link that had really fallen to 8 from being learned.
+
+**Cost.** An honest peer whose path collapses is sent less for six seconds. An uplink of under 5 Mbps is learned only when light traffic suffers too.
+
+**What is left.** The first seconds, before the choke. And a node that sends to nobody else can't tell a caller's narrow link from its own, if that
+caller loses too little to be choked. That has a `known_bug_` test.
