@@ -19,3 +19,9 @@ On real processes, with 400 of 541 parts running, the count was 611,653 where ho
 The finished run's test passes with its seeds shifted by 1,000, where it had failed. That proves little, since any change reshuffles it, and the failure itself was not traced.
 
 **What it costs.** A reply has 4 more bytes for each of its host's experts, up to 128. A Python client doesn't ask the councils, so a run that only they train still counts waiting experts as average.
+
+**Tried against it.** Reading found two faults. In a swarm of under seven, one score makes a point of the curve. So one member could sign any count,
+claim as many rows for its own experts, and have every trainer take that for its floor, which ends the run. The floor is now the last point that two members have
+scored, of whom the lower counts, or that the node scored itself. And an expert that was away in a rollback kept its old rows, up to four medians. A trainer now
+forgets those when it hears the order. `one_members_score_sets_no_floor_under_a_small_swarms_count` and `experts_that_are_away_in_a_rollback_count_as_the_others_do`
+test the two rules; neither fault was played in a whole swarm. In an open run, three keys can still make a point.

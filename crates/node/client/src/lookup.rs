@@ -143,6 +143,11 @@ impl Client {
         self.shared.owners.lock().tokens_before = tokens;
     }
 
+    /// For a rollback, after which an expert that is away has fewer rows than its last owner reported.
+    pub fn forget_rows_of_absent(&self) {
+        self.shared.owners.lock().forget_rows_of_absent(self.world().now());
+    }
+
     /// How many experts [`Self::swarm_tokens`] can only guess at, since they have no owner.
     pub fn experts_uncounted(&self) -> usize {
         self.shared.owners.lock().uncounted(self.spec())

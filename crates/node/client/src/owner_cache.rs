@@ -382,6 +382,14 @@ impl OwnerCache {
         experts.iter().filter(|entry| has_begun && entry.rows() == ExpertRows::Unowned).count()
     }
 
+    pub fn forget_rows_of_absent(&mut self, now: Instant) {
+        for entry in
+            self.parts.iter_mut().filter(|entry| entry.claims.iter().all(|claim| claim.expires <= now))
+        {
+            entry.has_learned = entry.rows_learned.take().map(|rows| rows > 0.0).or(entry.has_learned);
+        }
+    }
+
     pub fn note_has_learned(&mut self, part: PartId, has_learned: bool) {
         if let Some(entry) = self.parts.get_mut(part.0 as usize) {
             entry.has_learned = Some(has_learned);
@@ -481,6 +489,18 @@ mod tests {
         assert_eq!(Bench::new([0, 0], 0.0).shares(EVEN), [[250.0, 500.0]; 2]);
         assert_eq!(Bench::new([200, 200], 0.0).shares(EVEN), [[250.0, 500.0]; 2]);
         assert_eq!(Bench::new([0, 255], 0.0).shares(EVEN), [[455.0, 909.0], [45.0, 91.0]]);
+    }
+
+    #[test]
+    fn experts_that_are_away_in_a_rollback_count_as_the_others_do() {
+        let Bench { spec, mut owners, now } = Bench::new([0, 0], 0.0);
+        for (part, entry) in owners.parts.iter_mut().enumerate() {
+            entry.rows_learned = Some(if part < 4 { 1000.0 } else { 3000.0 });
+            entry.claims.retain(|_| part < 4);
+        }
+        owners.forget_rows_of_absent(now);
+        owners.count_tokens(&spec);
+        assert_eq!(owners.swarm_tokens, Some(6000 / (spec.layers * spec.top_k) as u64));
     }
 
     #[test]

@@ -72,6 +72,11 @@ impl ScoreGossip {
         self.scores.lock().points(self.validation.every_s, members)
     }
 
+    pub fn last_sure_point(&self) -> Option<Point> {
+        let members = self.dht.peers().len();
+        self.scores.lock().last_sure_point(self.validation.every_s, members, self.net.id())
+    }
+
     pub async fn merge(&self, scores: Vec<SignedScore>) {
         let is_member = |id, shown: Option<&_>| self.net.is_member(id, shown) && !self.net.is_banned(id);
         for some in scores.chunks(SCORES_PER_TURN) {

@@ -164,6 +164,14 @@ impl Scores {
         };
         self.0.iter().filter(|(_, scores)| scores.len() >= quorum).filter_map(point).collect()
     }
+
+    /// The last point whose count no one other member can have raised. In a small swarm one score makes a point.
+    pub fn last_sure_point(&self, every_s: u64, members: usize, own: PeerId) -> Option<Point> {
+        self.points(every_s, members).into_iter().rfind(|point| {
+            let scores = &self.0[&(point.unix_s / every_s)];
+            scores.len() > 1 || scores.values().any(|signed| signed.scorer == own)
+        })
+    }
 }
 
 /// Of two in the middle, the lower.
@@ -201,6 +209,19 @@ mod tests {
             scorers: 3,
         };
         assert_eq!(scores.points(10, 100), [honest]);
+    }
+
+    #[test]
+    fn one_members_score_sets_no_floor_under_a_small_swarms_count() {
+        let (mut scores, own) = (Scores::default(), Identity::from_seed([1; 32]).id());
+        let mut floor_after = |score| {
+            scores.merge([score], NOW, |_, _| true);
+            scores.last_sure_point(10, 4, own).map(|point| point.tokens)
+        };
+        assert_eq!(floor_after(score(3, 4, u64::MAX, 2.0)), None);
+        assert_eq!(floor_after(score(1, 5, 100, 2.0)), Some(100));
+        assert_eq!(floor_after(score(3, 6, u64::MAX, 2.0)), Some(100));
+        assert_eq!(floor_after(score(2, 6, 200, 2.0)), Some(200));
     }
 
     #[test]
