@@ -190,6 +190,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Text](bug-text.md): lost after `add-data`, called safe on one disk, or never called safe.
 - [A client saw a version fall](bug-versions-fall.md): downloads and `saved` didn't count as seen.
 - [Gigabytes for a client, and stalled uploads](bug-memory-budget.md): what the net's budget missed.
+- [Callers that lose their replies, and requests that never come](bug-lossy-callers.md): two cheap ways to take a node's link.
+- [Waits before the deadline, and two other open bugs](bug-waits-before-the-deadline.md): what their tests show.
 - [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.

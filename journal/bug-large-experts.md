@@ -24,3 +24,6 @@ Its first comparison, at 38 million tokens, gave trainers 1.697 and the export 1
 `home`, `full-size` and `hostile` have not been run at their own sizes since.
 A host whose answers are noise gets gradients of noise until it is sidelined, where its experts used to stand still. Rows that only shrink an expert
 count as learned. Nothing was run at `loom`'s size, where an answer is a row or two, so that single large rows are penalized.
+
+**Tried against it.** One trainer with batches of 32 tokens and 128 experts, so that an answer was a row or two, as at `loom`'s size. After 1,000, 2,000 and 3,000 turnarounds
+no expert was left out, and the export's loss was the trainer's. What the penalty costs in learning there was not measured.

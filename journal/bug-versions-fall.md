@@ -27,3 +27,6 @@ threads has no test of its own: the order in which they get the interpreter can'
 
 **Cost.** `saved` takes one more round trip. A download that a newer save overtakes is made again, and fails with
 `Outdated` after five tries. An answer that waits in a batch may become `Outdated`.
+
+**Tried against it,** by reading alone. The floor rises only by a certified owner's answer or a seconded save, and a rollback, a give-up, a
+review and a merged council each go on in a higher epoch, so no honest history was found in which a client refuses a part for good.

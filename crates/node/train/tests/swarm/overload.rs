@@ -146,6 +146,45 @@ fn a_round_too_large_for_one_deadline_gets_through_when_it_is_paced() {
     assert!(at_once < 14 && spread == 18, "{at_once} at once, and {spread} when paced");
 }
 
+/// Promise 3 counts from when a call is asked for. Returns how long `calls` took, through a link of 10 Mbps.
+fn time_of(calls: impl AsyncFnOnce(&Member)) -> std::time::Duration {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 18, 1).await;
+        let (caller, asked) = (&swarm.members[18], bed.now());
+        caller.machine.set_mbps(10.0, 10.0);
+        caller.run(calls(caller)).await;
+        bed.now() - asked
+    })
+}
+
+#[test]
+#[should_panic(expected = "the last call ended after")]
+fn known_bug_a_trainers_wait_in_the_pacer_is_within_the_deadline() {
+    let took = time_of(async |caller| {
+        let input = Quantized::new(&rows(9000), small_spec().expert_width, Bits::Eight);
+        let calls = (0..18).map(|expert| (PartId(expert), input.clone())).collect();
+        caller.client.forward_paced(Some(&CallPacer::default()), calls).all().await;
+    });
+    assert!(took <= CALL_DEADLINE, "the last call ended after {took:?}");
+}
+
+/// As `RemoteMoE` calls.
+#[test]
+#[should_panic(expected = "the last call ended after")]
+fn known_bug_a_batchs_wait_for_its_link_is_within_the_deadline() {
+    let took = time_of(async |caller| {
+        let backpressure = Backpressure::new(caller.client.clone());
+        let input = Quantized::new(&rows(1500), small_spec().expert_width, Bits::Eight);
+        let batch = async |_| {
+            backpressure.wait_for_room().await;
+            let calls = (0..8).map(|expert| (PartId(expert), input.clone())).collect();
+            caller.client.forward_paced(None, calls).all().await
+        };
+        join_all((0..18).map(batch)).await;
+    });
+    assert!(took <= CALL_DEADLINE, "the last call ended after {took:?}");
+}
+
 /// Otherwise a client that falls behind has more to do for each call, and never catches up.
 #[test]
 fn calls_that_are_waiting_are_not_woken_by_lookups_of_other_parts() {
