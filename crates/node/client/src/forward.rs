@@ -222,7 +222,7 @@ impl Client {
         let is_pull =
             request.items.first().is_some_and(|item| matches!(item.input, ForwardInput::Pull { .. }));
         // A message that is held back loses its rows and their fair rows together, or the host would seem passed over.
-        if !is_pull {
+        if !is_pull && !self.is_probe {
             request.fair_rows = self.shared.owners.lock().take_fair_rows(host);
         }
         let sent =

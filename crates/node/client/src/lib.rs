@@ -54,6 +54,7 @@ pub const CALL_BYTES_MAX: usize = hivemesh_protocol::calls::MESSAGE_BYTES_MAX / 
 pub struct Client {
     shared: Arc<Shared>,
     bits: CallBits,
+    is_probe: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -97,17 +98,26 @@ impl Client {
             dht,
             spec,
         };
-        Self { shared: Arc::new(shared), bits: CallBits { sent: Bits::Eight, replies: Bits::Full } }
+        Self {
+            shared: Arc::new(shared),
+            bits: CallBits { sent: Bits::Eight, replies: Bits::Full },
+            is_probe: false,
+        }
     }
 
     /// The same client, sending plain numbers at another precision. Hosts answer in kind.
     pub fn with_bits(&self, bits: Bits) -> Self {
-        Self { shared: self.shared.clone(), bits: CallBits { sent: bits, ..self.bits } }
+        Self { bits: CallBits { sent: bits, ..self.bits }, ..self.clone() }
     }
 
     /// The same client, asking experts to answer at no more than this precision.
     pub fn with_reply_bits(&self, bits: Bits) -> Self {
-        Self { shared: self.shared.clone(), bits: CallBits { replies: bits, ..self.bits } }
+        Self { bits: CallBits { replies: bits, ..self.bits }, ..self.clone() }
+    }
+
+    /// The same client, for calls that only look at the model. Hosts don't balance their experts' biases by them.
+    pub fn probing(&self) -> Self {
+        Self { is_probe: true, ..self.clone() }
     }
 
     fn reply_bytes(&self, rows: &Quantized) -> usize {

@@ -64,7 +64,8 @@ impl Client {
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
             self.world().spawn_owned(async move {
                 let mut last = None;
-                while let Some(client) = shared.upgrade().map(|shared| Self { shared, bits }) {
+                while let Some(client) = shared.upgrade().map(|shared| Self { shared, bits, is_probe: false })
+                {
                     let revision = client.shared.dht.revision();
                     let affordable = interval.mul_f32(UPKEEP_CORES / world.cpu_share());
                     let is_due = |(read, seen)| {
@@ -180,7 +181,9 @@ impl Client {
     /// Says that a gate chose these visits (an expert and its rows) among the experts in `routes`. Hosts
     /// balance their experts' biases by it, so call it before sending them.
     pub fn count_visits(&self, visits: impl Iterator<Item = (PartId, usize)>, routes: &Routes) {
-        self.shared.owners.lock().count_visits(self.spec(), visits, routes);
+        if !self.is_probe {
+            self.shared.owners.lock().count_visits(self.spec(), visits, routes);
+        }
     }
 
     /// The rows counted by [`Self::count_visits`], for each expert.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Answer, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
+use hivemesh_client::{Answer, Client, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::{Batch, Pass, Quantized};
 
@@ -19,6 +19,8 @@ const SCORING_BACKOFF: Duration = Duration::from_millis(500);
 /// One step in flight, and what it has cost so far.
 struct Step<'a> {
     trainer: &'a Arc<Shared>,
+    /// For its calls forward.
+    client: Client,
     /// An estimate for each of its jobs of arithmetic.
     job_flops: f64,
     /// Its jobs' processor time, and their time by the clock.
@@ -29,7 +31,7 @@ struct Step<'a> {
 
 pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) {
     let (world, tokens, rounds) = (trainer.client.world(), batch.tokens(), trainer.client.spec().rounds);
-    let mut step = Step::new(trainer, &batch);
+    let mut step = Step::new(trainer, trainer.client.clone(), &batch);
     let usual_round = || trainer.planner.lock().usual_round();
     let mut pass = exchange.begin(batch);
     let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
@@ -70,7 +72,8 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
 
 /// The batch's mean loss in nats. No gradient is sent, and unlike a step it waits for every expert that will answer.
 pub async fn score(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> f32 {
-    let mut step = Step::new(trainer, &batch);
+    // A score must leave the model as it is, even its biases: the run may be paused, or have ended.
+    let mut step = Step::new(trainer, trainer.client.probing(), &batch);
     let mut pass = exchange.begin_forward_only(batch);
     exchange.load(exchange.pull(0), &mut pass, None).await;
     for round in 0..trainer.client.spec().rounds {
@@ -96,15 +99,22 @@ struct Calls<T> {
 type BackwardCalls = (Calls<GradientAck<InputGradient>>, Vec<Option<Ticket>>);
 
 impl<'a> Step<'a> {
-    fn new(trainer: &'a Arc<Shared>, batch: &Batch) -> Self {
+    fn new(trainer: &'a Arc<Shared>, client: Client, batch: &Batch) -> Self {
         let spec = trainer.client.spec();
         let job_flops = 6.0 * (spec.trunk_params() * batch.tokens()) as f64 / (4 * spec.rounds + 1) as f64;
-        Self { trainer, job_flops, cpu_time: Duration::ZERO, elapsed: Duration::ZERO, missed_share: 0.0 }
+        Self {
+            trainer,
+            client,
+            job_flops,
+            cpu_time: Duration::ZERO,
+            elapsed: Duration::ZERO,
+            missed_share: 0.0,
+        }
     }
 
     /// Runs a round's layers, and returns each expert's rows.
     async fn dispatch(&mut self, mut pass: Pass) -> (Pass, Vec<(PartId, Quantized)>) {
-        let (client, bits) = (&self.trainer.client, self.trainer.client.spec().precision().input);
+        let (client, bits) = (self.client.clone(), self.client.spec().precision().input);
         let (width, routes) = (client.spec().expert_width, client.routes());
         let (pass, calls, routes): (_, Vec<_>, _) = self
             .compute(move || {
@@ -120,7 +130,7 @@ impl<'a> Step<'a> {
     }
 
     fn call_forward(&self, calls: Vec<(PartId, Quantized)>) -> Calls<Answer<Quantized>> {
-        let client = self.trainer.client.with_reply_bits(self.trainer.client.spec().precision().output);
+        let client = self.client.with_reply_bits(self.client.spec().precision().output);
         let rows: Vec<usize> =
             calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);

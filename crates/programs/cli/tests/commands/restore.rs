@@ -69,8 +69,13 @@ fn a_run_whose_nodes_were_all_killed_is_exported_from_their_folders_and_begun_ag
 
     drop((hosts, trainer));
     workspace.refuses("export mixed --from-folders v0 h0", "different runs");
-    for (path, _) in untouched.iter().flatten().filter(|(path, _)| path.to_string_lossy().contains("copies-"))
-    {
+    // A run that spans a full hour has a snapshot too, whose copies would stand in as older saves.
+    let has_weights = |path: &&PathBuf| {
+        ["copies-", "snapshot-"]
+            .iter()
+            .any(|kind| path.file_name().unwrap().to_string_lossy().starts_with(kind))
+    };
+    for path in untouched.iter().flat_map(BTreeMap::keys).filter(has_weights) {
         fs::remove_file(path).unwrap();
     }
     workspace.refuses(&format!("export none --from-folders {}", folders.join(" ")), "0.0, 0.1, ");
