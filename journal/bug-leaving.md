@@ -24,3 +24,10 @@ folders. So is a node with a copy that nobody replicates: a save that its part w
 a stray copy for a snapshot that never took that part. Where peers have no room for its text, a node waits 10 s longer.
 
 **Limits.** A holder's answer comes from its index, and is believed. One liar among the three leaves two copies.
+
+**Tried against it.** The `many_can_leave_...` stories have half or all of a swarm leave within 1 ms to 60 s and delete their
+folders when they may: in calm, during a rollback, a census, a partition or a snapshot, after the leader's death, and with leavers
+frozen halfway. None lost a copy. What broke was the record of the answer. It was only in `settings.json`, so a node that
+1.0.0-rc.1 had paused still said that its folder might go, and so would one that couldn't rewrite that file on a full disk.
+Now the folder is needed unless it has the empty file `handed-over`, which can be removed on any disk
+(`a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_over`).

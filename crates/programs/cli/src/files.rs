@@ -42,6 +42,16 @@ pub fn create(path: &Path, bytes: &[u8]) -> Result<()> {
     write().map_err(|error| unwritable(path, error))
 }
 
+/// The new name survives a power cut once this returns.
+pub fn rename(from: &Path, to: &Path) -> Result<()> {
+    fs::rename(from, to).and_then(|()| sync_name(to)).map_err(|error| unwritable(to, error))
+}
+
+/// The file stays away after a power cut, once this returns.
+pub fn remove(path: &Path) -> Result<()> {
+    fs::remove_file(path).and_then(|()| sync_name(path)).map_err(|error| unwritable(path, error))
+}
+
 /// Windows can't open a directory, and journals names by itself.
 fn sync_name(path: &Path) -> io::Result<()> {
     path.parent().filter(|_| cfg!(unix)).map_or(Ok(()), |folder| File::open(folder)?.sync_all())

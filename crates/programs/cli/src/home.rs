@@ -6,6 +6,7 @@
 //! | `node.key` | the node's identity, unless it came with a personal invite |
 //! | `settings.json` | the run, and the volunteer's choices |
 //! | `pending-invite.json` | an invite that was given, until it has let the node in |
+//! | `handed-over` | nothing; it is there from when others have confirmed all that the node held, until it joins again |
 //! | `ledger.json` | what the node has contributed and used |
 //! | `control.json` | where the running node's page listens, and its token |
 //! | `node.log` | what a node in the background has printed since it started |
@@ -26,9 +27,13 @@ use crate::volunteer::{BackOffPolicy, Limits};
 
 const MARK: &str = "folder.json";
 const PENDING: &str = "pending-invite.json";
+/// Without it the folder is needed, whatever the settings say: 1.0.0-rc.1 said otherwise too easily, and on a full disk
+/// the settings can't be rewritten, while this can be removed.
+const HANDED_OVER: &str = "handed-over";
 /// All that a node writes beside its store. The mark comes last, so a removal that is cut short can be repeated.
-const FILES: [&str; 9] = [
+const FILES: [&str; 10] = [
     "settings.json",
+    HANDED_OVER,
     PENDING,
     "node.key",
     "ledger.json",
@@ -177,10 +182,17 @@ impl Home {
 
     pub fn settings(&self) -> Result<Settings> {
         self.check_format()?;
-        Ok(files::read_json(&self.dir.join("settings.json"))?.unwrap_or_default())
+        let mut settings: Settings = files::read_json(&self.dir.join("settings.json"))?.unwrap_or_default();
+        settings.folder_needed |= !settings.invite.is_empty() && !self.dir.join(HANDED_OVER).exists();
+        Ok(settings)
     }
 
     pub fn save(&self, settings: &Settings) -> Result<()> {
+        let (mark, has_handed_over) =
+            (self.dir.join(HANDED_OVER), !settings.folder_needed && !settings.invite.is_empty());
+        if has_handed_over != mark.exists() {
+            if has_handed_over { files::create(&mark, &[]) } else { files::remove(&mark) }?;
+        }
         files::write_json(&self.dir.join("settings.json"), settings)
     }
 

@@ -1,9 +1,13 @@
 //! What a node says when it leaves. It may say that it has handed over only if its folder can be deleted.
 
-use futures::future::join_all;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
 use hivemesh_custody::{LeftBehind, read_checkpoint};
 use hivemesh_ids::PartId;
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Testbed, run};
+use rand::Rng as _;
+use rand::seq::SliceRandom;
 
 use crate::swarm::{Swarm, seconds};
 
@@ -117,4 +121,119 @@ fn an_owner_says_so_when_it_leaves_steps_that_could_not_be_saved() {
         swarm.wait(10).await;
         assert_eq!(leave(&swarm, owner).await.unsaved_parts, 1);
     });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Meanwhile {
+    Calm,
+    Rollback,
+    Census,
+    LeaderDies,
+    Partition,
+    LeaversFreeze,
+    SnapshotIsTaken,
+}
+
+/// Most of a swarm leaves within seconds, and whoever may deletes its folder. No disk is lost in any other way, so
+/// every part must still have its last save, and its copy for the snapshot, on three.
+async fn many_leave(bed: Testbed, meanwhile: Meanwhile) {
+    let mut rng = bed.rng();
+    let nodes = rng.random_range(11..16);
+    let mut swarm = Swarm::training(bed, nodes, 12).await;
+    let snapshot = swarm.take_snapshot().await;
+    swarm.save_all(30).await;
+    if rng.random() {
+        swarm.rest().await;
+    }
+    let voters = swarm.voters();
+    match meanwhile {
+        Meanwhile::Calm | Meanwhile::LeaversFreeze => {}
+        Meanwhile::Rollback => {
+            swarm.sign_rollback(&snapshot, false);
+            swarm.spread_orders();
+        }
+        Meanwhile::Census => {
+            swarm.kill(&voters[..5]);
+            swarm.recover(*swarm.up().last().unwrap(), &swarm.organiser, 1).await.unwrap();
+        }
+        Meanwhile::LeaderDies => swarm.kill(&voters[..1]),
+        Meanwhile::Partition => swarm.isolate(&voters[..4]),
+        Meanwhile::SnapshotIsTaken => _ = swarm.order_snapshot().await,
+    }
+    let mut leavers = swarm.up();
+    leavers.shuffle(&mut rng);
+    leavers.truncate(rng.random_range(leavers.len() / 2..=leavers.len()));
+    let spread_ms = [1, 3000, 20_000, 60_000][rng.random_range(0..4)];
+    let swarm = &swarm;
+    let go = |&node: &usize| {
+        let [begins, freezes] =
+            [spread_ms, 4000].map(|most| Duration::from_millis(rng.random_range(0..most)));
+        let freeze = async move {
+            swarm.bed.sleep(freezes).await;
+            if matches!(meanwhile, Meanwhile::LeaversFreeze) && node % 2 == 0 && swarm.machine(node).is_up() {
+                swarm.machine(node).pause(node % 4 == 0);
+                swarm.wait(40).await;
+                swarm.machine(node).resume();
+            }
+        };
+        async move {
+            swarm.bed.sleep(begins).await;
+            join(leave(swarm, node), freeze).await.0
+        }
+    };
+    let said = join_all(leavers.iter().map(go)).await;
+    let gone = said.iter().filter(|left| !left.needs_folder).count();
+    println!("{meanwhile:?}: {gone} of {} leavers of {nodes} deleted their folders", said.len());
+
+    for part in swarm.parts() {
+        assert!(
+            swarm.snapshot_holders(snapshot.0, part).len() >= 3,
+            "{meanwhile:?}: the snapshot's {part:?}"
+        );
+        let saved = swarm.saved(part).unwrap();
+        let read = |node| read_checkpoint(swarm.machine(node).disk(), part, saved);
+        let copies = join_all((0..nodes).map(read)).await.iter().flatten().count();
+        // An owner with few partners left saves on fewer, and those are all kept.
+        let wanted = swarm.holders(part).len().min(3);
+        assert!(
+            copies >= wanted || saved == snapshot.1[&part].version,
+            "{meanwhile:?}: {part:?} has {copies}"
+        );
+        assert!(swarm.history(part).lost.is_empty() || matches!(meanwhile, Meanwhile::Census));
+    }
+}
+
+#[test]
+fn many_can_leave_within_seconds() {
+    run(156, async |bed| many_leave(bed, Meanwhile::Calm).await);
+}
+
+#[test]
+fn many_can_leave_during_a_rollback() {
+    run(157, async |bed| many_leave(bed, Meanwhile::Rollback).await);
+}
+
+#[test]
+fn many_can_leave_during_a_census() {
+    run(158, async |bed| many_leave(bed, Meanwhile::Census).await);
+}
+
+#[test]
+fn many_can_leave_just_after_their_leader_has_died() {
+    run(159, async |bed| many_leave(bed, Meanwhile::LeaderDies).await);
+}
+
+#[test]
+fn many_can_leave_on_both_sides_of_a_partition() {
+    run(160, async |bed| many_leave(bed, Meanwhile::Partition).await);
+}
+
+#[test]
+fn many_can_leave_though_some_are_frozen_halfway() {
+    run(161, async |bed| many_leave(bed, Meanwhile::LeaversFreeze).await);
+}
+
+#[test]
+fn many_can_leave_while_a_snapshot_is_taken() {
+    run(162, async |bed| many_leave(bed, Meanwhile::SnapshotIsTaken).await);
 }

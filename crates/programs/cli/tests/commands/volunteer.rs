@@ -180,3 +180,24 @@ fn a_node_starts_on_a_full_disk() {
         nodes[0].json("status")["node"]["peers"] == 1
     });
 }
+
+/// Has the node say in its settings that its folder is not needed, as 1.0.0-rc.1 did on its leader's word.
+fn say_that_it_is_needless(workspace: &Workspace, name: &str, is_paused: bool) {
+    let path = workspace.path(name).join("settings.json");
+    let mut settings: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    (settings["folder_needed"], settings["paused"]) = (false.into(), is_paused.into());
+    fs::write(path, settings.to_string()).unwrap();
+}
+
+#[test]
+fn a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_over() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(1);
+    nodes[1].until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
+    drop(nodes);
+    say_that_it_is_needless(&workspace, "v0", true);
+    let node = workspace.start("v0", "");
+    node.until("it is paused", |status| status["state"] == "paused");
+    assert_eq!(node.json("status")["folder_needed"], true);
+    assert_eq!(node.json("leave")["handed_over"], false);
+}
