@@ -183,6 +183,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md)
 - [A leader forged snapshots, and used up their room](bug-forged-snapshots.md)
 - [Snapshots expired, changed or lacked parts, with honest members](bug-snapshots-and-dates.md)
+- [A score moved the model](bug-score-moved-biases.md): why two tests of the commands failed now and then.
+- [A killed `init`](bug-cut-off-init.md): one that was cut off at its very end couldn't be repeated.
 - [Leaving](bug-leaving.md): `leave` said that a folder might go when it held the only copy.
 - [A holder never asked](bug-holder-never-asked.md): after the swarm had grown, or with a full list of members.
 - [A rollback without room](bug-rollback-without-room.md): parts that waited for room could never be exported.

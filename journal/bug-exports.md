@@ -15,3 +15,6 @@ at a time, so a load that spans the instant can take some of each; our readers n
 
 **Cost.** Two more surveys of every council, and an empty `.export-lock` in the folder. An export from the swarm that
 1.0.0-rc.1 left unfinished begins anew.
+
+**Tried against it.** An export of a snapshot removed the folder's `contributors.json`, which nothing can replace once the
+swarm is gone. It now stays, with a warning. The swap without links has a test that is expected to fail.

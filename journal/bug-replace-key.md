@@ -21,3 +21,7 @@ All five reproductions on real processes failed before and pass now.
 its passphrase.
 
 **Cost.** Shutting out a thief's members takes `--void-unknown`. Whoever reads `recovery.key` needs no passphrase.
+
+**Tried against it.** A backup that lacked both an issuer and the organiser's own added text was asked only about the
+issuer, and `--void-unknown` then dropped the text unasked. Both questions now come together
+(`a_backup_that_lacks_both_issuers_and_text_asks_about_both_at_once`). Members who are off have a test that is expected to fail.

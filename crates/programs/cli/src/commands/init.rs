@@ -1,5 +1,6 @@
 //! `hivemesh init`: prepares a run. A mistake leaves nothing behind, and work that is cut off is resumed.
 
+use std::ffi::OsString;
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -18,6 +19,9 @@ use crate::organiser_folder::{
 };
 use crate::passphrase::{self, Secret};
 use crate::{address, files, words};
+
+/// It is written first and gets its name last, so it tells an `init` that was cut off from a run that has lost its key.
+const KEY_DRAFT: &str = "organiser.key.unfinished";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -80,6 +84,10 @@ pub fn main(mut args: Args) -> Result<()> {
         "{} already exists and is not an empty folder; choose a new one",
         args.dir.display()
     );
+    if dir.join(KEY_DRAFT).exists() && dir.join(CORPUS).exists() {
+        // The build goes on from what it finds there.
+        hivemesh_dataset::publish(&dir.join(CORPUS), &dir.join(STAGING))?;
+    }
     let [organiser, recovery] = rand::random::<[_; 2]>().map(Organiser::from_seed);
     let passphrase = if args.passphrase { passphrase::ask_for_new()? } else { String::new() };
     // It is for when the passphrase has been forgotten, too.
@@ -134,7 +142,15 @@ fn is_private(address: &SocketAddr) -> bool {
 
 /// Empty, or holding only what an attempt that was cut off left.
 fn is_free(dir: &Path) -> bool {
-    let is_ours = |name| dir.join(STAGING).exists() && (name == STAGING || name == WEIGHTS);
+    let ours: &[_] = match (dir.join(KEY_DRAFT).exists(), dir.join(STAGING).exists()) {
+        (true, _) => &[KEY_DRAFT, STAGING, WEIGHTS, CORPUS, RUN_FILE, INVITE, RECOVERY_KEY],
+        (false, true) => &[STAGING, WEIGHTS],
+        (false, false) => &[],
+    };
+    let is_ours = |name: OsString| {
+        ours.iter().any(|&one| name == one)
+            || (!ours.is_empty() && name.to_string_lossy().starts_with(".tmp"))
+    };
     fs::read_dir(dir)
         .is_ok_and(|mut entries| entries.all(|entry| entry.is_ok_and(|entry| is_ours(entry.file_name()))))
 }
@@ -199,13 +215,14 @@ fn write(
     has_corpus: bool,
 ) -> Result<()> {
     fs::create_dir_all(dir).map_err(|error| files::unwritable(dir, error))?;
-    if has_corpus {
-        hivemesh_dataset::publish(&dir.join(STAGING), &dir.join(CORPUS))?;
-    }
+    files::write_json(&dir.join(KEY_DRAFT), key)?;
     files::create(&dir.join(RUN_FILE), run_text.as_bytes())?;
     files::replace(&dir.join(INVITE), format!("{invite}\n").as_bytes())?;
     files::write_json(&dir.join(RECOVERY_KEY), recovery)?;
-    files::write_json(&dir.join(KEY), key)
+    if has_corpus {
+        hivemesh_dataset::publish(&dir.join(STAGING), &dir.join(CORPUS))?;
+    }
+    files::rename(&dir.join(KEY_DRAFT), &dir.join(KEY))
 }
 
 /// The folder was empty, so these are ours.
@@ -213,7 +230,7 @@ fn undo(dir: &Path) {
     for name in [CORPUS, STAGING, WEIGHTS] {
         let _ = fs::remove_dir_all(dir.join(name));
     }
-    for name in [RUN_FILE, INVITE, RECOVERY_KEY, KEY] {
+    for name in [RUN_FILE, INVITE, RECOVERY_KEY, KEY, KEY_DRAFT] {
         let _ = fs::remove_file(dir.join(name));
     }
     let _ = fs::remove_dir(dir);

@@ -88,13 +88,18 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         guest.catch_up().await?;
         let saves = || parts.iter().flat_map(|part| &part.saved);
         let known = [if is_lost { Vec::new() } else { folder.issuers()? }, args.keep_issuer.clone()].concat();
-        let mut outcasts = Vec::new();
+        let mut outcasts = Ok(Vec::new());
         if guest.run.invite_only && !args.keep_all_invites {
             let holders = saves().flat_map(|saved| saved.holders.iter().copied());
             let members = holders.chain(parts.iter().filter_map(|part| part.owner)).collect();
-            outcasts = args.outcasts(guest.members_by_issuer(members).await, &known)?;
+            outcasts = args.outcasts(guest.members_by_issuer(members).await, &known);
         }
-        let manifest = args.text_to_go_back_to(guest, &folder)?;
+        // `--void-unknown` answers both questions, so whoever gives it must have seen both.
+        let (outcasts, manifest) = match (outcasts, args.text_to_go_back_to(guest, &folder)) {
+            (Err(issuers), Err(text)) => bail!("nothing was changed, because {issuers}; and {text}"),
+            (Err(why), _) | (_, Err(why)) => bail!("nothing was changed, because {why}"),
+            (Ok(outcasts), Ok(manifest)) => (outcasts, manifest),
+        };
         let carry = |issuers| {
             let issuers = Some(issuers).filter(|_| !args.keep_all_invites);
             let carry = Carry { issuers, lift_bans: args.lift_bans, manifest };
@@ -190,7 +195,7 @@ impl ReplaceArgs {
                 format!("{issuer} ({})", words::plural(members.len(), "member"))
             };
             bail!(
-                "nothing was changed, because this folder has no record of these issuers, whose members would be shut \
+                "this folder has no record of these issuers, whose members would be shut \
                  out with their saves: {}; give --keep-issuer ID for each of your own, at least one, and --void-unknown \
                  for a thief's, or --keep-all-invites if the key was not stolen",
                 Vec::from_iter(members.iter().map(describe)).join(", ")
@@ -208,7 +213,7 @@ impl ReplaceArgs {
         }
         ensure!(
             self.void_unknown || self.lift_bans,
-            "nothing was changed, because the run has added text that this folder has no record of; give \
+            "the run has added text that this folder has no record of; give \
              --keep-text if you added it, or --void-unknown to drop it"
         );
         Ok(Some(newest_manifest(&corpus).unwrap_or(data.manifest)))

@@ -185,6 +185,19 @@ fn an_init_that_is_killed_goes_on_from_its_last_volume_and_gives_the_same_corpus
 }
 
 #[test]
+fn an_init_that_was_killed_at_its_very_end_can_be_repeated_but_a_run_without_its_key_is_left_alone() {
+    let workspace = Workspace::new();
+    let first = workspace.json("init run --data text")["corpus"].clone();
+    let pieces = pieces_in(workspace.path("run/corpus")).len();
+    fs::rename(workspace.path("run/organiser.key"), workspace.path("key")).unwrap();
+    workspace.refuses("init run --data text", "already exists");
+    fs::rename(workspace.path("key"), workspace.path("run/organiser.key.unfinished")).unwrap();
+    assert_eq!(workspace.json("init run --data text")["corpus"]["manifest"], first["manifest"]);
+    assert_eq!(pieces_in(workspace.path("run/corpus")).len(), pieces);
+    workspace.refuses("init run --data text", "already exists");
+}
+
+#[test]
 fn added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_nor_later_nor_the_export() {
     let workspace = Workspace::new();
     for (name, lines) in [("more", 3000), ("last", 1000)] {

@@ -127,6 +127,21 @@ fn a_backup_replaces_a_stolen_key_and_keeps_those_who_were_invited_since() {
 }
 
 #[test]
+fn a_backup_that_lacks_both_issuers_and_text_asks_about_both_at_once() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only --data text");
+    let founder = workspace.join("founder", "--key run --found");
+    copy_keys(&workspace, "backup");
+    let _ada = workspace.join("ada", &format!("{} --port 0", workspace.run("invite --key run")));
+    has_peers(&founder, 1);
+    fs::write(workspace.path("more"), "a few more words. ".repeat(2000)).unwrap();
+    workspace.run("order --key run add-data more --dir founder");
+    for flag in ["--keep-issuer", "--keep-text"] {
+        workspace.refuses("order --key backup replace-key", flag);
+    }
+}
+
+#[test]
 fn members_whom_a_new_key_shuts_out_obey_the_old_one_no_more() {
     let workspace = Workspace::new();
     let nodes = backed_up_run(&workspace);
@@ -257,4 +272,20 @@ fn a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address() {
         assert_eq!(hivemesh_run::RunFile::from_toml(&run).unwrap().invite_only, is_personal, "{flags}");
         assert_eq!(said.contains("hivemesh invite --key"), is_personal, "{said}");
     }
+}
+
+#[test]
+#[should_panic(expected = "it voided an invite without asking")]
+fn known_bug_a_backup_asks_before_it_voids_the_invites_of_members_that_are_off() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let founder = workspace.join("founder", "--key run --found");
+    let join = |name| workspace.join(name, &format!("{} --port 0", workspace.run("invite --key run")));
+    let _early = ["a", "b"].map(join);
+    copy_keys(&workspace, "backup");
+    let late = join("late");
+    has_peers(&founder, 3);
+    drop(late);
+    let output = workspace.output("order --key backup replace-key");
+    assert!(!output.status.success(), "it voided an invite without asking");
 }

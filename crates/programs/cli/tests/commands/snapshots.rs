@@ -40,6 +40,12 @@ fn a_rollback_restores_a_snapshots_weights_and_rate() {
     nodes.iter().for_each(|node| node.until("it obeys", |status| status["node"]["rate_scale"] == 0.5));
     assert_eq!(saved_bits_per_byte(&workspace, &nodes[1]), old_loss);
     assert!(exported(&workspace, "after", &format!("--snapshot {id}")) == before);
+
+    // A snapshot lists no contributors, and must not cost the folder its list.
+    let contributors = workspace.path("after/contributors.json");
+    fs::write(&contributors, "[]").unwrap();
+    workspace.run(&format!("export after --dir v0 --snapshot {id}"));
+    assert_eq!(fs::read_to_string(contributors).unwrap(), "[]");
 }
 
 #[cfg(unix)]

@@ -155,11 +155,18 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
         );
         eprintln!("Warning: the run's tokenizer can't be had; copy it in yourself.");
     }
-    let kept = attachments.to_keep(&args.out, args.partial)?;
+    let mut kept = attachments.to_keep(&args.out, args.partial)?;
     writer.end_of_text = attachments.end_of_text;
     let contributors = source.credit().await.ranked();
     outcome.contributors = contributors.len();
     let list = attachments::contributors_json(contributors);
+    // Once the swarm is gone, nothing else may say who they were.
+    if list.is_empty() && args.out.join(attachments::CONTRIBUTORS_FILE).exists() {
+        eprintln!(
+            "Warning: the folder's list of contributors is an earlier export's; check that it is this run's."
+        );
+        kept.push(attachments::CONTRIBUTORS_FILE);
+    }
     let mut files = [&attachments.files()[..], &[(attachments::CONTRIBUTORS_FILE, list.as_bytes())]].concat();
     files.retain(|(name, _)| !kept.contains(name));
     outcome.saved = writer.finish(&files)?.len() - outcome.older.len();
