@@ -15,3 +15,5 @@ themselves. A block that the held-out text itself repeats is not looked for.
 looked for in that source or those before it, since it is known only afterwards.
 
 **Cost.** One more pass over each chunk, which was not timed. `add-data` needs the held-out text.
+
+**Tried against it.** Both cases that are left were confirmed, and have `known_bug_` tests in `dataset/tests/reading.rs`.

@@ -213,3 +213,39 @@ fn held_out_text_is_left_out_of_every_source_that_repeats_it() {
     assert_eq!(first.reports[0].left_out.len(), 1);
     check(&BuildJob { held_out: None, base: Some(&first.manifest), base_held_out: valid.as_bytes(), ..job });
 }
+
+fn times_stored(fixture: &Fixture, passage: &str) -> usize {
+    fixture.stored().iter().map(|text| String::from_utf8_lossy(text).matches(passage).count()).sum()
+}
+
+#[test]
+#[should_panic(expected = "it is trained on too")]
+fn known_bug_a_short_passage_of_the_held_out_text_is_left_out_too() {
+    let lines = |word: &str| String::from_iter((0..2000).map(|n| format!("{n} is {word} line {}\n", n * n)));
+    let (train, valid) = (lines("a trained"), lines("a scored"));
+    let passage = &valid[1000..1120];
+    let fixture = Fixture::new();
+    let path = fixture.put("train.txt", format!("{train}{passage}{train}").as_bytes());
+    let job = BuildJob {
+        inputs: &[Input { path, weight: None }],
+        column: "text",
+        tokenizer: &Tokenizer::Bytes,
+        context: 64,
+        held_out: Some(&fixture.put("valid.txt", valid.as_bytes())),
+        base: None,
+        base_held_out: &[],
+        replicated_bytes: None,
+        staging: &fixture.staging(),
+    };
+    build(&job, &|_| {}).unwrap();
+    assert!(times_stored(&fixture, passage) <= 1, "it is trained on too");
+}
+
+#[test]
+#[should_panic(expected = "it is trained on too")]
+fn known_bug_a_sources_held_out_end_is_left_out_of_the_rest_of_that_source() {
+    let text = String::from_iter((0..20_000).map(|n| format!("{n} is line {}\n", n * n)));
+    let fixture = Fixture::new();
+    fixture.build(&fixture.put("twice.txt", text.repeat(2).as_bytes()), "text").unwrap();
+    assert!(times_stored(&fixture, &text[text.len() - 400..]) <= 1, "it is trained on too");
+}

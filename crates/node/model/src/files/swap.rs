@@ -196,6 +196,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "neither export is whole")]
+    fn known_bug_without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
+        let names = [CONFIG, "weights"].map(String::from);
+        let wholes = [fill(dir, &names, "old"), fill(&drafts, &names, "new")];
+        take(gather(dir, &drafts, &names)).unwrap();
+        for step in one_by_one(dir, &names, &names) {
+            take([step]).unwrap();
+            assert!(wholes.contains(&contents(dir)), "neither export is whole");
+        }
+    }
+
+    #[test]
     fn without_links_the_files_are_replaced_too() {
         let folder = tempfile::tempdir().unwrap();
         let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
