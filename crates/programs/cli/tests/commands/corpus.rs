@@ -242,7 +242,7 @@ fn nodes_on_the_organisers_own_machine_do_not_make_it_safe_to_leave_a_run_that_o
     let port = free_port();
     // The second address stands for the one at which volunteers come. No packet can go there from loopback.
     workspace.run(&format!(
-        "init run --address 127.0.0.1:{port} --address 192.0.2.1:{port} {SMALL_MODEL} --data text"
+        "init run --open --address 127.0.0.1:{port} --address 192.0.2.1:{port} {SMALL_MODEL} --data text"
     ));
     let founder = workspace.join("founder", "--key run --found --host-only");
     let join = |name| workspace.join(name, &format!("{} --port 0 --host-only", founder.invite()));
