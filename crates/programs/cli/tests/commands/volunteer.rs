@@ -192,7 +192,7 @@ fn say_that_it_is_needless(workspace: &Workspace, name: &str, is_paused: bool) {
 #[test]
 fn a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_over() {
     let workspace = Workspace::new();
-    let nodes = workspace.swarm(1);
+    let nodes = workspace.swarm(2);
     nodes[1].until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
     drop(nodes);
     say_that_it_is_needless(&workspace, "v0", true);
