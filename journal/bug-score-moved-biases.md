@@ -8,7 +8,8 @@ fair rows as a step's do, so hosts rebalanced their experts' biases, made new ve
 that came before its export. Gradients in flight were not the cause: those of an earlier epoch are refused.
 
 **Fix.** A scorer's calls are probes (`Client::probing`), and count toward no bias. The test is
-`a_score_leaves_the_model_as_it_is`. It costs nothing.
+`a_score_leaves_the_model_as_it_is`. On real processes, 45 s after a rollback in a pause, the export differed from the
+snapshot's without the fix, and was the same bytes with it. It costs nothing.
 
 **A test that was wrong.** `a_run_whose_nodes_were_all_killed_...` deleted every save and expected every part to be missed.
 When it ran across a full hour there was a snapshot too, whose copies rightly stood in as older saves. It now deletes those

@@ -68,3 +68,8 @@ nothing of the old one's, since repair hides that. So the check looks for more, 
 
 The third column is the old defect's case. The promises alone did not notice it, and 155 bundles that the new build
 couldn't read were still on the disks.
+
+**Tried on a swarm of 1.0.0-rc.1.** Five nodes trained, added text, took a snapshot, rolled back, paused and were killed. This
+release exported the same weights from their folders and, once it ran in them, from the swarm and from the snapshot. The
+orders, the text and the count of tokens were as before, and rolling back, training on and `replace-key` worked. Old and new
+nodes each said which was too old.
