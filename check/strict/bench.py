@@ -2,10 +2,12 @@
 
 import json
 import os
+import random
 import socket
 import subprocess
 import time
 from collections import Counter
+from contextlib import suppress
 
 ENVIRONMENT = os.environ | {"HIVEMESH_BACK_OFF": "never", "HIVEMESH_NO_PORT_MAPPING": "1"}
 
@@ -18,9 +20,11 @@ def wait(test, limit_s):
 
 
 def free_port():
-    with socket.socket(type=socket.SOCK_DGRAM) as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
+    """Below those that the system hands out, so that nothing takes it while its node restarts."""
+    while True:
+        with socket.socket(type=socket.SOCK_DGRAM) as probe, suppress(OSError):
+            probe.bind(("127.0.0.1", random.randrange(10_000, 30_000)))
+            return probe.getsockname()[1]
 
 
 class LocalNode:
