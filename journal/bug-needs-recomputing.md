@@ -1,0 +1,24 @@
+# Two liars whom only recomputing their work would stop
+
+Both are open. Each has a test that is expected to fail, and one that shows a ban and a rollback undoing the harm.
+
+**A patient owner** moves its saves toward noise, each time by less than the holders' bound. Only the owner sees the
+gradients, and for any save inside the bound there are gradients from which honest training would have made it. So no
+check of the saves alone tells the two apart. A tighter bound only makes the liar slower, and it
+[holds back honest saves](bug-held-back-saves.md). Telling them apart takes gradients that their trainers have signed, sent
+to a second member that replays every step. That doubles the traffic and the work that limit a run. We didn't build it.
+
+**One of only two trainers** reverses its gradients. An owner sees two members that oppose each other, with gradients of
+the same size, and would see just the same if the other were the liar. So any rule that it applies names the honest one
+as often. The tie is broken only by a third gradient, and an owner has neither the text nor the rest of the model with
+which to make one. A lone trainer is the same case with nobody to oppose it.
+
+| | expected to fail | undone |
+| --- | --- | --- |
+| the owner | `known_bug_a_patient_owner_cannot_spoil_the_saved_model` | `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` |
+| the trainer | `known_bug_one_of_only_two_trainers_that_reverses_its_gradients_is_named` | `a_ban_and_a_rollback_undo_what_one_of_only_two_trainers_has_done` |
+
+The organiser must find out which of the two trainers to ban, by pausing one or by adding a third.
+
+An earlier test was called `one_of_only_two_trainers_can_stop_the_learning_but_not_wreck_the_model`. That was true of its
+seed and not of others, so the two above have taken its place.
