@@ -31,3 +31,6 @@ Listing snapshots no longer waits for the last part of a census, since one membe
 **A bug in the fix.** The rule for a part that has gone back also caught one that had gone back for a loss. If the older
 copy then proved lost too, the part waited for an order. `a_part_that_loses_every_copy_says_so_and_goes_on_at_a_higher_version`
 caught it, and the rule is now for rollbacks alone.
+
+**Tried against it.** The commands of a review, false tasks and false Raft snapshots
+[got round it in three ways](bug-a-leaders-last-acts.md), which are mended.

@@ -36,3 +36,6 @@ recovery it needs a second holder.
 
 **What is left.** A leader can leave parts out of the snapshots that fall due while it leads, and ruin its own share of
 the parts in them. It can overstate the number of copies. The node on which the organiser recovers is believed.
+
+**Tried against it.** A leader could come to sign alone, and could give an ordered snapshot a false date.
+[Both are mended](bug-a-leaders-last-acts.md).

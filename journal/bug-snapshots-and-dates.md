@@ -18,3 +18,7 @@ real processes that showed the last row now exports the snapshot that `status` n
 
 **Cost.** A part whose holders are away for the whole ten minutes is missing from that snapshot for good. Snapshots that
 are kept past their time take room. A leader asks thirty members for the date each minute, and not six.
+
+**Tried against it,** by reading only: whether ten minutes are too short where a save takes longer. A snapshot takes the
+last save that there is, from its holders' own disks, and waits for no new one. So a slow save leaves a hole only in a part
+that has never been saved, and the next snapshot has that part.

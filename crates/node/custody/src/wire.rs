@@ -84,6 +84,7 @@ calls! {
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
     153: CheckItems [LIST] => Option<Vec<Standing>> [SMALL], Call, Custody;
     154: CheckListing [LIST] => Opinion [SMALL], Call, Custody;
+    182: AskCouldVote [SMALL] => bool [SMALL], Control, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -176,6 +177,10 @@ pub struct CreateReplica {
 pub struct AskConfiguration {
     pub council: u16,
 }
+
+/// A voter that is leaving, to any member: are you staying, with a disk that could keep a council's log?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskCouldVote;
 
 /// Anyone to anyone: who leads this council? If the one who is asked does, it may `enrol` the caller.
 #[derive(Debug, Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use super::ARCHIVE_ATTEMPTS;
 use super::{Archive, ArchiveError};
 use crate::retrieve::FetchError;
 use crate::snapshots::Elsewhere;
+use crate::snapshots::calendar::{DATE_SLACK_S, own_date_s, recent_date_s};
 use crate::snapshots::wire::{AskContents, CheckListing, List, Listed};
 use crate::state_machine::Copies;
 use crate::{PartState, SnapshotId, council_of};
@@ -72,7 +73,18 @@ impl Archive {
                 info.copies = info.copies.min(share.copies);
             }
         }
+        let now_s = self.checked_date_s(now_s).await;
         Ok(SnapshotList { now_s, snapshots: snapshots.into_values().collect(), rolled_back })
+    }
+
+    /// The leaders' date, unless this machine's calendar and most of its peers' agree on another. With a false one, a
+    /// snapshot that is ordered now would pass for one from before the leader began to lie.
+    async fn checked_date_s(&self, leaders_s: u64) -> u64 {
+        let is_own = |date_s: &u64| date_s.abs_diff(own_date_s(self.directory.world())) <= DATE_SLACK_S;
+        if is_own(&leaders_s) {
+            return leaders_s;
+        }
+        recent_date_s(&self.directory).await.filter(is_own).unwrap_or(leaders_s)
     }
 
     pub async fn open_snapshot(&self, id: SnapshotId) -> Result<SnapshotReader, ArchiveError> {

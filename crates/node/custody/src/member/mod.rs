@@ -10,6 +10,7 @@ mod polls;
 mod review;
 mod room;
 mod serve;
+mod successors;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -97,7 +97,12 @@ impl Member {
         let has_heard_all = review.lock().unheard(open.members.iter().copied()).is_empty();
         let (mut commands, mut to_copy) = (Vec::new(), Vec::new());
         for &(part, ref record) in &open.records {
+            let is_moot =
+                open.ordered_back.get(&part).is_some_and(|&number| review.lock().is_moot(number, waited));
             match review.lock().verdict((part, record), (has_heard_all, waited), self.context.id()) {
+                Verdict::Wait if is_moot => {
+                    commands.push(Command::Reviewed { part, epoch: record.epoch, later: None })
+                }
                 Verdict::Wait => {}
                 Verdict::GoOn(later) => commands.push(Command::Reviewed { part, epoch: record.epoch, later }),
                 Verdict::Copy(holder, label) => to_copy.push((holder, part, label)),

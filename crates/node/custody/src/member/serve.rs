@@ -13,9 +13,9 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify, CheckReplica,
-    CheckSaves, Commit, CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard, DiskInventory,
-    Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
+    AskConfiguration, AskCouldVote, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify,
+    CheckReplica, CheckSaves, Commit, CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard,
+    DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
 };
 
 impl Member {
@@ -35,6 +35,7 @@ impl Member {
         self.on(|member, from, AskConfiguration { council }| async move {
             member.membership(council).map_or((0, 0), |membership| membership.newest_configuration(from))
         });
+        self.on(|member, _, AskCouldVote| async move { member.could_vote() });
         self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });
     }
 
@@ -78,7 +79,9 @@ impl Member {
         self.on(|member, from, asked: Certify| async move {
             let is_leaving =
                 member.wants_to_serve(asked.council % member.context.layout.councils()) == Some(false);
-            member.replica_in(asked.council, asked.generation)?.certify(from, asked, is_leaving).await
+            let (replica, sole) = (member.replica_in(asked.council, asked.generation)?, &asked.signers.sole);
+            let leaves_few = is_leaving && !sole.is_empty() && !member.could_others_vote(sole).await;
+            replica.certify(from, asked, leaves_few).await
         });
         self.on(|member, _, asked: CompareSnapshot| async move {
             member

@@ -80,7 +80,7 @@ impl PartOwner {
     async fn draft_saved(&self, job: &SaveJob) -> Option<Draft> {
         let (part, epoch, taken) = (job.part, job.epoch_start, self.world().now());
         let saved = self.intact_save(job).await?;
-        let rollback = self.with_part(part, epoch, |owned| owned.rollback)?;
+        let rollback = self.ordered(self.with_part(part, epoch, |owned| owned.rollback)?);
         // A council accepts only versions of the present epoch, so an heir names the weights as it first served them.
         let state = saved.checkpoint.clone().into_state();
         let state = PartState { version: version_in(epoch, Some(state.version)), ..state };
@@ -92,6 +92,12 @@ impl PartOwner {
             Draft::next(owned, job, checkpoint, Some(Bytes::new()), cost, taken)
         })?;
         Some(Draft { is_behind, is_resent: true, ..draft })
+    }
+
+    /// A part's rollback number is the leader's word. This node vouches for its own checkpoints, so it puts none in them
+    /// that the organiser has not ordered: a review would believe it, and no order could outrank it.
+    fn ordered(&self, rollback: u64) -> u64 {
+        rollback.min(self.context.orders.lock().rollback_number())
     }
 
     /// The last save. If this node's memory has damaged it, it is fetched again from a holder.
@@ -129,6 +135,7 @@ impl PartOwner {
             let repeated = owned.to_repeat.as_ref().map(|draft| draft.copy.checkpoint.clone());
             Some((repeated, base, owned.saved_taken.filter(|_| is_wanted)?, owned.rollback))
         })??;
+        let rollback = self.ordered(rollback);
         let claims = self.claims(part, taken.saturating_duration_since(base_taken));
         let (least, newest, movement_max) = (claims[0], state.version, MOVEMENT_SENT_MAX);
         #[cfg(feature = "hostile")]

@@ -157,7 +157,7 @@ fn find_in<T>(state: &ReplicaState, find: impl Fn(&Configuration, &CouncilState)
 }
 
 /// Whether `next` is a valid successor. It must keep every signer that is still in the configuration. It may add sole
-/// signers only if this replica is leaving a council of at most three voters.
+/// signers only if this replica is `leaving` a council of at most three voters, and nobody could take its place.
 fn may_succeed(present: &Signers, next: &Signers, configuration: &Configuration, leaving: bool) -> bool {
     let voters = configuration.next_voters();
     let may_be_sole = |peer| {

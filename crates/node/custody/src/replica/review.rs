@@ -1,6 +1,7 @@
 //! A replica's share in a review of the council's record (`state_machine/review.rs`), and what it does when it is the
 //! one that remembers what the council has forgotten.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -32,6 +33,8 @@ pub struct OpenReview {
     /// Those that are running.
     pub members: Vec<PeerId>,
     pub records: Vec<(PartId, PartRecord)>,
+    /// The parts that the organiser has ordered back to a snapshot which has them, each with the order's number.
+    pub ordered_back: BTreeMap<PartId, u64>,
 }
 
 impl OpenReview {
@@ -48,7 +51,13 @@ impl Replica {
             (state.leader_state.as_ref()?, state.raft.state()?);
         let records = council_state.records.iter().filter(|(_, record)| record.is_in_review());
         let records: Vec<_> = records.map(|(&part, record)| (part, record.clone())).collect();
+        let ordered_back = |(part, record): &(PartId, PartRecord)| {
+            let order = leader_state.snapshots.orders.rollback?;
+            let is_in_it = !council_state.catalog.snapshots.get(&order.snapshot)?.lacks(*part);
+            (is_in_it && record.rollback < order.number).then_some((*part, order.number))
+        };
         (!records.is_empty()).then(|| OpenReview {
+            ordered_back: records.iter().filter_map(ordered_back).collect(),
             certificate: leader_state.leader_certificate.clone(),
             voters: configuration.voters().map(|(_, peer)| peer).collect(),
             members: leader_state.scheduler.live_members(),

@@ -3,18 +3,20 @@
 
 use std::time::Duration;
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId};
 
 use super::Replica;
 use crate::codec::encode;
 use crate::consensus::{Comparison, RaftMessage, StateDigest};
 use crate::opinions::Opinion;
-use crate::state_machine::CouncilState;
+use crate::state_machine::{Copies, CouncilState, PartRecord};
 use crate::wire::CompareSnapshot;
 
 /// How long to wait for absent replicas, if none of those present can judge. It is enough to look them up and call
 /// three times.
 const ABSENT_AWAITED: Duration = Duration::from_secs(15);
+/// Epochs leap only as far as 2^31, and rise by one from there.
+const EPOCH_TRUSTED_MAX: u32 = 3 << 30;
 
 impl Replica {
     pub fn compare(&self, CompareSnapshot { at, digest, is_partial, .. }: CompareSnapshot) -> Opinion {
@@ -34,8 +36,8 @@ impl Replica {
     }
 
     /// Whether Raft may be given `message`. Any but an InstallSnapshot passes at once. The leader sends a refused one
-    /// again, with its state by then.
-    pub(super) async fn verify_snapshot(&self, leader: PeerId, message: &RaftMessage) -> bool {
+    /// again, with its state by then. `ordered` is the number of the organiser's last rollback.
+    pub(super) async fn verify_snapshot(&self, leader: PeerId, message: &RaftMessage, ordered: u64) -> bool {
         let (directory, council) = (&self.directory, self.council);
         let Some((at, digest)) = message.snapshot().filter(|_| !directory.signs_alone(council, leader))
         else {
@@ -63,6 +65,7 @@ impl Replica {
         if count.agree + count.doubt == 0
             && (count.absent == 0 || waited >= ABSENT_AWAITED)
             && let Some(sent) = message.snapshot_state::<CouncilState>()
+            && self.could_go_on_from(&sent, ordered)
         {
             let digest = partial_digest(&sent);
             let question = CompareSnapshot { digest, is_partial: true, ..question };
@@ -71,6 +74,19 @@ impl Replica {
         }
         since.take_if(|_| is_true || count.doubt > 0);
         is_true
+    }
+
+    /// Whether honest leaders could save and roll back after this state. If not, the owners would accuse them in turn.
+    fn could_go_on_from(&self, sent: &CouncilState, ordered: u64) -> bool {
+        let is_possible = |record: &PartRecord| {
+            let is_past = |Copies { label, .. }: &Copies| {
+                (label.version.generation, label.version.epoch) <= (self.generation, record.epoch)
+            };
+            record.epoch < EPOCH_TRUSTED_MAX && record.rollback <= ordered && record.saved.iter().all(is_past)
+        };
+        let parts =
+            (0..self.layout.parts).map(PartId).filter(|&part| self.layout.council_of(part) == self.council);
+        sent.records.keys().copied().eq(parts) && sent.records.values().all(is_possible)
     }
 }
 

@@ -53,7 +53,7 @@ impl Replica {
         let vote = (follows && has_certificate).then(|| self.endorse(leads));
         if is_authorized
             && self.verify_entries(from, &message, rules).await
-            && self.verify_snapshot(from, &message).await
+            && self.verify_snapshot(from, &message, rules.1.rollback_number()).await
         {
             self.with(|state| {
                 if state.raft.peer(message.from).is_none() {

@@ -96,6 +96,13 @@ impl Review {
         self.failed_fetches.get(&member) >= Some(&FAILED_FETCHES_MAX)
     }
 
+    /// Whether a part that has yet to obey this rollback may stop waiting for its holders, whom a leader may have made up.
+    /// What they have is to be thrown away, unless a forgotten history has obeyed the order already.
+    pub fn is_moot(&self, rollback: u64, waited: Duration) -> bool {
+        let mut labels = self.evidence.values().flat_map(BTreeMap::keys);
+        waited >= ABSENT_AWAITED && labels.all(|label| label.rollback < rollback)
+    }
+
     /// `has_heard_all` says whether every voter and every running member has answered, and `leader` is the caller.
     pub fn verdict(
         &self,

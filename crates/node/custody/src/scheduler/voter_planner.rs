@@ -13,7 +13,7 @@ use super::placement::lottery_number;
 use super::voter_rank::VoterRank;
 use crate::config::VOTERS_OF_SEVERAL;
 use crate::consensus::{ConfChange, Configuration, ReplicaId, Role, VOTERS_SAFE_MIN};
-use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX};
+use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX, VOTERS_OUTVOTING};
 
 /// Learners that are kept ready to vote. Each takes about 5 s to replace, and costs the leader what a voter does.
 const SPARE_LEARNERS: usize = 3;
@@ -210,6 +210,10 @@ impl VoterPlanner {
         let mut silent = silent.into_iter();
         let mut voting = groups.present.len() + leaving.len();
         for (_, replica) in leaving {
+            // Fewer would have to sign alone, which the leaver doesn't allow while it can be replaced.
+            if replaceable && size == VOTERS_OUTVOTING {
+                break;
+            }
             voting -= 1;
             while 2 * voting < size
                 && let Some((_, silent)) = silent.next()
