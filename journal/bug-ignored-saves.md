@@ -18,3 +18,7 @@ every few seconds, or gives out no parts, makes nobody wait and is not accused.
 **Tests.** `a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs`,
 `a_leader_that_confirms_no_heir_is_accused`, and
 `known_bug_a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused`.
+
+**Tried against it.** Seed 960328 passes now: three owners accuse its leader after two minutes, and another is elected.
+An earlier build still failed it. There the part that saved nothing had begun no epoch since the liar took the lead, a minute
+before the rollback, so the rollback was not the cause. That liar gives heirs false confirmations.
