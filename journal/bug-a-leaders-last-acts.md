@@ -25,3 +25,5 @@ votes, if there is one.
   was too slow to finish.
 - A leader can give owners a rollback number that is too low. After a census, the standing rollback is then obeyed again.
 - A leader can still leave holes in snapshots, and overstate their copies.
+
+`scripts/rollback-drill.py` passed with these fixes, on 14 processes with 12 kills.
