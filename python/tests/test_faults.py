@@ -87,7 +87,8 @@ def test_a_layer_goes_on_without_a_dead_host_whose_expert_comes_back_as_saved():
         restored = eventually(lambda: swarm.forward("0", ROWS))
         assert restored.version.epoch > learned.version.epoch
         np.testing.assert_array_equal(restored.output, learned.output)
-        with pytest.raises((hivemesh.TimedOut, hivemesh.Unavailable)):
+        # This client has been answered by the heir, so it sends nothing more to the owner before.
+        with pytest.raises(hivemesh.Moved):
             swarm.backward(learned.ticket, ROWS)
 
 
