@@ -24,3 +24,9 @@ All eight machines were then destroyed in turn, and no part was lost. We didn't 
 
 **Cost.** The bound is 2.2 times as wide for a part that has been unsaved for a minute, and a lowered rate is believed for
 10 more minutes. A part that is frozen for a handover and then held back takes no gradients until it passes.
+
+**Tried against it.** A leader asks for no repair of a part that is to move, and the owner made up for that only when it held
+the checkpoint back itself. When its holders refused it instead, as they do a rate that they never heard of, the last save
+stayed short of copies. Such a part now sends its save again after each refusal, at the cost of a commit every few seconds:
+`a_part_that_is_to_move_is_repaired_while_holders_refuse_its_newest_work`. Twenty random stories mixed held-back, damaged and
+refused checkpoints with deaths, leaves, partitions and blackouts. No version had two hashes, and no save fell or was lost.

@@ -12,5 +12,9 @@ certificate names that node.
 
 **Cost.** That node's word is enough for an import, where any other copy takes two members'.
 
-**What is left.** If the council is recovered on another node, and no other surviving replica remembers the import, the
-parts wait. Recovering it again on the founder mends that.
+**Tried against it.** Recovered on another node, the council still made every part wait, and `status` advised `give-up`. A
+census now also believes the member whom two members name as the run's founder:
+`a_council_that_is_recovered_on_another_node_believes_the_founders_import`.
+
+**What is left.** A member knows that name only if it saw the first council's chain and hasn't restarted since the
+recovery. Without two such members the parts wait. Recovering the council again on the founder mends that.

@@ -10,3 +10,6 @@ founder at once, past the limit that owners keep to, and all fetches timed out a
 **Test.** `an_import_gets_out_though_an_hourly_snapshot_falls_due`, which is the case above, passes.
 
 **Cost.** A snapshot that begins during an import is incomplete until the import is out.
+
+**Tried against it.** Twenty random imports over a slow link, with a snapshot due every minute and with deaths, leaves,
+partitions and blackouts, all got out whole.

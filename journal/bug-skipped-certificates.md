@@ -29,3 +29,7 @@ nobody out. Started on the folders of that failed run, it took the volunteer bac
 
 **Cost.** Four bytes or so for each abridged chain, and a certificate or two more each time that a council shrinks under
 three. A member with a skipping chain heals only once two signers that it knows have signed a later certificate.
+
+**Tried against it.** By reading: a grafted chain is verified like any other, so a liar gains nothing that it couldn't send
+whole, and two signers of a known certificate could already be shown with the chain up to it. The random stories passed on
+thirteen more seeds with every node required to own a part.

@@ -432,6 +432,8 @@ pub enum FirstCouncil {
     /// It began from the initial weights, and never had another voter than its founder. These were its other signers.
     FounderAlone(Vec<PeerId>),
     Other,
+    /// It began from an import, which this founder held.
+    ImportedBy(PeerId),
 }
 
 /// Leader to member, in a review: do you know of anything later than these?

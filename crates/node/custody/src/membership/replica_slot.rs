@@ -121,9 +121,12 @@ impl CouncilMembership {
     /// The directory forgets a chain as soon as it has one of a later generation.
     fn note_first_council(&self) {
         let describe = |chain: &Chain| {
+            if chain.scope.generation == 0 && self.context.config.is_imported {
+                return chain.founder().map(FirstCouncil::ImportedBy);
+            }
             let Signers { peers, sole, .. } = chain.signers();
             let others = || peers.iter().copied().filter(|peer| !sole.contains(peer)).collect();
-            let is_alone = chain.has_only_its_founder() && !self.context.config.is_imported;
+            let is_alone = chain.has_only_its_founder();
             // A founder that knows of nobody else may have an old disk.
             (chain.scope.generation == 0 && *peers != [self.context.id()])
                 .then(|| if is_alone { FirstCouncil::FounderAlone(others()) } else { FirstCouncil::Other })

@@ -54,7 +54,11 @@ impl PartOwner {
                 council,
                 polling,
             );
-            complaint.into_iter().for_each(|suspicion| self.world().suspect(suspicion));
+            if let Some(complaint) = complaint
+                && self.complain(complaint, self.check_of(council, generation, drafts)).await
+            {
+                return CommitOutcome::Decided { released: Vec::new() };
+            }
             let Some((leader, refused)) = leader.zip(self.context.ask_leader(council, &request).await) else {
                 // `ask_leader` has already paused.
                 continue;
@@ -128,14 +132,7 @@ impl PartOwner {
             self.world().sleep(SAVE_RETRY).await;
             return still_owned().next().is_none();
         }
-        let to_check = |draft: &Draft| SaveToCheck {
-            version: None,
-            part: draft.part(),
-            digest: Some(draft.copy.checkpoint.label.digest),
-            reached: (draft.version().epoch, draft.copy.serial),
-        };
-        let saves = still_owned().map(to_check).collect();
-        let question = CheckSaves { council, generation, saves };
+        let question = self.check_of(council, generation, drafts);
         let all_gone = async {
             while still_owned().next().is_some() {
                 self.world().sleep(MEMBER_TICK / 4).await;
@@ -146,6 +143,18 @@ impl PartOwner {
             () = all_gone => true,
             is_seconded = self.context.directory.is_seconded(council, leader, &question) => is_seconded == Some(true),
         }
+    }
+
+    /// Asks a replica whether it has the saves of the parts that are still here.
+    fn check_of(&self, council: u16, generation: u32, drafts: &[Draft]) -> CheckSaves {
+        let to_check = |draft: &Draft| SaveToCheck {
+            version: None,
+            part: draft.part(),
+            digest: Some(draft.copy.checkpoint.label.digest),
+            reached: (draft.version().epoch, draft.copy.serial),
+        };
+        let still_owned = drafts.iter().filter(|draft| self.owns(draft.part(), draft.version()));
+        CheckSaves { council, generation, saves: still_owned.map(to_check).collect() }
     }
 }
 

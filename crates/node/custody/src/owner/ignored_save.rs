@@ -6,7 +6,11 @@
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
+use hivemesh_trust::SIGNERS;
 use hivemesh_world::{Offence, Suspicion};
+
+use super::PartOwner;
+use crate::wire::CheckSaves;
 
 /// An honest leader steps down after 30 s without a commit, and an owner gives back a part whose save has been
 /// refused for a minute (`commit.rs`). So only a leader that lies keeps a save waiting for this long.
@@ -40,6 +44,11 @@ impl IgnoredSave {
         }
     }
 
+    /// The wait for a handover ends with the loss of its parts whether or not it was recorded, so it isn't added.
+    pub fn end_handover(&mut self) {
+        self.0.iter_mut().for_each(|wait| wait.present = None);
+    }
+
     /// Call it before each attempt to commit, with the leader if that has just polled this node.
     pub fn note_attempt(&mut self, now: Instant, council: u16, leader: Option<PeerId>) -> Option<Suspicion> {
         let goes_on = |wait: &Wait| {
@@ -59,5 +68,22 @@ impl IgnoredSave {
             (earlier + present).as_secs()
         );
         Some(Suspicion { suspect: leader, offence: Offence::SavesIgnored, part: None, evidence })
+    }
+}
+
+impl PartOwner {
+    /// Accuses the leader, unless its followers explain the wait. They may have the `awaited` saves after all, when the
+    /// leader's answers were only too slow, and then this returns true. Or this node may reach none of them, and can get
+    /// no second word for anything.
+    pub(super) async fn complain(&self, complaint: Suspicion, awaited: CheckSaves) -> bool {
+        let directory = &self.context.directory;
+        let followers = directory.signers(awaited.council, &[complaint.suspect]);
+        let asked = followers.len();
+        let count = directory.ask_all(followers, &awaited).await;
+        let is_recorded = !awaited.saves.is_empty() && count.agree >= SIGNERS && count.is_carried();
+        if !is_recorded && (asked == 0 || count.absent < asked) {
+            self.world().suspect(complaint);
+        }
+        is_recorded
     }
 }

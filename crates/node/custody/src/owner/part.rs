@@ -55,6 +55,8 @@ pub struct OwnedPart {
     pub short_since: Option<Instant>,
     /// The urgent repairs that were begun since its newest work was last saved.
     pub repairs_begun: u32,
+    /// Its last attempt was a new checkpoint, and a holder refused that.
+    pub was_newest_refused: bool,
 }
 
 pub enum PartPhase {
@@ -114,6 +116,7 @@ impl OwnedPart {
             setback: None,
             short_since: None,
             repairs_begun: 0,
+            was_newest_refused: false,
         }
     }
 

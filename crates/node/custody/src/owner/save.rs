@@ -53,9 +53,14 @@ impl PartOwner {
         let may_give_way = jobs.iter().all(|job| !job.is_urgent && !job.is_handover);
         let gave_way = self.replicate(council, &mut drafts, may_give_way).await;
         self.note_sent(council, size);
+        for draft in &drafts {
+            let is_refused = draft.is_refused && !draft.is_resent && !draft.can_be_committed();
+            self.with_part(draft.part(), draft.version(), |owned| owned.was_newest_refused = is_refused);
+        }
         let mut still_due = Vec::new();
         for draft in drafts.extract_if(.., |draft| !draft.can_be_committed()) {
             let why = match (draft.is_refused, draft.is_stretched) {
+                _ if draft.is_resent && self.is_frozen_and_held_back(&draft) => Hindrance::HeldBack,
                 (true, true) => Hindrance::HeldBack,
                 (true, false) => Hindrance::Refused,
                 (false, _) => Hindrance::Unreached,
@@ -79,6 +84,7 @@ impl PartOwner {
         // 5. Show the receipts to the leader (`commit.rs`), which checks them and puts the save in the Raft log
         //    (`replica/commit.rs`). It counts as saved once that entry is committed and the state machine accepts it.
         let released = self.parts_to_release(&jobs, &drafts, &failed, is_leaving);
+        let is_handover = !released.is_empty();
         if !(drafts.is_empty() && released.is_empty())
             && let CommitOutcome::Decided { released } =
                 self.commit(council, size, &jobs, &drafts, released).await
@@ -88,6 +94,9 @@ impl PartOwner {
             for (part, epoch) in released {
                 self.with_part(part, epoch, |owned| owned.phase = PartPhase::Released(self.world().now()));
             }
+        }
+        if is_handover {
+            self.council(council).ignored_saves[size as usize].end_handover();
         }
         self.end_batch(council, size, &jobs, &still_due);
     }
@@ -109,6 +118,13 @@ impl PartOwner {
                 (owned.setback, owned.repairs_begun) = (None, 0);
             }
         }
+    }
+
+    /// A repair that fails must not make such a part look hopeless, or it would be given back without its steps.
+    fn is_frozen_and_held_back(&self, draft: &Draft) -> bool {
+        self.with_part(draft.part(), draft.version(), |owned| {
+            matches!(owned.phase, PartPhase::Frozen(_)) && owned.hindrance() == Some(Hindrance::HeldBack)
+        }) == Some(true)
     }
 
     fn keep_for_next_attempt(&self, draft: Draft) {

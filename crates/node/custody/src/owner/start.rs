@@ -11,6 +11,7 @@ use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
 use super::{CouncilParts, PartOwner};
 use crate::limits::RESTORE_RETRY;
 use crate::scheduler::{PartTask, TaskKind};
+use crate::wire::CheckSaves;
 
 impl PartOwner {
     /// The `tasks` list every part that this node should own, so any other is evicted.
@@ -78,7 +79,7 @@ impl PartOwner {
     }
 
     /// A leader that confirms no heir is never asked to record a save, so the wait for it counts in the same way.
-    pub(super) fn time_confirmations(&self, council: u16) {
+    pub(super) fn time_confirmations(self: &Arc<Self>, council: u16) {
         let leader = self.context.directory.leader(council).filter(|_| self.membership(council).is_led());
         let complaint = {
             let CouncilParts { parts, ignored_starts, .. } = &mut *self.council(council);
@@ -87,7 +88,10 @@ impl PartOwner {
             }
             ignored_starts.note_attempt(self.world().now(), council, leader)
         };
-        complaint.into_iter().for_each(|suspicion| self.world().suspect(suspicion));
+        let Some(complaint) = complaint else { return };
+        let (this, generation) = (self.clone(), self.context.directory.generation(council));
+        let nothing = CheckSaves { council, generation, saves: Vec::new() };
+        self.world().spawn(async move { _ = this.complain(complaint, nothing).await });
     }
 
     /// Waits for a holder for as long as it takes, and installs its copy. Returns the save that it loaded, if the part

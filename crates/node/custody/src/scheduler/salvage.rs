@@ -92,9 +92,14 @@ impl SearchResults {
         let is_met = |told: &FirstCouncil| match told {
             FirstCouncil::Unknown => true,
             FirstCouncil::FounderAlone(others) => others.iter().all(has_answered),
-            FirstCouncil::Other => false,
+            FirstCouncil::Other | FirstCouncil::ImportedBy(_) => false,
         };
         has_answered(&leader) && self.first_council.values().all(is_met)
+    }
+
+    /// Whether two members say that this one founded the run on an import.
+    fn has_imported(&self, member: PeerId) -> bool {
+        self.first_council.values().filter(|&told| *told == FirstCouncil::ImportedBy(member)).count() >= 2
     }
 
     /// How a part should go on, or `None` if it is to wait. `record` is from before the search began, and
@@ -111,10 +116,11 @@ impl SearchResults {
             let CopyEvidence { holders, snapshot_holders, remembered_by, voucher } = evidence;
             let members: BTreeSet<_> =
                 holders.iter().chain(snapshot_holders).chain(remembered_by.keys()).collect();
-            // An import has no voucher, but the organiser chose the node on which to recover the council.
+            // An import has no voucher, but the organiser chose the nodes on which to found the run and to recover it.
             let founder = council_state.authority.chain.founder();
+            let is_chosen = |&holder: &PeerId| Some(holder) == founder || self.has_imported(holder);
             members.len() >= 2
-                || (label.version == IMPORTED && founder.is_some_and(|founder| holders.contains(&founder)))
+                || (label.version == IMPORTED && holders.iter().any(is_chosen))
                 || council_state
                     .catalog
                     .snapshots

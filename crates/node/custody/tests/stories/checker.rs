@@ -15,6 +15,7 @@ pub struct PartHistory {
     stored: BTreeSet<(Version, PeerId)>,
     /// For each epoch: its first version, and the one that it was restored from.
     pub epochs: BTreeMap<Version, Option<Version>>,
+    pub owners: BTreeSet<PeerId>,
     saves: BTreeSet<Version>,
     pub saved: Option<Version>,
     /// What was saved when each heir last said that it had loaded the part.
@@ -106,6 +107,7 @@ impl Recorder for EventChecker {
                 }
                 parent.into_iter().chain([version]).for_each(|version| history.name(version, weights));
                 history.epochs.insert(version, parent);
+                history.owners.insert(self.1);
             }
             Event::Stored { part, version, weights } => {
                 let history = parts.entry(part).or_default();

@@ -269,11 +269,13 @@ fn two_minutes_of_failed_saves_fill_no_holders_quota() {
         let [_, one, other] = swarm.voters()[..] else { panic!("three nodes have three replicas") };
         let part = swarm.parts().find(|&part| swarm.owner(part) == one).unwrap();
         swarm.bed.partition(&[swarm.machine(one).clone()], &[swarm.machine(other).clone()]);
+        swarm.shun(&[other], &[one]);
         swarm.wait(10).await;
         let saved = swarm.saved(part);
         swarm.wait(120).await;
         assert!(swarm.saved(part) == saved && swarm.has_trouble(one, "did not reach three nodes"));
         swarm.bed.heal();
+        swarm.shun(&[other], &[]);
         swarm.save_all(60).await;
         swarm.rest().await;
         assert_eq!(swarm.history(part).steps_dropped(), 0);

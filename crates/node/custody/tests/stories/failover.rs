@@ -159,6 +159,8 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
             nodes.iter().filter(|&&node| node != leader).map(|&node| swarm.machine(node).clone()).collect()
         };
         swarm.bed.partition(&machines(&holders), &machines(&others));
+        let followers = Vec::from_iter(others.iter().copied().filter(|&node| node != leader));
+        swarm.shun(&followers, &holders);
         for &holder in &holders {
             swarm.restart(holder).await;
         }
@@ -178,6 +180,7 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
         }
         swarm.wait(if sleeps { 6 } else { 8 }).await;
         swarm.bed.heal();
+        swarm.shun(&followers, &[]);
         for (&holder, third) in holders.iter().zip(others.chunks(3)) {
             swarm.isolate(&[third, &[holder]].concat());
         }

@@ -184,6 +184,14 @@ impl Swarm {
         self.bed.partition(&machines(true).collect::<Vec<_>>(), &machines(false).collect::<Vec<_>>());
     }
 
+    /// Has these running nodes refuse those peers, and no others. No relay gets round that, as it does round a partition
+    /// that leaves a node on both sides.
+    pub fn shun(&self, nodes: &[usize], peers: &[usize]) {
+        let banned = peers.iter().map(|&peer| (self.nodes[peer].identity.id(), Default::default())).collect();
+        let policy = AccessPolicy { banned, ..Default::default() };
+        nodes.iter().for_each(|&node| self.life(node).net.set_access_policy(policy.clone()));
+    }
+
     /// The nodes that are running and not paused.
     pub fn up(&self) -> Vec<usize> {
         let runs = |node: &Node| node.machine.is_up() && !node.machine.is_paused() && node.life.is_some();
@@ -321,23 +329,31 @@ impl Swarm {
         self.settle_with(limit_s, false).await
     }
 
-    /// A leader has a quota of parts, and a member that has had many lately is given no new ones. So after many changes a
-    /// node may own none. If `voters_may_idle`, it is enough that such a node votes.
+    /// A leader has a quota of parts, and a member that has had four experts lately may be given no new ones. So after
+    /// many changes such a node may own none. If `voters_may_idle`, it is enough that it votes.
     pub async fn settle_with(&self, limit_s: u64, voters_may_idle: bool) -> Duration {
         let settled = |swarm: &Self| {
             let (up, leaders, served) = (swarm.up(), swarm.leaders(), swarm.served());
             let is_whole = |replica: &ReplicaStatus| {
                 let runs = |peer: PeerId| up.contains(&swarm.index(peer));
-                // One absent voter stays if an even number run, and nobody is there to take its place.
-                let may_stay =
-                    |peer| replica.unpaired_voter == Some(peer) && replica.voters.len() == up.len() + 1;
+                // One absent voter stays if six or eight run, and nobody is there to take its place.
+                let may_stay = |peer| {
+                    replica.unpaired_voter == Some(peer)
+                        && replica.voters.len() == up.len() + 1
+                        && matches!(up.len(), 6 | 8)
+                };
                 replica.settled && replica.voters.iter().all(|&peer| runs(peer) || may_stay(peer))
             };
             let mut owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
-            let votes = |node: &&usize| {
-                swarm.life(**node).custody.status().replicas.iter().any(|replica| replica.votes)
+            let may_idle = |&&node: &&usize| {
+                let (id, histories) = (swarm.nodes[node].identity.id(), swarm.histories.lock().clone());
+                let experts = histories.range(..PartId(swarm.config.shards_from));
+                let had = experts.filter(|(_, history)| history.owners.contains(&id)).count();
+                let replicas = swarm.life(node).custody.status().replicas;
+                replicas.iter().any(|replica| replica.leads || (replica.votes && had >= 4))
             };
-            owners.extend(up.iter().filter(|node| voters_may_idle && votes(node)));
+            let idle = up.iter().filter(|node| voters_may_idle && !owners.contains(node) && may_idle(node));
+            owners.extend(Vec::from_iter(idle));
             // Councils place their parts independently, so two that have few each may choose the same nodes.
             let experts = served.iter().filter(|(part, _)| part.0 < swarm.config.shards_from);
             let places: std::collections::BTreeSet<_> =

@@ -3,7 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use hivemesh_ids::PartId;
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Testbed, run};
+use hivemesh_world::Offence;
 
 use crate::swarm::{Swarm, seconds};
 
@@ -24,6 +25,12 @@ impl Swarm {
 
     async fn save_step(&self, part: PartId, step: u64, limit_s: u64) {
         self.until("its last step is saved", limit_s, |swarm| swarm.saved(part).unwrap().step >= step).await;
+    }
+
+    fn assert_no_leader_is_accused(&self) {
+        let charges = self.up().into_iter().flat_map(|node| self.life(node).net.world().take_suspicions());
+        let charges = Vec::from_iter(charges.filter(|charge| charge.offence == Offence::SavesIgnored));
+        assert!(charges.is_empty(), "an honest leader is accused: {charges:?}");
     }
 
     fn has_no_trouble(&self) -> bool {
@@ -179,5 +186,84 @@ fn on_a_slow_link_repair_goes_ahead_of_ordinary_saves() {
             short >= 5 && took <= allowed,
             "{short} parts took {took:?}, where the link allows {allowed:?}"
         );
+    });
+}
+
+/// Its owner believes in the rate and its holders don't. A leader asks for no repair of a part that is to move.
+#[test]
+fn a_part_that_is_to_move_is_repaired_while_holders_refuse_its_newest_work() {
+    for is_frozen in [false, true] {
+        run(248, async |bed| {
+            let mut swarm = Swarm::training(bed, 10, 12).await;
+            let (part, owner) = swarm.ordinary_part();
+            for rate_scale in [3.0, 1.0] {
+                swarm.orders.rate_scale = rate_scale;
+                swarm.life(owner).custody.set_orders(swarm.orders);
+            }
+            *swarm.life(owner).host.hurried.lock() = Some((part, 3.0));
+            swarm.wait(if is_frozen { 2 } else { 30 }).await;
+            swarm.life(owner).custody.set_parts_max(Some(0));
+            swarm.wait(20).await;
+            swarm.train(false);
+            for _ in 0..3 {
+                let spared = [owner, swarm.voters()[0]];
+                let may_die = |one: &usize| !spared.contains(one) && swarm.up().contains(one);
+                swarm.kill(&[swarm.holders(part).into_iter().find(may_die).unwrap()]);
+                swarm.until("it is repaired", 60, |swarm| swarm.live_copies(part) >= 3).await;
+            }
+            let has_moved = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
+            swarm.until("it has a new owner", 600, has_moved).await;
+            assert_eq!(swarm.history(part).steps_dropped(), 0);
+        });
+    }
+}
+
+/// A commit then takes longer than the call that asks for it.
+async fn with_slow_disks(bed: Testbed) -> Swarm {
+    let swarm = Swarm::training(bed, 5, 12).await;
+    swarm.up().into_iter().for_each(|node| swarm.machine(node).disk().set_fsync(seconds(8)));
+    swarm
+}
+
+#[test]
+fn saves_go_on_and_nobody_is_accused_when_a_leaders_answers_come_too_late() {
+    run(249, async |bed| {
+        let swarm = with_slow_disks(bed).await;
+        for _ in 0..3 {
+            swarm.save_all(400).await;
+        }
+        swarm.assert_no_leader_is_accused();
+    });
+}
+
+/// To an heir it looks just like a leader that confirms nobody on purpose.
+#[test]
+#[should_panic(expected = "an honest leader is accused")]
+fn known_bug_a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accused() {
+    run(250, async |bed| {
+        let mut swarm = with_slow_disks(bed).await;
+        swarm.grow(3).await;
+        for _ in 0..40 {
+            swarm.wait(30).await;
+            swarm.assert_no_leader_is_accused();
+        }
+    });
+}
+
+#[test]
+fn owners_and_heirs_that_reach_no_follower_do_not_accuse_the_leader() {
+    run(251, async |bed| {
+        let swarm = Swarm::training(bed, 15, 30).await;
+        swarm.wait(30).await;
+        swarm.rest().await;
+        let leader = swarm.voters()[0];
+        let others = swarm.up().into_iter().filter(|&node| node != leader);
+        let (members, followers): (Vec<_>, Vec<_>) =
+            others.partition(|&node| swarm.life(node).custody.status().replicas.is_empty());
+        swarm.shun(&followers, &members);
+        followers.iter().for_each(|&node| swarm.life(node).custody.set_parts_max(Some(0)));
+        swarm.train(true);
+        swarm.wait(300).await;
+        swarm.assert_no_leader_is_accused();
     });
 }
