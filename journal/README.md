@@ -197,6 +197,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Callers that lose their replies, and requests that never come](bug-lossy-callers.md): two cheap ways to take a node's link.
 - [Waits before the deadline, and two other open bugs](bug-waits-before-the-deadline.md): what their tests show.
 - [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.
+- [A forgotten snapshot](bug-forgotten-snapshot.md): stale voters left it out of the list, and could take its id again.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.
 - [An honest checkpoint was held back for ever, and nothing repaired the last save](bug-held-back-saves.md)

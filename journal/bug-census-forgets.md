@@ -32,5 +32,9 @@ confirm saves, and one side's would be lost. That is a loss within the bound of 
 only a wait, which `status` explains and `order recover` ends. Four restarted voters of five, as in seed 984030, are the
 same case. `known_bug_saving_goes_on_when_four_voters_are_destroyed_and_a_fifth_restarts` shows the wait.
 
-Seeds 983129 and 984030 now pass, though perhaps only by taking another course. Seed 992355 still fails, and was not
-traced again.
+Seeds 983129 and 984030 now pass, though perhaps only by taking another course.
+
+**Tried against it.** In seed 992355 a lying leader's audits tell every holder of a save that it has made up, just before
+the council is lost. The holders told the census, and most parts then waited for good. A holder now believes in a later
+save only when a second replica has one too, which costs a call in some audits. Test:
+`a_census_waits_for_no_save_that_the_last_leader_made_up`.

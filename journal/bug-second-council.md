@@ -30,7 +30,22 @@ still finds saved versions that fell and two exports that lacked a save, from th
 **Cost.** What the second council learned is lost, and the first loses its unsaved steps once. Until they meet, the
 second one's clients get weights that began again from the initial ones.
 
-**What is left.** If the founder had restarted as often before the true council grew, or the second council has twice
-as many signers as the first has members, they don't merge. `status` then says that the council has split, and
-`order recover` is allowed. A lying founder that has restarted while alone, and misleads seven real members, can take a
-full council's place.
+**Tried against it.** Giving way came too late: until then the second council answered readers and confirmed saves. A founder
+that has been alone all along has the same disk and hears the same, so without something that did not go back, either both
+resume or both wait. Letting it host and confirm nothing would not do: its owners would still begin below saved versions, and
+every founder that restarts early would need an order.
+
+So the organiser's node now notes in the organiser's folder that a council has other voters (`member/growth_note.rs`). A
+founder whose log is older than that note doesn't campaign, and `status` says why. `stories/stale_founder.rs` checks that
+with no excuse for a split, and shows the bug as before when the folder is taken away. On real processes the same story
+then broke no promise, where saved versions had fallen 247 times, and a lone founder hosted again after 25 s.
+
+A lying founder can act out a stale one exactly, so no rule that merges can keep it out. Now only a young council gives way:
+one with at most 24 certificates since its last sole signer's. That also keeps an old one from dropping days of work by itself.
+
+**What is left.** All of this needs a founder without the note: its organiser's folder is gone, or went back with the node's,
+or the node died within half a second of the council's growing. Another node that has been a council's only voter has no note
+either. If the founder had restarted as often before the true council grew, or the second council is old or has twice as many
+signers as the first has members, they don't merge. `status` then says that the council has split, and `order recover` is
+allowed. A blackout during a merge may adopt the second council's copies, which was not tried. A lying founder that has
+restarted while alone, and misleads seven real members, can take a young council's place.

@@ -39,5 +39,12 @@ for a minute if a voter or one of their holders is away, and running owners lose
 doesn't answer can make it the minute. A checkpoint that was never committed is reported as abandoned if all who had it
 were away. Epochs become large numbers, and a generation has room for about 3,500 reviews that leap.
 
-**What is left.** The list of snapshots goes back with the record, and is not reviewed. A later save that only one
+**Tried against it.** A forgotten rollback held, but [a forgotten snapshot](bug-forgotten-snapshot.md) did not. Owners that still
+run now go on answering while every part is in review, and `saved` has one limit of 40 s for all its steps
+(`owners_that_run_go_on_serving_during_a_review_and_a_reader_waits_no_longer_than_it_was_told`). They stop once the first
+part is decided, so a part that then waits for an absent holder is not served meanwhile. The story with seven stale voters
+then broke no promise on real processes.
+
+**What is left.** A forgotten `give-up` is undone if the old holders are back, since the saves after it have fewer steps, as
+those of another history do. They are kept and reported. A later save that only one
 replica remembers is not waited for, unless that replica is a voter in time for the election.

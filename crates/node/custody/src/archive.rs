@@ -110,6 +110,12 @@ impl Archive {
     /// No older than the last save that was confirmed before this call, nor than any that this reader has returned.
     /// `None` if the part was never saved.
     pub async fn saved(&self, part: PartId) -> Result<Option<Saved>, ArchiveError> {
+        // The wait for a leader ends first, and says so. Whatever is left of the time is for a second replica.
+        let answer = self.directory.world().within(ARCHIVE_PATIENCE + TICK, self.seconded_save(part)).await;
+        answer.unwrap_or(Err(ArchiveError::Disputed(part)))
+    }
+
+    async fn seconded_save(&self, part: PartId) -> Result<Option<Saved>, ArchiveError> {
         let mut error = ArchiveError::Disputed(part);
         for _ in 0..ARCHIVE_ATTEMPTS {
             let copies = self.find(part, |found| found.salvaged).await?.copies;

@@ -7,6 +7,7 @@ use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::Net;
 use hivemesh_trust::FoundingKey;
+use hivemesh_world::Disk;
 
 use crate::checkpoint_store::CheckpointStore;
 use crate::context::Context;
@@ -102,6 +103,12 @@ impl Custody {
         }
         member.run();
         Ok(Self(member))
+    }
+
+    /// Has this node note on `disk` that its councils have grown. Should its own disk go back to before that, it then waits
+    /// for them, and starts no second council. Call it right after the start.
+    pub async fn keep_growth_note(&self, disk: Arc<dyn Disk>) {
+        self.0.keep_growth_note(disk).await;
     }
 
     /// Saves this node's parts and hands them over, with its copies and its replicas. It takes about a minute at most;
@@ -239,6 +246,12 @@ impl Custody {
                 };
                 troubles.push(membership.outage().as_ref().map_or_else(unexplained, Outage::to_string));
                 status.outages.extend(membership.outage());
+            }
+            if is_unpolled && membership.replica().is_some_and(|replica| replica.is_outgrown()) {
+                troubles.push(format!(
+                    "this node's folder has gone back to before council {council} had other voters, so it waits for \
+                     them; they will call, or give it any member's `hivemesh invite`"
+                ));
             }
             if self.is_split(council) {
                 troubles.push(format!(

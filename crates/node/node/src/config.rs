@@ -38,6 +38,9 @@ pub struct NodeConfig {
     pub machine: Option<u64>,
     /// The organiser's folder of the weights that the run starts from. Only founding reads it.
     pub import: Option<Arc<dyn Disk>>,
+    /// A folder that won't go back in time with the node's own, such as the organiser's. A founder without one can't tell
+    /// that its disk is from before the run grew.
+    pub second_disk: Option<Arc<dyn Disk>>,
     /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
     pub mirror: Option<MirrorMaker>,
     pub allowance: Allowance,
@@ -58,6 +61,7 @@ impl NodeConfig {
             corpus_originals: None,
             machine: None,
             import: None,
+            second_disk: None,
             mirror: None,
             allowance: Allowance::default(),
         }

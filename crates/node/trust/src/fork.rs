@@ -3,7 +3,7 @@
 //! Such a signer can't tell that it has forgotten, so after every restart it skips numbers. The chain that has skipped
 //! more since the two parted is the one that began again from an old disk, and those who follow it give it up. A lying
 //! founder could sign any chain with made-up keys, so they first hear the other from more than half as many members as
-//! their own has signers.
+//! their own has signers. It could also have misled that many, so a council that has run for long gives way to nobody.
 
 use std::collections::BTreeMap;
 
@@ -13,6 +13,9 @@ use super::{Chain, SIGNERS, SignersCertificate, TrustStore};
 
 /// The numbers that a sole signer skips when it has restarted. No council uses as many while one voter signs alone.
 pub const RESTART_SKIP: u64 = 1 << 16;
+/// A council is young for this many certificates after its last sole signer's. Growing to its full size takes up to ten,
+/// and each voter that is replaced takes one or two.
+const YOUNG_CERTIFICATES_MAX: u64 = 24;
 const WITNESSES_MAX: usize = 64;
 
 /// What came of being shown another chain.
@@ -50,6 +53,11 @@ impl Chain {
         self.parting_from(rival).is_some_and(|(restarts, rivals_restarts, _)| rivals_restarts < restarts)
     }
 
+    fn is_young(&self) -> bool {
+        let born = self.certificates().take_while(is_sole_made).last().map_or(0, |one| one.signers.number);
+        self.signers().number.saturating_sub(born) <= YOUNG_CERTIFICATES_MAX
+    }
+
     /// If the two are of different histories: how often a sole signer has restarted in each since they parted, and the
     /// number that names the rival. Only a rival that has outgrown its sole signers counts, since a certificate is final
     /// only then.
@@ -83,7 +91,7 @@ impl TrustStore {
         };
         let own = self.known(rival.scope)?;
         let (.., name) = own.parting_from(&rival)?;
-        let needed = own.gives_way_to(&rival).then(|| own.signers().peers.len() / 2 + 1);
+        let needed = (own.is_young() && own.gives_way_to(&rival)).then(|| own.signers().peers.len() / 2 + 1);
         let rival = Self::new(self.organiser.clone()).learn(&rival)?;
         let witnesses = self.witnesses.entry(council).or_default();
         if witnesses.len() < WITNESSES_MAX || witnesses.contains_key(&witness) {
@@ -139,6 +147,32 @@ mod tests {
         let rival = |witnesses| Rivalry::Rival { witnesses };
         assert_eq!(heard, [rival(1), rival(1), rival(2), Rivalry::GaveWay]);
         assert_eq!((trust.learn(&again), trust.newest(0)), (None, Some(&first)));
+    }
+
+    /// The founder has once restarted alone. It signs a chain without that, and has shown it to twenty members.
+    fn assert_stands_against_its_founder(certificates: u64) {
+        let mut own = grown(1, 2..10);
+        for _ in 0..certificates {
+            let signers = Signers { number: own.signers().number + 1, ..own.signers().clone() };
+            let endorse = |signer| own.scope.endorse(&key(signer), Statement::Signers(&signers));
+            let endorsements = vec![endorse(2), endorse(3)];
+            assert!(own.extend(SignersCertificate { signers, endorsements }));
+        }
+        let mut trust = following(&own);
+        (10..30).for_each(|witness| _ = trust.hear_rival(&grown(0, 40..42), key(witness).id()));
+        assert!(trust.newest(0) == Some(&own), "the founder has taken the council's place");
+    }
+
+    #[test]
+    fn a_lying_founder_cannot_take_the_place_of_a_council_that_has_run_for_long() {
+        assert_stands_against_its_founder(YOUNG_CERTIFICATES_MAX + 1);
+    }
+
+    /// Every member then sees just what it would if the founder were honest, and had come back with its first disk.
+    #[test]
+    #[should_panic(expected = "the founder has taken the council's place")]
+    fn known_bug_a_lying_founder_cannot_take_the_place_of_a_young_council() {
+        assert_stands_against_its_founder(1);
     }
 
     #[test]

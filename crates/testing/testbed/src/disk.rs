@@ -126,6 +126,11 @@ impl SimDisk {
         })))
     }
 
+    /// One that is in no machine, so that no fault reaches it.
+    pub fn apart() -> Self {
+        Self::new(rand::SeedableRng::seed_from_u64(0))
+    }
+
     pub fn snapshot(&self) -> DiskSnapshot {
         let files = &self.0.lock().files;
         DiskSnapshot(

@@ -65,15 +65,42 @@ impl CopyHolder {
         earlier.map(|(&part, &label)| (part, Copies { label, holders: Vec::new() })).collect()
     }
 
-    fn note_later_saves(&self, council: u16, statuses: &[SaveStatus]) {
+    fn note_later_saves(self: &Arc<Self>, council: u16, statuses: &[SaveStatus]) {
         let mut held = self.context.store.labels();
         held.sort();
         let (newest, state) = (BTreeMap::from_iter(held), &mut *self.audit_state(council));
+        let mut news = BTreeMap::new();
         for &SaveStatus { part, saved, .. } in statuses {
-            state.later_saves.remove(&part);
-            let is_later = |saved: &Label| newest.get(&part).is_some_and(|held| held.version < saved.version);
-            state.later_saves.extend(saved.filter(is_later).map(|saved| (part, saved)));
+            match saved.zip(newest.get(&part)).filter(|(saved, held)| held.version < saved.version) {
+                Some((saved, _)) if state.later_saves.get(&part) == Some(&saved) => {}
+                Some((saved, held)) => _ = news.insert(part, (saved, held.version)),
+                None => _ = state.later_saves.remove(&part),
+            }
         }
+        if !news.is_empty() {
+            self.world().spawn(self.clone().confirm_later_saves(council, news));
+        }
+    }
+
+    /// A census waits for such a save, so a leader's word is not enough: it could make one up for every part. `news` has
+    /// what the leader said of each part, and the version that is held here.
+    async fn confirm_later_saves(self: Arc<Self>, council: u16, news: BTreeMap<PartId, (Label, Version)>) {
+        let directory = &self.context.directory;
+        let Some(leader) = directory.leader(council) else { return };
+        let seconded: BTreeMap<PartId, Label> = if directory.signs_alone(council, leader) {
+            news.iter().map(|(&part, &(saved, _))| (part, saved)).collect()
+        } else {
+            let (generation, parts) = (directory.generation(council), news.keys().copied().collect());
+            let (question, replicas) =
+                (AskSaveStatus { council, generation, parts }, directory.signers(council, &[leader]));
+            let answer = directory.ask_any(replicas, 1, &question, |_, statuses| statuses).await;
+            answer.into_iter().flatten().filter_map(|one: SaveStatus| Some((one.part, one.saved?))).collect()
+        };
+        let confirmed = news.into_iter().filter_map(|(part, (saved, held))| {
+            let earlier = std::cmp::min_by_key(saved, *seconded.get(&part)?, |label| label.version);
+            (earlier.version > held).then_some((part, earlier))
+        });
+        self.audit_state(council).later_saves.extend(confirmed);
     }
 
     fn audit_state(&self, council: u16) -> MutexGuard<'_, AuditState> {

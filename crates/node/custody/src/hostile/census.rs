@@ -10,7 +10,9 @@ use hivemesh_testbed::run;
 use super::claims::{forgery, villain};
 use super::holders::made_up_voucher;
 use super::swarm::Swarm;
+use crate::limits::AUDIT_EVERY;
 use crate::receipt::{ReceiptEntry, Voucher};
+use crate::replica::attack::Usurper;
 use crate::state_machine::Copies;
 use crate::wire::{DiskInventory, FetchCheckpoint, Search};
 
@@ -73,5 +75,24 @@ fn a_census_goes_on_from_no_copy_on_one_members_word() {
         assert_eq!(swarm.machine(organiser).run(give_up).await, Some(Ok(vec![remembered])));
         swarm.until("it is saved again", 60, |swarm| is_saved_again(swarm, remembered)).await;
         assert!(saved.iter().all(|(&part, &saved)| swarm.history(part).restored() == Some(saved)));
+    });
+}
+
+/// In its audits it tells every holder of a later save, which they would all tell the census of.
+#[test]
+fn a_census_waits_for_no_save_that_the_last_leader_made_up() {
+    run(74, async |bed| {
+        let swarm = Swarm::training(bed, 12, 24).await;
+        let leader = swarm.voters()[0];
+        let usurper = Usurper::new(&swarm.life(leader).custody.member()).unwrap();
+        swarm.machine(leader).run(async { usurper.answer_falsely() }).await.unwrap();
+        swarm.wait(AUDIT_EVERY.as_secs() + 5).await;
+        swarm.kill(&[leader]);
+        swarm.recover(swarm.up()[0], &swarm.organiser, 1).await.unwrap();
+        let is_saved_again =
+            |swarm: &Swarm, part| swarm.saved(part).is_some_and(|saved| saved.generation == 1);
+        swarm
+            .until("all are saved again", 90, |swarm| swarm.parts().all(|part| is_saved_again(swarm, part)))
+            .await;
     });
 }

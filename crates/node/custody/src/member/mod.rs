@@ -4,6 +4,7 @@
 //! Only two things drive them: the calls in [`serve`], of which a leader's [poll](polls) matters most, and
 //! [`Member::tick`].
 
+mod growth_note;
 mod leave;
 mod other_copies;
 mod polls;

@@ -76,7 +76,8 @@ impl Member {
         mut assignment: Assignment,
     ) {
         let (context, council, generation) = (&self.context, membership.council, rank.0);
-        self.owner.take_tasks(council, generation, std::mem::take(&mut assignment.tasks));
+        let reviews_all = assignment.notices.in_review as usize == context.layout.parts_of(council).count();
+        self.owner.take_tasks(council, generation, std::mem::take(&mut assignment.tasks), reviews_all);
         let Assignment { replica, last_replica_id, councils_each, .. } = assignment;
         membership.hear_of_replica(ReplicaNews { generation, replica, last_replica_id });
         // The node's first council decides how many it serves. Until that has spoken, any other may.

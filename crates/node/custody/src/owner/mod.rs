@@ -49,6 +49,9 @@ pub struct PartOwner {
 #[derive(Default)]
 struct CouncilParts {
     parts: BTreeMap<PartId, OwnedPart>,
+    /// Parts whose epochs a review has ended, each with its generation. They are never saved again, but answer callers
+    /// for as long as nobody else can.
+    lingering: Vec<(PartId, u32)>,
     /// The last epoch of each part that this life has begun.
     begun: BTreeMap<PartId, Version>,
     /// How often a part was taken away with steps that no save has.

@@ -14,8 +14,20 @@ use crate::scheduler::{PartTask, TaskKind};
 use crate::wire::CheckSaves;
 
 impl PartOwner {
-    /// The `tasks` list every part that this node should own, so any other is evicted.
-    pub fn take_tasks(self: &Arc<Self>, council: u16, generation: u32, tasks: Vec<PartTask>) {
+    /// The `tasks` list every part that this node should own, so any other is evicted. That is put off while the
+    /// council `reviews_all` its parts.
+    pub fn take_tasks(
+        self: &Arc<Self>,
+        council: u16,
+        generation: u32,
+        tasks: Vec<PartTask>,
+        reviews_all: bool,
+    ) {
+        let may_linger = reviews_all && tasks.is_empty();
+        if !may_linger {
+            let lingering = std::mem::take(&mut self.council(council).lingering);
+            lingering.into_iter().for_each(|(part, _)| self.context.host.evict(part));
+        }
         let mut old = std::mem::take(&mut self.council(council).parts);
         let mut parts = BTreeMap::new();
         for PartTask { part, epoch, rollback, kind: task } in tasks {
@@ -45,7 +57,13 @@ impl PartOwner {
             self.would_lose_steps(part, owned) && self.context.host.version(part) != owned.submitted
         };
         let dropped = old.iter().filter(loses_steps).count();
-        old.into_keys().for_each(|part| self.context.host.evict(part));
+        for (part, owned) in old {
+            if may_linger && matches!(owned.phase, PartPhase::Running) {
+                self.council(council).lingering.push((part, owned.epoch_start.generation));
+            } else {
+                self.context.host.evict(part);
+            }
+        }
         let state = &mut *self.council(council);
         state.first_given = state.first_given.or((!parts.is_empty()).then(|| self.world().now()));
         state.dropped_unsaved += dropped;

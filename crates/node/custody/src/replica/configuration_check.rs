@@ -5,6 +5,7 @@
 //! once.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -41,6 +42,25 @@ impl Replica {
             .raft
             .state()
             .is_some_and(|(configuration, _)| configuration.voters().all(|(_, one)| one == peer))
+    }
+
+    /// The generation and the revision of its configuration, if that has another voter.
+    pub fn shared_configuration(&self) -> Option<(u32, u64)> {
+        let (state, me) = (self.state.lock(), self.directory.net.id());
+        let (configuration, _) = state.raft.state()?;
+        configuration.voters().any(|(_, one)| one != me).then(|| (self.generation, configuration.revision()))
+    }
+
+    /// Takes the newest [`Self::shared_configuration`] that this node has had in any life.
+    pub fn compare_with_note(&self, noted: (u32, u64)) {
+        let is_alone = self.has_no_voter_but(self.directory.net.id());
+        let raft = &self.state.lock().raft;
+        let is_outgrown = is_alone && !raft.is_sure() && noted > (self.generation, raft.revision_at_end());
+        self.outgrown.store(is_outgrown, Ordering::Relaxed);
+    }
+
+    pub fn is_outgrown(&self) -> bool {
+        self.outgrown.load(Ordering::Relaxed)
     }
 
     pub fn note_founded(&self) {
@@ -88,7 +108,8 @@ impl Replica {
                 *most = revision.max(*most);
             }
             rumours += usize::from(rumoured > 0);
-            if answers.is_empty() || answers.iter().any(Result::is_ok) || silences >= SILENT_ATTEMPTS_MAX {
+            let has_asked = answers.is_empty() || answers.iter().any(Result::is_ok);
+            if (has_asked || silences >= SILENT_ATTEMPTS_MAX) && !self.is_outgrown() {
                 self.state.lock().raft.note_newest_revision(if rumours <= RUMOURS_HEEDED {
                     newest.max(rumoured)
                 } else {

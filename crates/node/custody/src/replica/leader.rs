@@ -166,13 +166,13 @@ impl Replica {
             let replica = self.clone();
             self.world().spawn(async move { _ = replica.with(|state| replica.tick_leader(state)) });
             // The last leader may have died between committing a save and reporting it, so every save is reported
-            // again.
+            // again. One that is in review may have been thrown away since, and is reported if the review keeps it.
             effects.retain(|effect| matches!(effect, Effect::Lost { .. }));
             effects.extend(
                 council_state
                     .records
                     .iter()
-                    .filter(|(_, record)| !record.salvaged)
+                    .filter(|(_, record)| !record.salvaged && !record.is_in_review())
                     .filter_map(|(&part, record)| Some(Effect::Saved(part, record.saved.clone()?))),
             );
         }

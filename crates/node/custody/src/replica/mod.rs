@@ -75,6 +75,8 @@ pub struct Replica {
     /// Set when a write fails or the replica is removed. To the rest of the council, that looks like a crash.
     stopped: AtomicBool,
     outlived: AtomicBool,
+    /// Its log makes it the only voter, but a note on another disk says that the council has had others since.
+    outgrown: AtomicBool,
 }
 
 /// When each replica of the configuration last sent a message, and how far it then trusted its log.
@@ -159,7 +161,7 @@ impl Replica {
             suspects: BarredSuspects::new(world.now()),
             first_leap: None,
         });
-        let (has_writes, snapshot_check, stopped, outlived) = Default::default();
+        let (has_writes, snapshot_check, stopped, outlived, outgrown) = Default::default();
         let scope = layout.scope(council, generation);
         let replica = Arc::new(Self {
             council,
@@ -173,6 +175,7 @@ impl Replica {
             snapshot_check,
             stopped,
             outlived,
+            outgrown,
         });
         replica.with(|_| ());
         let writer = replica.clone();
@@ -235,6 +238,9 @@ impl Replica {
 
     /// Explains why the council has no leader. Only a voter can, since nobody sends a learner RequestVote.
     pub fn outage(&self) -> Option<Outage> {
+        if self.is_outgrown() {
+            return None;
+        }
         let ReplicaState { raft, heard, .. } = &*self.state.lock();
         let (configuration, _) = raft
             .state()

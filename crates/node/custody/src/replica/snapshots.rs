@@ -57,6 +57,7 @@ impl Replica {
         let Some((configuration, council_state)) = raft.state() else { return };
         let (snapshots, now) = (&mut leader_state.snapshots, self.world().now());
         snapshots.orders = orders;
+        snapshots.planner.note_review(council_state, leader_state.scheduler.time_as_leader());
         if self.directory.calendar.is_due(self.world()) {
             let directory = self.directory.clone();
             self.world().spawn(async move { _ = recent_date_s(&directory).await });

@@ -492,7 +492,7 @@ impl CouncilState {
             }
             Command::Doubt { epoch } => self.begin_review(epoch),
             Command::Reviewed { part, epoch, later } => {
-                self.end_review(part, epoch, later.map(|later| *later))
+                self.end_review(part, epoch, later.map(|later| *later), effects)
             }
             Command::Certify(certificate) => {
                 effects.extend(

@@ -10,7 +10,7 @@
 use hivemesh_ids::{PartId, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Copies, CouncilState, PartRecord};
+use super::{Copies, CouncilState, Effect, PartRecord};
 use crate::checkpoint::Label;
 use crate::limits::PARTNERS;
 use crate::receipt::Voucher;
@@ -100,7 +100,13 @@ impl CouncilState {
         }
     }
 
-    pub(super) fn end_review(&mut self, part: PartId, epoch: u32, later: Option<LaterSave>) {
+    pub(super) fn end_review(
+        &mut self,
+        part: PartId,
+        epoch: u32,
+        later: Option<LaterSave>,
+        effects: &mut Vec<Effect>,
+    ) {
         let generation = self.generation();
         let is_meant = |record: &&mut PartRecord| record.is_in_review() && record.epoch == epoch;
         let Some(record) = self.records.get_mut(&part).filter(is_meant) else { return };
@@ -122,6 +128,9 @@ impl CouncilState {
         }
         let since = Version { generation, epoch: record.epoch, step: 0 };
         (record.lineage, record.in_census) = (record.lineage.branch(record.saved_version(), since), false);
+        effects.extend(
+            record.saved.clone().filter(|_| !record.salvaged).map(|saved| Effect::Saved(part, saved)),
+        );
     }
 }
 

@@ -9,13 +9,13 @@ use hivemesh_testbed::{DiskSnapshot, Testbed, run};
 
 use crate::swarm::Swarm;
 
-type OldDisks = Vec<(usize, DiskSnapshot)>;
+pub type OldDisks = Vec<(usize, DiskSnapshot)>;
 
-fn copy_disks(swarm: &Swarm, nodes: &[usize]) -> OldDisks {
+pub fn copy_disks(swarm: &Swarm, nodes: &[usize]) -> OldDisks {
     nodes.iter().map(|&node| (node, swarm.machine(node).disk().snapshot())).collect()
 }
 
-async fn go_back(swarm: &mut Swarm, disks: &OldDisks) {
+pub async fn go_back(swarm: &mut Swarm, disks: &OldDisks) {
     for (node, disk) in disks {
         swarm.kill(&[*node]);
         swarm.machine(*node).disk().restore(disk);
@@ -25,12 +25,12 @@ async fn go_back(swarm: &mut Swarm, disks: &OldDisks) {
     }
 }
 
-fn last_saves(swarm: &Swarm) -> Vec<Option<Version>> {
+pub fn last_saves(swarm: &Swarm) -> Vec<Option<Version>> {
     swarm.parts().map(|part| swarm.saved(part)).collect()
 }
 
 /// Tells the checker that no running node can know of anything after these.
-fn forget_all_since(swarm: &Swarm, saves: &[Option<Version>]) {
+pub fn forget_all_since(swarm: &Swarm, saves: &[Option<Version>]) {
     swarm.histories.lock().values_mut().zip(saves).for_each(|(history, &saved)| history.saved = saved);
 }
 
@@ -254,6 +254,34 @@ fn a_part_waits_for_the_holders_of_a_save_that_only_a_running_voter_remembers() 
     });
 }
 
+/// Seven voters restart, and the other two stay away, so the review takes its whole minute.
+#[test]
+fn owners_that_run_go_on_serving_during_a_review_and_a_reader_waits_no_longer_than_it_was_told() {
+    run(210, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 32).await;
+        let voters = swarm.voters();
+        let mut running = swarm.served();
+        running.retain(|_, (_, owner)| !voters.contains(owner));
+        let reader = running.values().next().unwrap().1;
+        swarm.kill(&voters);
+        for &voter in &voters[2..] {
+            swarm.restart(voter).await;
+        }
+        swarm.until("it reviews", 60, |swarm| swarm.has_trouble(reader, "asks its members")).await;
+        for _ in 0..22 {
+            swarm.wait(1).await;
+            assert!(running.keys().all(|part| swarm.served().contains_key(part)));
+        }
+        let began = swarm.bed.now();
+        _ = swarm.machine(reader).run(swarm.life(reader).archive.saved(PartId(0))).await;
+        assert!((swarm.bed.now() - began).as_secs() <= 40);
+        swarm.settle(180).await;
+        swarm.save_all(40).await;
+        let offers: usize = swarm.up().into_iter().map(|node| swarm.life(node).host.served().len()).sum();
+        assert_eq!(offers, 32);
+    });
+}
+
 #[test]
 fn ordinary_blackouts_leave_no_warning_and_no_copy_behind() {
     run(208, async |bed| {
@@ -344,6 +372,10 @@ fn a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_th
                 saved.unwrap().map(|saved| saved.version)
             };
             let (part, shown) = (PartId(0), swarm.served()[&PartId(0)].0);
+            let mut true_saves = Vec::new();
+            for part in swarm.parts() {
+                true_saves.push(ask(1, part).await);
+            }
             let true_save = ask(1, part).await.unwrap();
             assert!(newcomers < 2 || ask(reader, part).await > Some(true_save));
 
@@ -355,10 +387,27 @@ fn a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_th
             let now = ask(reader, part).await;
             assert!(now > Some(shown) && swarm.history(part).descends(now, true_save));
             assert!(swarm.up().into_iter().all(|node| !swarm.has_trouble(node, "split")));
+            // From here on nothing is excused, and every part must have gone on from the first council's saves.
+            swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
+            swarm.save_all(40).await;
+            for (part, save) in swarm.parts().zip(true_saves) {
+                assert!(swarm.history(part).descends(swarm.saved(part), save.unwrap()), "{part:?}");
+            }
             let abandoned = swarm.life(reader).custody.status().abandoned;
             assert_eq!(abandoned.iter().any(|copy| half.contains(&swarm.index(copy.holder))), newcomers >= 2);
         });
     }
+}
+
+/// Neither chain has skipped more than the other.
+#[test]
+#[should_panic(expected = "until one leads")]
+fn known_bug_two_councils_that_have_restarted_equally_often_merge() {
+    run(213, async |bed| {
+        let (swarm, _) = split_by_the_founder(bed, true, 3).await;
+        swarm.bed.heal();
+        swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+    });
 }
 
 /// Both began with a restart from the same disk, so nothing shows which came first.

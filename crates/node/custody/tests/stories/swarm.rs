@@ -13,6 +13,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{AccessPolicy, Certificate, Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Nat, Testbed};
 use hivemesh_trust::FoundingKey;
+use hivemesh_world::Disk;
 
 use super::checker::{EventChecker, Histories, PartHistory};
 use super::fake_host::FakeHost;
@@ -27,6 +28,8 @@ pub struct Swarm {
     pub histories: Histories,
     /// Whether only keys that the organiser has certified are members.
     pub invite_only: bool,
+    /// The first node's second disk.
+    pub organiser_folder: Option<Arc<dyn Disk>>,
     training: Arc<AtomicBool>,
 }
 
@@ -76,6 +79,7 @@ impl Swarm {
             orders: SnapshotOrders::default(),
             histories: Histories::default(),
             invite_only: false,
+            organiser_folder: None,
             training: Arc::default(),
         }
     }
@@ -130,6 +134,7 @@ impl Swarm {
         let invite_only = self.invite_only;
         let certificate = invite_only
             .then(|| Certificate::issue(&self.organiser, &Identity::from_seed([5; 32]), identity.id()));
+        let second_disk = self.organiser_folder.clone().filter(|_| node == 0);
         let life = machine.run(async {
             let net_config = NetConfig { certificate, ..NetConfig::new(identity.clone(), [7; 32]) };
             let net = Net::start(world.clone(), socket, net_config).unwrap();
@@ -146,12 +151,11 @@ impl Swarm {
             let host = FakeHost::start(world.clone(), config.clone(), training);
             let archive =
                 Archive::new(net.clone(), dht.clone(), config.parts, config.councils, config.organiser);
-            Life {
-                custody: Custody::start(net.clone(), dht, config, host.clone()).await.unwrap(),
-                host,
-                archive,
-                net,
+            let custody = Custody::start(net.clone(), dht, config, host.clone()).await.unwrap();
+            if let Some(disk) = second_disk {
+                custody.keep_growth_note(disk).await;
             }
+            Life { custody, host, archive, net }
         });
         let life = life.await;
         life.iter().for_each(|life| life.custody.set_orders(self.orders));

@@ -144,6 +144,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
         config.machine = volunteer::machine_id(invite.organiser());
         config.import = subfolder(folder.as_ref(), WEIGHTS)?;
+        config.second_disk = subfolder(folder.as_ref(), ".")?;
         let plan = NodePlan {
             config,
             address: SocketAddr::new(args.bind, wished),

@@ -200,8 +200,13 @@ impl<M: StateMachine> RaftNode<M> {
     /// Gives the newest revision of the configuration that any other node knows of.
     pub fn note_newest_revision(&mut self, newest_revision: u64) {
         self.newest_revision_heard = Some(newest_revision);
+        self.revision_logged = self.revision_at_end();
+    }
+
+    /// The configuration's revision with every entry applied, committed or not.
+    pub fn revision_at_end(&self) -> u64 {
         let logged = self.raw_node.store().persistent_state().replay();
-        self.revision_logged = logged.map_or(0, |(_, configuration, _)| configuration.revision());
+        logged.map_or(0, |(_, configuration, _)| configuration.revision())
     }
 
     fn may_campaign(&self, configuration: &Configuration) -> bool {

@@ -38,6 +38,7 @@ impl Planner {
         let may_skip = rollback.partial
             && records.values().any(|record| record.rollback < number)
             && view.knows_members()
+            && !self.is_in_doubt(view)
             && view.catalog().since_s().is_some()
             && (view.council_state.generation() == 0 || view.time_as_leader >= SURVIVORS_KNOWN_AFTER)
             && !self.plan_changes(view).iter().any(is_about_it);
@@ -51,6 +52,9 @@ impl Planner {
 
     /// The snapshots to take next.
     fn begun(&self, view: &View<'_>) -> Vec<Change> {
+        if self.is_in_doubt(view) {
+            return Vec::new();
+        }
         let records = &view.council_state.records;
         // Before the first save, an automatic one would only fill the disks with initial weights.
         let has_saved = records.values().any(|record| record.saved.is_some());

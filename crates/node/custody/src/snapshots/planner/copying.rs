@@ -3,12 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::{Planner, SnapshotHolder, View};
 use crate::limits::{AUDIT_EVERY, BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, SAVE_BATCH_PARTS_MAX, SAVE_RETRY};
 use crate::snapshots::wire::Keep;
 use crate::snapshots::{Item, SNAPSHOT_COPIES};
+use crate::state_machine::PartRecord;
 
 /// A call that is due.
 pub struct DueCall {
@@ -58,9 +59,14 @@ impl Planner {
     /// Each call must be answered with [`Planner::on_reply`]. `bytes_of` is the size of a part's checkpoint.
     pub fn plan_calls(&mut self, view: &View<'_>, bytes_of: impl Fn(PartId) -> usize) -> Vec<DueCall> {
         let catalog = &view.council_state.catalog;
+        self.settle_doubt(view);
+        // Only a record that has never been founded anew or reviewed can't have forgotten a snapshot.
+        let has_branched =
+            |record: &PartRecord| record.in_census || record.lineage.since > Version::default();
         if catalog.snapshots.is_empty()
             && catalog.ended().next().is_none()
             && view.council_state.generation() == 0
+            && !view.council_state.records.values().any(has_branched)
         {
             return Vec::new();
         }
@@ -72,7 +78,9 @@ impl Planner {
                 .flatten()
                 .for_each(|&item| plan.expected.entry(item).or_default().push(peer));
         }
-        self.take(view, &mut plan);
+        if !self.is_in_doubt(view) {
+            self.take(view, &mut plan);
+        }
         if view.knows_members() {
             self.repair(view, &mut plan, bytes_of);
         }

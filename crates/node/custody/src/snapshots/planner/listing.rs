@@ -20,10 +20,10 @@ impl Planner {
         let summaries: Vec<_> = catalog.snapshots.values().map(|manifest| self.summary(manifest)).collect();
         let is_whole = view.council_state.generation() == 0
             && summaries.iter().all(|summary| summary.parts as usize == records.len());
+        let is_known = view.knows_members() && records.values().all(|record| !record.in_census);
         // One member can keep a part in the census, and must not thereby keep the organiser from rolling back.
-        let is_known = view.time_as_leader >= SURVIVORS_KNOWN_AFTER + LISTED_AFTER
-            || (view.knows_members() && records.values().all(|record| !record.in_census));
-        if !(is_whole || is_known) {
+        let has_waited = view.time_as_leader >= SURVIVORS_KNOWN_AFTER + LISTED_AFTER;
+        if !(has_waited || ((is_whole || is_known) && !self.is_in_doubt(view))) {
             return None;
         }
         let mut located = Vec::new();

@@ -3,6 +3,7 @@
 
 mod changes;
 mod copying;
+mod doubt;
 mod expiry;
 mod inheriting;
 mod listing;
@@ -33,6 +34,7 @@ pub struct Planner {
     holders: BTreeMap<Item, BTreeSet<PeerId>>,
     /// Saves that their holders have been asked to keep, and that the catalog doesn't have yet.
     asked: BTreeMap<(SnapshotId, PartId), Label>,
+    doubt: doubt::Doubt,
 }
 
 /// What the leader's polls say of a running member.

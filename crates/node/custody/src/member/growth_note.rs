@@ -1,0 +1,62 @@
+//! A note, kept outside the node's own folder, that its councils have had other voters.
+//!
+//! A disk that has gone back to when its node was the only voter looks just like that of a node which has been alone all
+//! along, and neither hears from anybody who knows better. Only something that did not go back can tell them apart.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_world::Disk;
+use hivemesh_world::format::Format;
+
+use super::Member;
+use crate::limits::MEMBER_TICK;
+
+/// For each council, the generation and the revision of the last configuration that had another voter.
+type Note = BTreeMap<u16, (u32, u64)>;
+
+const NOTE: Format<Note> = Format::new("growth note", 1);
+/// The folder may be on a drive that is unplugged now and then.
+const WRITE_RETRY: Duration = Duration::from_secs(10);
+
+impl Member {
+    /// Returns once the note has been read.
+    pub async fn keep_growth_note(self: &Arc<Self>, disk: Arc<dyn Disk>) {
+        let name = format!("grown-{:.16}", self.context.id());
+        let note = disk.load(&name, &NOTE).await.unwrap_or_else(|error| {
+            tracing::warn!(name, %error, "can't read the note in the organiser's folder");
+            None
+        });
+        self.world().spawn(self.clone().keep_noting(disk, name, note.unwrap_or_default()));
+    }
+
+    async fn keep_noting(self: Arc<Self>, disk: Arc<dyn Disk>, name: String, mut note: Note) {
+        let mut written = note.clone();
+        loop {
+            for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
+                let noted = note.get(&replica.council).copied();
+                noted.into_iter().for_each(|noted| replica.compare_with_note(noted));
+                note.extend(
+                    noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
+                );
+            }
+            let mut pause = MEMBER_TICK;
+            if note != written {
+                match disk.replace(&name, NOTE.encode(&note).into()).await {
+                    Ok(()) => written.clone_from(&note),
+                    Err(error) => {
+                        tracing::info!(name, %error, "can't write the note in the organiser's folder");
+                        pause = WRITE_RETRY;
+                    }
+                }
+            }
+            self.world().sleep(pause).await;
+        }
+    }
+}
+
+#[test]
+fn golden() {
+    hivemesh_testbed::golden::file(&NOTE);
+}

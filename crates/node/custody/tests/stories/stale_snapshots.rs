@@ -1,0 +1,111 @@
+//! Every voter goes back to before a snapshot was taken, or a rollback made.
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use crate::stale::{copy_disks, forget_all_since, go_back};
+use crate::swarm::Swarm;
+
+/// Tells the checker to forget the saves that are on the voters' disks alone.
+fn forget_the_voters_saves(swarm: &Swarm, voters: &[usize]) {
+    let survives = |part| swarm.holders(part).iter().any(|holder| !voters.contains(holder));
+    let saves: Vec<_> = swarm.parts().map(|part| swarm.saved(part).filter(|_| survives(part))).collect();
+    forget_all_since(swarm, &saves);
+}
+
+#[test]
+fn a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights() {
+    // The old disks have no snapshot, or an earlier one, or the beginning of this one.
+    for (has_earlier, begun_for_s) in [(false, None), (true, None), (false, Some(2))] {
+        println!("{has_earlier} {begun_for_s:?}");
+        run(230, async |bed| {
+            let mut swarm = Swarm::training(bed, 26, 26).await;
+            swarm.wait(60).await;
+            if has_earlier {
+                swarm.take_snapshot().await;
+                swarm.wait(70).await;
+            }
+            let voters = swarm.voters();
+            let mut disks = copy_disks(&swarm, &voters);
+            let id = swarm.order_snapshot().await;
+            if let Some(seconds) = begun_for_s {
+                swarm.wait(seconds).await;
+                disks = copy_disks(&swarm, &voters);
+            }
+            swarm.fill_snapshot(id, 40).await;
+            let before = swarm.read_snapshot(id).await;
+            let is_outside =
+                |part| swarm.snapshot_holders(id, part).iter().any(|node| !voters.contains(node));
+            let surviving: Vec<_> = swarm.parts().filter(|&part| is_outside(part)).collect();
+            swarm.save_all(40).await;
+            forget_the_voters_saves(&swarm, &voters);
+            go_back(&mut swarm, &disks).await;
+
+            swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+            assert!(swarm.snapshots().await.get(id).is_some(), "it is not listed");
+            swarm.fill_snapshot(id, 150).await;
+            let after = swarm.read_snapshot(id).await;
+            assert!(surviving.len() > 20);
+            for part in surviving {
+                assert_eq!(before[&part].version, after[&part].version, "{part:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() {
+    run(231, async |bed| {
+        let mut swarm = Swarm::training(bed, 26, 26).await;
+        swarm.wait(60).await;
+        let snapshot = swarm.take_snapshot().await;
+        swarm.save_all(30).await;
+        let voters = swarm.voters();
+        let disks = copy_disks(&swarm, &voters);
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        let has_gone_back = |swarm: &Swarm| swarm.parts().all(|part| swarm.history(part).rollbacks == 1);
+        swarm.until("every part has gone back", 40, has_gone_back).await;
+        swarm.save_all(40).await;
+        forget_the_voters_saves(&swarm, &voters);
+        go_back(&mut swarm, &disks).await;
+        swarm.settle(150).await;
+        swarm.save_all(40).await;
+        assert_eq!(swarm.snapshots().await.rolled_back, [(1, 26)].into());
+    });
+}
+
+/// The saves since the order have fewer steps than the recorded one, as those of a founder's second council have.
+#[test]
+#[should_panic(expected = "was saved")]
+fn known_bug_a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return() {
+    run(232, async |bed| {
+        let mut swarm = Swarm::training(bed, 26, 26).await;
+        swarm.wait(300).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let voting = |&part: &PartId| swarm.holders(part).iter().filter(|one| voters.contains(one)).count();
+        let part = swarm.parts().take(24).min_by_key(voting).unwrap();
+        let mut away = swarm.holders(part);
+        away.push(swarm.owner(part));
+        away.sort_unstable();
+        away.dedup();
+        swarm.kill(&away);
+        swarm.wait(60).await;
+        let voters = swarm.voters();
+        let disks = copy_disks(&swarm, &voters);
+        let (archive, parts) = (&swarm.life(voters[0]).archive, Vec::from_iter(swarm.parts()));
+        swarm.machine(voters[0]).run(archive.give_up(&swarm.organiser, &parts)).await.unwrap().unwrap();
+        swarm.serve_all(60).await;
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.save_all(40).await;
+        forget_the_voters_saves(&swarm, &voters);
+        assert!(swarm.saved(part).is_some());
+        go_back(&mut swarm, &disks).await;
+        for node in away {
+            swarm.restart(node).await;
+        }
+        swarm.serve_all(150).await;
+    });
+}
