@@ -323,9 +323,14 @@ impl Swarm {
         self.up().into_iter().map(describe).collect()
     }
 
+    /// An owner that only serves on during a review doesn't count.
     pub async fn serve_all(&self, limit_s: u64) -> Duration {
-        self.until("every part is served", limit_s, |swarm| swarm.served().len() == swarm.parts().count())
-            .await
+        let are_served = |swarm: &Self| {
+            let served = swarm.served();
+            let is_owned = |(part, &(_, node))| swarm.life(node).custody.status().owned.contains(part);
+            served.len() == swarm.parts().count() && served.iter().all(is_owned)
+        };
+        self.until("every part is served", limit_s, are_served).await
     }
 
     /// Waits until every council is full of running voters, and the parts are spread over all running nodes.
