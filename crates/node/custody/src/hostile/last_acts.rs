@@ -90,7 +90,8 @@ fn a_leader_cannot_have_an_honest_owner_vouch_for_a_rollback_that_was_never_orde
 #[test]
 fn a_leader_that_shrinks_the_council_of_a_large_swarm_does_not_come_to_sign_alone() {
     run(421, async |bed| {
-        let swarm = Swarm::invited(bed, 16, 28).await;
+        // Each of the twelve is a signer.
+        let swarm = Swarm::invited(bed, 12, 28).await;
         let (liar, usurper) = usurp(&swarm).await;
         let (kept, id) = (swarm.voters(), |node| swarm.life(node).net.id());
         let leaver = swarm.life(kept[1]).custody.member();
@@ -110,10 +111,10 @@ fn a_leader_that_shrinks_the_council_of_a_large_swarm_does_not_come_to_sign_alon
             Certify { council: 0, generation: 0, signers }
         };
         leaver.preferences.lock().is_leaving = true;
-        let (usual, alone) = (certify(Vec::new()), certify(vec![id(liar)]));
-        let ask = |certify| call(&swarm, liar, kept[1], certify);
-        let (usual, alone) = futures::future::join(ask(&usual), ask(&alone)).await;
-        assert_eq!((usual.is_some(), alone.is_some()), (true, false));
+        let asked = [Vec::new(), vec![id(liar)], present.peers.clone()].map(certify);
+        let signed =
+            futures::future::join_all(asked.iter().map(|one| call(&swarm, liar, kept[1], one))).await;
+        assert_eq!(Vec::from_iter(signed.iter().map(Option::is_some)), [true, false, false]);
     });
 }
 
@@ -279,4 +280,33 @@ fn a_council_of_three_goes_on_when_a_voter_returns_far_behind_and_another_dies()
         swarm.grow(3).await;
         swarm.save_all(180).await;
     });
+}
+
+/// Those that return can't tell the leader's catalog from a lie while every voter that knows it is away.
+#[test]
+fn a_small_council_goes_on_when_voters_return_far_behind_just_as_the_others_die() {
+    for (nodes, away_s) in [(3, 1800), (5, 110), (5, 900), (7, 110)] {
+        run(432, async |bed| {
+            let mut swarm = Swarm::invited(bed, nodes, 28).await;
+            let voters = swarm.voters();
+            let (behind, dying) = voters[1..].split_at(nodes / 2);
+            swarm.isolate(behind);
+            let id = swarm.config.retention.ordered_id(own_date_s(swarm.life(voters[0]).net.world()));
+            swarm.orders.snapshot = Some(id);
+            spread_orders(&swarm);
+            swarm.wait(away_s).await;
+            println!(
+                "{nodes} {away_s} {:?} {:?}",
+                swarm.leaders(),
+                council_state(&swarm).catalog.snapshots.keys()
+            );
+            let left = swarm.voters().len();
+            swarm.kill(&dying[..(left - 1) / 2]);
+            swarm.bed.heal();
+            swarm.grow(3).await;
+            swarm.wait(120).await;
+            println!("{:?}", swarm.leaders());
+            assert!(!swarm.leaders().is_empty());
+        });
+    }
 }

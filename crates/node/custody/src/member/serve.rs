@@ -7,6 +7,7 @@ use hivemesh_net::{Contact, Rpc};
 use hivemesh_trust::LeaderCertificate;
 
 use super::Member;
+use crate::limits::VOTERS_OUTVOTING;
 use crate::membership::{CouncilMembership, ReplicaNews};
 use crate::opinions::Opinion;
 use crate::replica::Replica;
@@ -80,7 +81,9 @@ impl Member {
             let is_leaving =
                 member.wants_to_serve(asked.council % member.context.layout.councils()) == Some(false);
             let (replica, sole) = (member.replica_in(asked.council, asked.generation)?, &asked.signers.sole);
-            let leaves_few = is_leaving && !sole.is_empty() && !member.could_others_vote(sole).await;
+            // A leader could otherwise name all who might take the leaver's place.
+            let are_few = (1..VOTERS_OUTVOTING).contains(&sole.len());
+            let leaves_few = is_leaving && are_few && !member.could_others_vote(sole).await;
             replica.certify(from, asked, leaves_few).await
         });
         self.on(|member, _, asked: CompareSnapshot| async move {
