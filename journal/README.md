@@ -157,7 +157,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Bugs
 
-- [A leader's last acts](bug-a-leaders-last-acts.md): five more ways in which it could outlast its ban.
+- [A leader's last acts](bug-a-leaders-last-acts.md): six more ways in which it could outlast its ban.
 - [Liars that need recomputing](bug-needs-recomputing.md): the patient owner, and one of only two trainers. Both are open.
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 

@@ -98,8 +98,8 @@ struct ReplicaState {
     /// The peers that have lied to this replica. It takes no more messages from them.
     liars: BTreeSet<PeerId>,
     suspects: BarredSuspects,
-    /// The highest epoch when this replica was first sent a doubt, and when that was.
-    first_leap: Option<(u32, Instant)>,
+    /// For each leader that has sent a doubt: the highest epoch before its first, and when that came.
+    first_leaps: BTreeMap<PeerId, (u32, Instant)>,
 }
 
 impl ReplicaState {
@@ -159,7 +159,7 @@ impl Replica {
             chain_shared: 0,
             liars: BTreeSet::new(),
             suspects: BarredSuspects::new(world.now()),
-            first_leap: None,
+            first_leaps: BTreeMap::new(),
         });
         let (has_writes, snapshot_check, stopped, outlived, outgrown) = Default::default();
         let scope = layout.scope(council, generation);

@@ -13,13 +13,13 @@ use rand::Rng as _;
 
 use super::leader::LeaderState;
 use super::{Replica, ReplicaState};
-use crate::limits::{CALL_TIME, POLL_EVERY};
+use crate::limits::{CALL_TIME, POLL_EVERY, REPLICAS_MAX};
 use crate::opinions::Opinion;
 use crate::state_machine::{Command, CouncilState, EPOCH_LEAP_MAX, PartRecord, SignedCommand};
 use crate::wire::CompareSnapshot;
 
-/// A follower takes this many leaps at once, and then one in this time. A lying leader then needs weeks to use up the
-/// epochs, in which nothing is saved.
+/// A follower takes this many leaps at once from each leader, and then one in this time. A lying leader then needs weeks
+/// to use up the epochs, in which nothing is saved, and can't use up the leaps of the next.
 const LEAPS_AT_ONCE: u64 = 16;
 const LEAP_EVERY: Duration = Duration::from_secs(600);
 
@@ -101,16 +101,22 @@ impl Replica {
     }
 
     /// Whether a follower may append these. A voucher that it doubts may be a newcomer's, so the leader is not accused.
-    pub(super) fn admits_review(&self, commands: &[SignedCommand]) -> bool {
+    pub(super) fn admits_review(&self, leader: PeerId, commands: &[SignedCommand]) -> bool {
         commands.iter().all(|signed| match &signed.command {
             Command::Reviewed { later: Some(later), .. } => {
                 later.vouchers.iter().all(|voucher| voucher.is_from_a_member(&self.directory.net))
             }
             &Command::Doubt { epoch } => {
-                let ReplicaState { raft, first_leap, .. } = &mut *self.state.lock();
+                let ReplicaState { raft, first_leaps, .. } = &mut *self.state.lock();
                 let Some((_, council_state)) = raft.state() else { return true };
-                let (from, when) =
-                    *first_leap.get_or_insert((council_state.highest_epoch(), self.world().now()));
+                if first_leaps.len() >= REPLICAS_MAX && !first_leaps.contains_key(&leader) {
+                    first_leaps.pop_first();
+                }
+                let (from, when) = *first_leaps.entry(leader).or_insert_with(|| {
+                    // The last leader's leaps may be in the log, and not yet applied.
+                    let logged = raft.replay().iter().map(CouncilState::highest_epoch).max();
+                    (logged.unwrap_or(0).max(council_state.highest_epoch()), self.world().now())
+                });
                 let leaps = LEAPS_AT_ONCE + self.world().since(when).as_secs() / LEAP_EVERY.as_secs();
                 u64::from(epoch.saturating_sub(from)) <= leaps * u64::from(EPOCH_LEAP_MAX)
             }

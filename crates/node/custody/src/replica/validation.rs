@@ -141,7 +141,7 @@ impl Replica {
         };
         let due_s =
             commands.iter().try_fold(0, |latest, signed| Some(signed.command.due_s(retention)?.max(latest)));
-        match due_s.filter(|_| commands.iter().all(is_ordered) && self.admits_review(&commands)) {
+        match due_s.filter(|_| commands.iter().all(is_ordered) && self.admits_review(leader, &commands)) {
             Some(due_s) => has_come(&self.directory, due_s).await,
             None => false,
         }
