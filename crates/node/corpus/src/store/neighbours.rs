@@ -10,6 +10,7 @@ use futures::future::join_all;
 use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom;
 
+use super::replicate::NEAREST_HOLDERS;
 use super::{Corpus, StoreInner};
 use crate::Digest;
 use crate::limits::{COPIES_WANTED, SAMPLE_PEERS_MAX, SURVEY_EVERY};
@@ -24,6 +25,12 @@ const CACHES_SAMPLED_MAX: u64 = 4;
 const LOOKUP_TIME: Duration = Duration::from_secs(4);
 /// The organiser takes on no more first copies than half of its uplink can carry in this time.
 const QUEUE_MAX: Duration = Duration::from_secs(4);
+
+/// The swarm may have grown around a piece after this long.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(120);
+
+/// When this node last looked for the members near each piece.
+pub(super) type LookedUp = BTreeMap<usize, Instant>;
 
 /// All keepers find at once that only the organiser has their pieces. If it answered them all, no fetch would end in
 /// time. So it sends a few at a time, and each piece once; the other keepers get it from the first.
@@ -102,6 +109,24 @@ impl StoreInner {
     pub(super) async fn find_keepers(&self, piece: Digest) -> Vec<PeerId> {
         self.dht.find_peer(piece.place(), self.net.world().now() + LOOKUP_TIME).await;
         self.nearest_members(piece.place(), KEEPERS)
+    }
+
+    /// A node that knows few members near a piece takes itself for a keeper, and such pieces would fill its cache for
+    /// good, leaving no room for its own. So it asks the keepers of each of its pieces in turn, and gives up one that
+    /// plenty of nearer members have.
+    pub(super) async fn look_near_a_piece(&self, corpus: &Corpus, looked_up: &mut LookedUp) {
+        if self.originals.is_some() {
+            return;
+        }
+        let now = self.net.world().now();
+        let oldest = self.held(&corpus.manifest).min_by_key(|piece| looked_up.get(piece));
+        let is_due = |piece: &usize| looked_up.get(piece).is_none_or(|&when| now >= when + LOOK_AGAIN_AFTER);
+        let Some(piece) = oldest.filter(is_due) else { return };
+        looked_up.insert(piece, now);
+        self.offer_to_keepers(corpus, vec![piece], 1).await;
+        if self.keeps_only_near(corpus) && self.nearer_replicas(corpus, piece) >= NEAREST_HOLDERS {
+            self.cache.remove(corpus.manifest.pieces[piece]).await;
+        }
     }
 
     /// Offers a few of the `pieces` to their keepers, who may not know that this node has them, and notes what those hold.

@@ -7,6 +7,7 @@ use hivemesh_ids::PeerId;
 use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
+use super::neighbours::LookedUp;
 use super::replicate::NEAREST_HOLDERS;
 use super::{Corpus, StoreInner};
 use crate::availability::Bitfield;
@@ -38,12 +39,14 @@ pub struct Replication {
 
 impl StoreInner {
     pub(super) async fn survey_forever(&self, corpus: &Corpus) -> Infallible {
+        let mut looked_up = LookedUp::default();
         loop {
             self.survey(corpus).await;
             // This node may know too few members to have met a piece's keepers.
             if self.fills_many_caches(corpus) {
                 let doubted = corpus.losses.lock().doubted();
                 self.offer_to_keepers(corpus, doubted, 1).await;
+                self.look_near_a_piece(corpus, &mut looked_up).await;
             }
             // A node that keeps only the pieces near to it can't judge the others.
             let members = if self.keeps_only_near(corpus) { self.dht.members() } else { Vec::new() };
