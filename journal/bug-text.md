@@ -26,8 +26,19 @@ sends each piece once, a few at a time, and trainers leave it alone. Early holde
 240 volunteers then still warned of losses, so a node now asks a piece's keepers before it calls the piece lost. The
 test is `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave`, with a smaller one beside it.
 
-**Cost.** A new kind of order. With a large corpus a volunteer asks 12 peers in a survey, where it asked 4, and warns only
+**Tried against it.** That test had been cut short at 120 s after "safe", and had not been run since the last change. At its
+whole 900 s it failed: nobody warned, but one piece stayed at three copies, and the organiser was not told that it might leave.
+The caches of that piece's keepers were full of far pieces, of which some had 40 copies. Probably they knew too few members
+near those pieces, and so took themselves for their keepers too. A node now asks the keepers of each piece that it holds, in
+turn, and gives one up if eight nearer members have it. Twenty keepers in place of 16 still left a copy missing after 200 s.
+
+Before that change, with a corpus of eight caches, every piece had four copies at the moment of "safe", and again after all 70
+members had been replaced, two every 15 s. The loss of a piece was reported. The first and the last of those are kept as tests.
+
+**Cost.** A new kind of order. With a large corpus, a survey may also make a lookup and 16 small calls, at most once in two
+minutes for each piece that the node holds. A cache of a thousand pieces takes up to three hours to go through. A volunteer then also asks 12 peers in a survey, where it asked 4, and warns only
 of lost pieces that are near to it.
 
 **What no rule can mend.** Text of which the first copies have not gone out dies with the machines that have it. A holder
 that lies about a piece could fetch it to answer any challenge, or delete it afterwards; the fourth copy is the margin.
+`known_bug_a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` shows that one is believed. No challenge was tried.
