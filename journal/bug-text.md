@@ -34,6 +34,8 @@ turn, and gives one up if eight nearer members have it. Twenty keepers in place 
 
 Before that change, with a corpus of eight caches, every piece had four copies at the moment of "safe", and again after all 70
 members had been replaced, two every 15 s. The loss of a piece was reported. The first and the last of those are kept as tests.
+After the change, the last one's first form let a copy that was on its way survive, and then found some piece at three copies 300 s
+later. We didn't trace that. It may be that all 16 keepers were full of pieces of their own, which nothing mends.
 
 **Cost.** A new kind of order. With a large corpus, a survey may also make a lookup and 16 small calls, at most once in two
 minutes for each piece that the node holds. A cache of a thousand pieces takes up to three hours to go through. A volunteer then also asks 12 peers in a survey, where it asked 4, and warns only
