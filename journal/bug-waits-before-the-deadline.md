@@ -1,6 +1,6 @@
 # Waits before the deadline, and two other open bugs
 
-Each has a test that is expected to fail, and none has a fix yet.
+Each has a test that is expected to fail, and none has a fix, or so a cost, yet. They showed in earlier runs and by reading.
 
 **A call's 3 s begin after its wait for the caller's own link.** A trainer's round waits in the pacer, and a batch of `RemoteMoE` waits for up to 10 s.
 Promise 3 counts from when a call is asked for. Counting the wait would refuse whatever the link can't carry in 3 s:
