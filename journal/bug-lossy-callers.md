@@ -6,7 +6,7 @@ enough. Behind 0.02 Mbps, it made every other peer's calls and downloads time ou
 **Causes.** Retransmissions were paced only by the whole uplink, and go before any new data, so a peer that lost most of a megabyte
 had the link to itself. And the uplink's estimate took those losses for its own.
 
-**Fix.** A peer that loses most of what it is sent, in two seconds running, is choked (`net/src/pace/choke.rs`). All its packets keep to
+**Fix.** A peer that has had a long reply and loses most of what it is sent, in two seconds running, is choked (`net/src/pace/choke.rs`). All its packets keep to
 0.85 of what it last took, and its long messages are no part of the backlog. The limit doubles in each good second, and ends after six. While any peer
 is choked, the estimate falls below 5 Mbps only if the queue also stood for a peer that isn't.
 
@@ -19,8 +19,9 @@ the first, if the node had any other traffic; that was with a floor of 10 Mbps. 
 
 **Attempts that failed.** The choke alone left the estimate to collapse in about a quarter of the mixes. Admitting a member's first download
 whatever the estimate said changed next to nothing. A floor of 10 Mbps kept a link that had really fallen to 8 from being learned.
+Choking any peer, and not only callers, kept a node whose link had fallen to 1 Mbps from noticing it by its saves, on 7 seeds of 8.
 
 **Cost.** An honest peer whose path collapses is sent less for six seconds. An uplink of under 5 Mbps is learned only when light traffic suffers too.
 
-**What is left.** The first seconds, before the choke. And a node that sends to nobody else can't tell a caller's narrow link from its own, if that
+**What is left.** The first seconds, before the choke. A holder that loses the saves that it is sent is not choked; that was not tried. And a node that sends to nobody else can't tell a caller's narrow link from its own, if that
 caller loses too little to be choked. That has a `known_bug_` test.

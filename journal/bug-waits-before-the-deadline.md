@@ -9,7 +9,7 @@ make the callers ask for less at once. The tests are in `train/tests/swarm/overl
 
 **Joins are late through a flooded downlink** ([first seen](the-whole-loom.md)). Forward calls didn't show it: with up to 32 clients that asked for 17 times
 an owner's 10 Mbps, none of 48 joins was late, since they slow down when it is full. Pushes don't, and the test in `node/tests/peers/joins.rs` uses those,
-at 16 times the link. At four times it, none of 60 joins was late. That was with [the choke](bug-lossy-callers.md), and the rehearsal has not been repeated.
+at 16 times the link. At four times it, none of 60 joins was late. That was while [the choke](bug-lossy-callers.md) applied to requests too, and the rehearsal has not been repeated.
 
 **An owner doesn't notice that callers refuse its certificate** ([first seen](a-thousand-nodes.md)). The test beside that one plants such a certificate, and two
 minutes later the part still can't be called. A caller would have to say that it refused, and the owner to fetch new signatures.

@@ -226,9 +226,11 @@ impl CallLayer {
         // On a slow link a whole quantum would fill the router's queue.
         let allowed = (transport.link.up.rate().min(granted) * QUEUE_TARGET.as_secs_f64()) as usize;
         let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
+        let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
+        connection.transfers.choke.has_had_long_reply |= is_long_reply;
         // QUIC keeps what it is given until the peer acknowledges it. A slice would keep the whole of a long reply, even
         // after the memory budget had taken that back.
-        let quantum = match exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES {
+        let quantum = match is_long_reply {
             true => Bytes::copy_from_slice(&unsent.body[..quantum_bytes]),
             false => unsent.body.slice(..quantum_bytes),
         };

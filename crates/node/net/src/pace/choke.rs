@@ -20,6 +20,9 @@ pub struct Choke {
     /// In bytes a second.
     limit: Option<f64>,
     bucket: LeakyBucket,
+    /// Only a peer that has had a long reply is choked. What this node sends of its own accord goes to peers of its
+    /// choice, and has to show it a slow uplink.
+    pub has_had_long_reply: bool,
     lost_most: bool,
     good_seconds: u32,
     /// When an acknowledgement last showed a standing queue.
@@ -35,7 +38,14 @@ pub struct Witnesses {
 
 impl Choke {
     pub fn new(now: Instant) -> Self {
-        Self { limit: None, bucket: LeakyBucket::new(now), lost_most: false, good_seconds: 0, late_at: None }
+        Self {
+            limit: None,
+            bucket: LeakyBucket::new(now),
+            has_had_long_reply: false,
+            lost_most: false,
+            good_seconds: 0,
+            late_at: None,
+        }
     }
 
     pub fn is_on(&self) -> bool {
@@ -72,7 +82,7 @@ impl Choke {
     /// Call it once a second, with that second's bytes.
     pub fn tick(&mut self, acked: f64, lost: f64) {
         // An outage shows as one bad second, when it ends. A second without news says nothing.
-        let lost_most = lost > acked.max(QUANTUM_BYTES as f64 / 2.0);
+        let lost_most = self.has_had_long_reply && lost > acked.max(QUANTUM_BYTES as f64 / 2.0);
         let did_so_again =
             acked + lost > 0.0 && std::mem::replace(&mut self.lost_most, lost_most) && lost_most;
         if did_so_again || self.is_on() && lost > OVERFLOW_LOSS * (acked + lost) {
