@@ -1,0 +1,66 @@
+# Tests that changed for 1.0.0-rc.2
+
+A failing fault test is met by mending the node. A test that is itself wrong is replaced by one as strict, and someone
+else checks that. This is that check, of every test, harness and judge that existed at c46483b. **It is a reading: nothing
+was run for it,** and none of the changes that it proposes has been tried.
+
+No existing test's seed changed, and no story's time limit was raised. The workloads that changed are all named below.
+
+## Not as strict
+
+| test | change | reading | the smallest remedy |
+| --- | --- | --- | --- |
+| `one_of_only_two_trainers_can_stop_the_learning_but_not_wreck_the_model` | [replaced by two](bug-needs-recomputing.md) | Its name claimed too much, but now nothing bounds the harm. The expected failure asks only that the liar is named, and in the other `harmed != before` is true of any training. | Assert `harmed < 8.0` again. If that fails, make it an expected failure of its own. |
+| the simulator's founder | has an organiser's folder that no fault reaches, in every seed | Seeds with `FirstDisk` failed, and the fix needs that folder to survive. A backup of a whole machine takes it back too. Only one story of `custody`, an expected failure, still has that case. | Leave the folder out in a share of seeds, and list a second council among their allowances. |
+| `hot_experts_stay_balanced_when_layers_have_unequal_numbers_of_experts` | 20 minutes for 80, with a new bound of 1.0 on the layers' mean biases | The old one was right, and slow. The defect took an hour to show, and a slower drift now passes. The means stay within 0.1. | Bound them at 0.25, or run for 80 minutes. |
+| `honest_experts_never_grow_past_the_trainers_filter` | 1,200 turnarounds for 3,000, on made-up text | The text had to change. It asserts more, and failed without the fix, but growth that is merely slower passes. | Train 150 turnarounds for each sample, and not 60. |
+| three tests in `peers/processes.rs` | deleted | They needed a running swarm. Those on virtual time count open files and refusals, so no test bounds a real node's peak memory under attack. | A drill in `check/` that holds the rise of `VmHWM` under 192 MB. |
+| `Swarm::settle`, with two councils | is content if each council's experts are on different nodes | Councils place their parts independently, so the old demand was a matter of luck. But nodes may now idle in every such story. With one council nothing changes. | Put it behind an argument of `settle_with`, for the stories that need it. |
+| the test of finite differences | `without_penalty` | Right for the loss. But trainers use the gradient with the penalty, whose size nothing checks. | One more case, of the loss and the penalty together. |
+| `volunteers_behind_routers_follow_the_only_open_member_to_its_new_address` | the nodes are given a host name | The old case is impossible, and stays open with no test. | Keep the old form as an expected failure. |
+| the model check | calls `review` with `firmly` false | It checks what it did before, but the node now also calls it with true. | Explore both. |
+
+## New tests that ask for too little
+
+| test | reading | the smallest remedy |
+| --- | --- | --- |
+| `a_rollback_undoes_a_raft_snapshot_that_was_taken_on_trust`, `a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves` | They set the checker's `is_split`, which excuses lost and forked saves, and never clear it. | Clear it once the damage is undone, and save again, as `a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot` does. |
+| the seven `many_can_leave_*` | They pass if every leaver is told to keep its folder. The census's also allows any loss, though no disk is lost but by leave. | Assert `gone > 0` where three or more stay in a calm swarm, and drop the census's excuse. |
+| the random stories in `wandering.rs` | `settle_with` was widened twice for them, and then narrowed. It excuses a voter that has ever had four experts, where the node's rule is about recent ones. | Count only the recent ones. |
+| `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` | Its first form was wrong, since a copy survived. But that form found [a piece that stayed at three copies](bug-text.md), which nobody traced. | Keep that form, asserting four copies. |
+
+Apart from those seven, we saw no new test that can pass without doing its work. The search was for tests with no
+assertion, an early return or an "or" in an assertion. The rest of some 200 were not all read.
+
+## Expected failures
+
+Each asserts the right behaviour. These four could also be matched by another failure.
+
+| `expected` | also matches | the smallest remedy |
+| --- | --- | --- |
+| "was saved", in `stale_snapshots.rs` | two of the checker's assertions, for any part and at any stage, so a newly lost save would be hidden | Set `is_split` just before the voters go back, and end with an assertion of its own about that part. |
+| "nobody has named the liar", in `races/liars.rs` | the honest trainer being named | First assert, in other words, that nobody else is named. |
+| "the leader is not named", in `hostile/coup.rs` | an honest member being accused | The same. |
+| "Busy", in `greed.rs` | any unwrapped `Busy` | Give the last call an `expect` with words of its own. |
+
+## As strict, or stricter
+
+| change | reading |
+| --- | --- |
+| `Swarm::shun`, in `two_minutes_of_failed_saves_fill_no_holders_quota` and the two stories of an heir that finds a holder | An unanswered dial to an open node is now [also sent through other members](bug-unreachable-hosts.md), so a cut that leaves a node on both sides is got round. That is right for the node, and the stories' fault no longer happened. Their waits, seeds and assertions are the same. `races/heirs.rs` and `races/versions.rs` have such cuts too, but assert that they took effect. |
+| `Swarm::settle` accepts one absent voter | The node now [keeps it on purpose](bug-council-removes-its-majority.md). It is accepted only with six or eight running nodes, and if the leader names it. |
+| `Swarm::serve_all` | It also asks that the server is the owner. |
+| `is_split` | It is off in every story that existed. |
+| `test_a_slow_call_on_a_starved_machine_is_no_pass`, and the judge | What was a doubt is now a violation. The judge also counts downloads as seen, times `saved`, and excuses fewer joins. The history's checker counts downloads too. |
+| the simulator's threshold and sequels | A wreck is 8.25 to 9.25 bits, where it was 16. The new draws come last, so each seed keeps its faults. A sequel allows no loss and no order to recover. |
+| the corpus of twenty caches | It was cut short for a while, and has its 900 s again. It now also wants four copies and a handover. |
+| the export from killed nodes' folders | It deletes snapshots' copies too. The old one was wrong when it ran across the hour. |
+| `a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_over` | It is new, and its two nodes couldn't save. The handover's commit only added tests. |
+| `the_heads_bias_does_not_sink_as_a_whole` | It trains the bias alone, for as long and to the same bound, and failed without the fix. |
+| `an_impostor_that_says_it_is_busy_hides_no_expert` | The old way to make it say `Busy` has been mended. The new way always does. |
+| a dead owner's ticket, in Python | It wants exactly `Moved`, where it took either of two errors. |
+| the crashed host that a liar keeps listed | It is an expected failure, with the same assertion. |
+| texts | The two of prose are exact copies of the guides that were used. The export's test reads one file, and no longer a folder. |
+| `--open`, `--void-unknown`, and the stories of orders and of stopped nodes | New defaults are spelt out, and two assertions with an "or" now have an "and". |
+| `scripts/test` | Every suite, library, binary and documentation test runs, on either path. |
+| `golden/FROZEN` | It has lost only the messages of wire 4, which is no longer spoken. |
