@@ -38,3 +38,9 @@ Seeds 983129 and 984030 now pass, though perhaps only by taking another course.
 the council is lost. The holders told the census, and most parts then waited for good. A holder now believes in a later
 save only when a second replica has one too, which costs a call in some audits. Test:
 `a_census_waits_for_no_save_that_the_last_leader_made_up`.
+
+The seed then showed another bug. An heir had the liar's signature for a start from nothing, and was still asking for a
+second when the council was founded anew on the liar. It took the new chain, in which that signer counts alone, and began the
+epoch, though with no lease to serve it. A chain must now be of the epoch's own generation. Only the seed showed this.
+
+The seed still fails: after the recovery one of its parts is not saved again, and that was not traced.

@@ -73,8 +73,10 @@ impl PartOwner {
         let (directory, council) = (&self.context.directory, self.context.layout.council_of(question.part));
         loop {
             let (endorsements, branch_starts): (Vec<_>, Vec<_>) = confirmations.iter().copied().unzip();
+            // A council may be founded anew on the last leader, whose signature must not then count by itself.
             if let Some(Some(certificate)) =
                 directory.with_chain(council, |chain| OwnershipCertificate::new(chain, &endorsements))
+                && certificate.chain.scope.generation == question.generation
             {
                 return (certificate, branch_starts.into_iter().max().unwrap_or_default());
             }
