@@ -30,7 +30,8 @@ test is `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave
 whole 900 s it failed: nobody warned, but one piece stayed at three copies, and the organiser was not told that it might leave.
 The caches of that piece's keepers were full of far pieces, of which some had 40 copies. Probably they knew too few members
 near those pieces, and so took themselves for their keepers too. A node now asks the keepers of each piece that it holds, in
-turn, and gives one up if eight nearer members have it. Twenty keepers in place of 16 still left a copy missing after 200 s.
+turn, and gives one up if eight nearer members have it. The test now passes in full, and the organiser is told after 70 s.
+Twenty keepers in place of 16 still left a copy missing after 200 s.
 
 Before that change, with a corpus of eight caches, every piece had four copies at the moment of "safe", and again after all 70
 members had been replaced, two every 15 s. The loss of a piece was reported. The first and the last of those are kept as tests.
