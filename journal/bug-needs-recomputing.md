@@ -21,4 +21,5 @@ which to make one. A lone trainer is the same case with nobody to oppose it.
 The organiser must find out which of the two trainers to ban, by pausing one or by adding a third.
 
 An earlier test was called `one_of_only_two_trainers_can_stop_the_learning_but_not_wreck_the_model`. That was true of its
-seed and not of others, so the two above have taken its place.
+seed and not of others, so the two above have taken its place. They keep its bound of 8 bits per byte, which holds for
+their seed and is no promise.

@@ -15,9 +15,10 @@ nothing without it. When it is overdue, it now goes through other members too.
 **A peer was last heard at a new address,** and was then dialled only at the old one in its contact. Both are dialled now.
 
 **The only open member moved.** No packet can mend that. A running node now looks its invite's host names up every
-minute, and dials any new address. Without a name there is still no way.
+minute, and dials any new address. Without a name there is still no way, as
+`known_bug_volunteers_behind_routers_follow_the_only_open_member_without_a_host_name` shows.
 
-**Tests.** The four in `node/tests/peers/joins.rs`, of which the first three failed before; the fourth gives the nodes a
+**Tests.** Four in `node/tests/peers/joins.rs`, of which the first three failed before; the fourth gives the nodes a
 stand-in for the name. `a_peer_that_was_last_heard_at_a_new_address_is_dialled_there` is in `net`.
 
 **Cost.** Two more packets each time that a dial to a dead open node is repeated. An open node whose first packet from a

@@ -2,9 +2,29 @@
 
 A failing fault test is met by mending the node. A test that is itself wrong is replaced by one as strict, and someone
 else checks that. This is that check, of every test, harness and judge that existed at c46483b. **It is a reading: nothing
-was run for it,** and none of the changes that it proposes has been tried.
+was run for it.** Most of its remedies were applied afterwards, as the next section says. The later tables describe the
+tests as they were before that.
 
 No existing test's seed changed, and no story's time limit was raised. The workloads that changed are all named below.
+
+## The remedies
+
+Each of these was run, and passes or fails as expected. None found a new bug. None was tried against a broken node.
+
+| applied | what was seen |
+| --- | --- |
+| Both tests of one of only two trainers assert under 8.0 bits per byte. | 6.71 and 6.84. The bound is [not true of every seed](bug-needs-recomputing.md). |
+| The unequal layers' mean biases are bounded at 0.25. | They stay within 0.09. |
+| `honest_experts_never_grow_past_the_trainers_filter` has its 3,000 turnarounds again. | It takes 138 s on a busy machine. |
+| `Swarm::settle` is lenient with several councils only if `councils_may_overlap` is set. That is a field, since `trained_by` settles too. | Only `a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one` sets it. Without it, that story ends with four of eleven nodes idle. |
+| The two stories clear `is_split`, and save again. | They pass. |
+| `many_can_leave_*` excuse no loss in a census. Without a fault, somebody must be let go if three stay. | The calm story's seed leaves one node, so `many_can_leave_and_delete_their_folders_if_three_stay` is new. All of its eight leavers are let go. In the census and the partition nobody is. |
+| The four expected failures have words that fit only their own bug. | In `stale_snapshots.rs`, the checker excuses only the parts that were given up. |
+| The only open member's move without a host name is an expected failure, and a known issue. | None of the four is in touch after 30 minutes. |
+| What the penalty adds to the gradient is checked by finite differences, in one round. | It matches when an offset makes the reply large. When a gain did, the gradient was a third of the measured one, presumably because large input gradients are clipped. |
+
+**Not applied:** seeds without the organiser's folder, the drill of peak memory, the model check with `firmly`, counting
+only recent experts in `wandering.rs`, and the first form of the corpus of eight caches.
 
 ## Not as strict
 

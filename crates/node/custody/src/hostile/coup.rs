@@ -185,6 +185,7 @@ async fn keep_ending_epochs(swarm: &Swarm, liar: usize, usurper: &Usurper, every
         swarm.wait(every_s).await;
     }
     let (accused, accusers) = accusations(swarm);
+    assert!(accused.iter().all(|&one| one == id), "an honest member is accused: {accused:?}");
     assert!(accused == [id].into() && accusers >= 2, "the leader is not named: {accused:?} by {accusers}");
 }
 

@@ -269,6 +269,9 @@ fn a_rollback_undoes_a_raft_snapshot_that_was_taken_on_trust() {
         assert!(misled > 0);
         swarm.wait(90).await;
         roll_back(&mut swarm, id, &states).await;
+        // From here on nothing is excused.
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
+        swarm.save_all(60).await;
         assert_eq!(export(&swarm, id).await, Ok(states));
         assert_nobody_else_is_accused(&swarm, liar);
     });

@@ -126,6 +126,7 @@ fn an_owner_says_so_when_it_leaves_steps_that_could_not_be_saved() {
 #[derive(Clone, Copy, Debug)]
 enum Meanwhile {
     Calm,
+    ThreeStay,
     Rollback,
     Census,
     LeaderDies,
@@ -147,7 +148,7 @@ async fn many_leave(bed: Testbed, meanwhile: Meanwhile) {
     }
     let voters = swarm.voters();
     match meanwhile {
-        Meanwhile::Calm | Meanwhile::LeaversFreeze => {}
+        Meanwhile::Calm | Meanwhile::ThreeStay | Meanwhile::LeaversFreeze => {}
         Meanwhile::Rollback => {
             swarm.sign_rollback(&snapshot, false);
             swarm.spread_orders();
@@ -163,6 +164,9 @@ async fn many_leave(bed: Testbed, meanwhile: Meanwhile) {
     let mut leavers = swarm.up();
     leavers.shuffle(&mut rng);
     leavers.truncate(rng.random_range(leavers.len() / 2..=leavers.len()));
+    if matches!(meanwhile, Meanwhile::ThreeStay) {
+        leavers.truncate(nodes - 3);
+    }
     let spread_ms = [1, 3000, 20_000, 60_000][rng.random_range(0..4)];
     let swarm = &swarm;
     let go = |&node: &usize| {
@@ -184,6 +188,15 @@ async fn many_leave(bed: Testbed, meanwhile: Meanwhile) {
     let said = join_all(leavers.iter().map(go)).await;
     let gone = said.iter().filter(|left| !left.needs_folder).count();
     println!("{meanwhile:?}: {gone} of {} leavers of {nodes} deleted their folders", said.len());
+    if matches!(
+        meanwhile,
+        Meanwhile::Calm | Meanwhile::ThreeStay | Meanwhile::Rollback | Meanwhile::SnapshotIsTaken
+    ) {
+        assert!(
+            gone > 0 || swarm.up().len() < 3,
+            "{meanwhile:?}: all must keep their folders, though three stay"
+        );
+    }
 
     for part in swarm.parts() {
         assert!(
@@ -199,13 +212,18 @@ async fn many_leave(bed: Testbed, meanwhile: Meanwhile) {
             copies >= wanted || saved == snapshot.1[&part].version,
             "{meanwhile:?}: {part:?} has {copies}"
         );
-        assert!(swarm.history(part).lost.is_empty() || matches!(meanwhile, Meanwhile::Census));
+        assert!(swarm.history(part).lost.is_empty(), "{meanwhile:?}: a save of {part:?} is lost");
     }
 }
 
 #[test]
 fn many_can_leave_within_seconds() {
     run(156, async |bed| many_leave(bed, Meanwhile::Calm).await);
+}
+
+#[test]
+fn many_can_leave_and_delete_their_folders_if_three_stay() {
+    run(156, async |bed| many_leave(bed, Meanwhile::ThreeStay).await);
 }
 
 #[test]

@@ -421,6 +421,9 @@ fn a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves() {
         swarm.recover(1, &swarm.organiser, 1).await.unwrap();
         swarm.settle(180).await;
         swarm.save_all(40).await;
+        // From here on nothing is excused.
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
+        swarm.save_all(40).await;
     });
 }
 

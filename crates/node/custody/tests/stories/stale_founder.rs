@@ -12,6 +12,7 @@ use crate::swarm::Swarm;
 async fn founded(bed: Testbed, councils: u16, has_folder: bool) -> (Swarm, OldDisks) {
     let mut swarm = Swarm::new(bed, 16);
     swarm.config.councils = councils;
+    swarm.councils_may_overlap = councils > 1;
     swarm.organiser_folder = has_folder.then(|| Arc::new(SimDisk::apart()) as _);
     swarm.grow(1).await;
     swarm.serve_all(10).await;

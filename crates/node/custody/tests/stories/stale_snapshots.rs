@@ -77,7 +77,7 @@ fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() 
 
 /// The saves since the order have fewer steps than the recorded one, as those of a founder's second council have.
 #[test]
-#[should_panic(expected = "was saved")]
+#[should_panic(expected = "the give-up is undone")]
 fn known_bug_a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return() {
     run(232, async |bed| {
         let mut swarm = Swarm::training(bed, 26, 26).await;
@@ -95,17 +95,27 @@ fn known_bug_a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old
         let voters = swarm.voters();
         let disks = copy_disks(&swarm, &voters);
         let (archive, parts) = (&swarm.life(voters[0]).archive, Vec::from_iter(swarm.parts()));
-        swarm.machine(voters[0]).run(archive.give_up(&swarm.organiser, &parts)).await.unwrap().unwrap();
+        let given_up =
+            swarm.machine(voters[0]).run(archive.give_up(&swarm.organiser, &parts)).await.unwrap().unwrap();
         swarm.serve_all(60).await;
         swarm.train(true);
         swarm.save_all(40).await;
         swarm.save_all(40).await;
         forget_the_voters_saves(&swarm, &voters);
-        assert!(swarm.saved(part).is_some());
+        let saved = swarm.saved(part).unwrap();
+        // The checker would stop the story in words that fit any lost save. It still watches the other parts.
+        for part in &given_up {
+            swarm.histories.lock().get_mut(part).unwrap().is_split = true;
+        }
         go_back(&mut swarm, &disks).await;
         for node in away {
             swarm.restart(node).await;
         }
         swarm.serve_all(150).await;
+        let served = swarm.served()[&part].0;
+        assert!(
+            swarm.history(part).descends(Some(served), saved),
+            "the give-up is undone: {served} doesn't come from {saved}"
+        );
     });
 }

@@ -30,6 +30,9 @@ pub struct Swarm {
     pub invite_only: bool,
     /// The first node's second disk.
     pub organiser_folder: Option<Arc<dyn Disk>>,
+    /// Councils place their parts independently, so two that have few each may choose the same nodes. If this is set,
+    /// `settle` is content when each council's experts are on different nodes.
+    pub councils_may_overlap: bool,
     training: Arc<AtomicBool>,
 }
 
@@ -80,6 +83,7 @@ impl Swarm {
             histories: Histories::default(),
             invite_only: false,
             organiser_folder: None,
+            councils_may_overlap: false,
             training: Arc::default(),
         }
     }
@@ -363,11 +367,11 @@ impl Swarm {
             };
             let idle = up.iter().filter(|node| voters_may_idle && !owners.contains(node) && may_idle(node));
             owners.extend(Vec::from_iter(idle));
-            // Councils place their parts independently, so two that have few each may choose the same nodes.
             let experts = served.iter().filter(|(part, _)| part.0 < swarm.config.shards_from);
             let places: std::collections::BTreeSet<_> =
                 experts.map(|(&part, &(_, node))| (council_of(part, swarm.config.councils), node)).collect();
-            let has_one_each = places.len() == swarm.config.shards_from as usize;
+            let has_one_each =
+                swarm.councils_may_overlap && places.len() == swarm.config.shards_from as usize;
             leaders.len() == usize::from(swarm.config.councils)
                 && leaders.iter().all(|(_, replica)| is_whole(replica))
                 && served.len() == swarm.parts().count()

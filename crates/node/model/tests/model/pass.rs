@@ -13,7 +13,12 @@ struct Bench {
     experts: Vec<TrainablePart>,
     routes: Routes,
     failing: Option<PartId>,
+    penalizes: bool,
+    /// Added to `LOUD`'s replies. A gain would enlarge its input gradient too, which would then be clipped.
+    offset: f32,
 }
+
+const LOUD: PartId = PartId(0);
 
 /// A fresh expert's output is nearly zero, so the bench amplifies it.
 fn amplified(values: Vec<f32>) -> Vec<f32> {
@@ -28,7 +33,21 @@ impl Bench {
             .map(|part| noise(&mut rng, spec.shard_len(part)).iter().map(|x| 0.4 * x).collect())
             .collect();
         let experts = (0..spec.experts()).map(|part| TrainablePart::initial(&spec, PartId(part))).collect();
-        Self { routes: Routes::full(&spec), spec, shards, experts, failing: None }
+        Self {
+            routes: Routes::full(&spec),
+            spec,
+            shards,
+            experts,
+            failing: None,
+            penalizes: false,
+            offset: 0.0,
+        }
+    }
+
+    fn reply(&self, visit: &ExpertRows) -> Vec<f32> {
+        let offset = if visit.part == LOUD { self.offset } else { 0.0 };
+        let reply = amplified(self.experts[visit.part.0 as usize].forward(&visit.rows));
+        reply.into_iter().map(|value| value + offset).collect()
     }
 
     fn forward(&self, batch: &Batch) -> (Pass, Vec<Vec<ExpertRows>>) {
@@ -36,11 +55,9 @@ impl Bench {
         for (part, weights) in self.spec.shard_parts().zip(&self.shards) {
             trunk.load_shard(part, Quantized::new(weights, weights.len(), Bits::Full).into()).unwrap();
         }
-        let mut pass = Pass::begin(&trunk, batch.clone()).without_penalty();
-        let answer = |visit: &ExpertRows| {
-            (Some(visit.part) != self.failing)
-                .then(|| amplified(self.experts[visit.part.0 as usize].forward(&visit.rows)))
-        };
+        let pass = Pass::begin(&trunk, batch.clone());
+        let mut pass = if self.penalizes { pass } else { pass.without_penalty() };
+        let answer = |visit: &ExpertRows| (Some(visit.part) != self.failing).then(|| self.reply(visit));
         let mut round = |_| {
             let visits = pass.dispatch(&self.routes);
             pass.combine(visits.iter().map(answer).collect());
@@ -98,6 +115,59 @@ fn every_shards_gradient_matches_finite_differences() {
             );
         }
     }
+}
+
+/// The penalty is half a reply's squared length times a factor, which the gradient takes as a constant.
+#[test]
+fn what_the_penalty_adds_to_every_shards_gradient_matches_finite_differences() {
+    let spec = ModelSpec { rounds: 1, top_k: 6, ..ModelSpec::clone(&small()) };
+    let (mut bench, mut rng) = (Bench::new(spec), rng(2));
+    let batch = Batch::new(tokens(&mut rng, &bench.spec, 2 * 8), 7);
+    let size_of = |values: &[f32]| (dot(values, values) / values.len() as f32).sqrt();
+    let replies = |bench: &Bench| {
+        let visits = bench.forward(&batch).1.remove(0);
+        let layer =
+            visits.iter().filter(|visit| bench.spec.layer_of(visit.part) == bench.spec.layer_of(LOUD));
+        BTreeMap::from_iter(layer.map(|visit| (visit.part, bench.reply(visit))))
+    };
+
+    // At three times its layer's upper quartile, a reply's penalty is a quarter of a usual token's gradient.
+    let mut others = replies(&bench);
+    let quiet = others.remove(&LOUD).unwrap();
+    let mut sizes = Vec::from_iter(others.values().map(|reply| size_of(reply)));
+    sizes.sort_by(f32::total_cmp);
+    let loud = 3.0 * sizes[sizes.len() * 3 / 4];
+    let mean = quiet.iter().sum::<f32>() / quiet.len() as f32;
+    bench.offset = (mean.powi(2) + loud.powi(2) - size_of(&quiet).powi(2)).sqrt() - mean;
+    // Every token visits every expert, with weights that add up to one, so these add up to the layer's gradient.
+    let (mut pass, rounds) = bench.forward(&batch);
+    pass.loss();
+    let sent = rounds[0].iter().zip(pass.output_gradients());
+    let sent = sent.filter(|(visit, _)| visit.part == LOUD || others.contains_key(&visit.part));
+    let usual = size_of(&sent.map(|(_, dy)| dy.unwrap()).reduce(|sum, dy| moved(&sum, 1.0, &dy)).unwrap());
+    let factor = 0.25 * usual / loud;
+
+    let of_the_loss = bench.gradients(&batch);
+    bench.penalizes = true;
+    let mut largest = 0.0f32;
+    for (shard, of_both) in bench.gradients(&batch).iter().enumerate() {
+        let gradient = moved(of_both, -1.0, &of_the_loss[shard]);
+        let size = dot(&gradient, &gradient).sqrt();
+        let direction = moved(&noise(&mut rng, gradient.len()), 3.0 / size.max(1e-6), &gradient);
+        let (weights, nudge) = (bench.shards[shard].clone(), 2e-3);
+        let [up, down, _] = [nudge, -nudge, 0.0].map(|by| {
+            bench.shards[shard] = moved(&weights, by, &direction);
+            let reply = &replies(&bench)[&LOUD];
+            0.5 * factor * dot(reply, reply)
+        });
+        let (measured, predicted) = ((up - down) / (2.0 * nudge), dot(&gradient, &direction));
+        assert!(
+            (measured - predicted).abs() < 0.02 * size + 0.004,
+            "shard {shard}: {measured} against {predicted}"
+        );
+        largest = largest.max(measured.abs());
+    }
+    assert!(largest > 0.1, "the penalty is too small to be checked: {largest}");
 }
 
 #[test]

@@ -84,7 +84,7 @@ fn requests_that_never_come_leave_the_downlink_to_replies() {
 
 /// Without personal invites each key has a member's share, and a handler that has begun can't be dropped.
 #[test]
-#[should_panic(expected = "Busy")]
+#[should_panic(expected = "no memory is left for an honest call: Busy")]
 fn known_bug_many_keys_calls_that_wait_in_their_handlers_leave_memory_for_others() {
     run(9, |bed| async move {
         bed.set_links(Links::steady(20.0));
@@ -100,6 +100,6 @@ fn known_bug_many_keys_calls_that_wait_in_their_handlers_leave_memory_for_others
         });
         let _liars = pester::<BULK>(&bed, &host, (14, 1000), (0, 0, 60.0), |_| ()).await;
         bed.sleep(s(5.0)).await;
-        caller.echo::<CALL>(&host, 68_000, 0, DEADLINE).await.unwrap();
+        caller.echo::<CALL>(&host, 68_000, 0, DEADLINE).await.expect("no memory is left for an honest call");
     });
 }
