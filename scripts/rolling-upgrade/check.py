@@ -48,7 +48,7 @@ def swarm(lab):
     bundles = Counter(path.read_bytes()[:17].decode(errors="replace") for path in lab.glob("nodes/*/copies-*"))
     yield f"{len(held)} nodes held first-version bundles when they were upgraded", held == nodes
     torn = bundles.pop("", 0)
-    yield f"the disks now hold {dict(bundles)}, and {torn} that a kill left empty", set(bundles) == {"hivemesh bundle 2"}
+    yield f"the disks now hold {dict(bundles)}, and {torn} that a kill left empty", set(bundles) == {"hivemesh bundle 3"}
     set_aside = list(lab.glob("nodes/*/unreadable-*"))
     yield f"{len(set_aside)} files were set aside as unreadable", not set_aside
 
