@@ -14,6 +14,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
 use hivemesh_run::{Order, OrderSet, RunFile, SignedOrder};
 use hivemesh_world::Disk;
+use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,11 @@ const ORDERS_FETCH_EVERY: Duration = Duration::from_secs(30);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
 pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 
-const FILE: StateFile<Vec<SignedOrder>> = StateFile::new("orders", 1);
+/// Version 1 has the same layout, and lacks only a kind of order.
+const FILE: StateFile<Vec<SignedOrder>> = StateFile {
+    name: "orders",
+    format: Format::new("orders", 2).reading_older(|_, body| postcard::from_bytes(body).ok()),
+};
 
 /// The manifests that a stopped node's orders name. Their signatures are not checked again.
 pub async fn stored_manifests(disk: &dyn Disk) -> Vec<Digest> {
