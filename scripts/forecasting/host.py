@@ -7,7 +7,7 @@ from statistics import median_high
 from .clock import Queue
 from .figures import BIAS_GAIN_PER_S, EXPERT_STEP_S
 from .model import EXPERT_PARAMS, expert_call_s
-from .rust import CUSTODY, HOST, MODEL, PROTOCOL, TRAIN
+from .rust import CUSTODY, HOST, MODEL, PROTOCOL, TRAIN, TURNAROUND
 
 # Going back repeats the first half of going forward, and then does twice its work.
 WORK_SHARE = {"forward": 2 / 7, "backward": 5 / 7}
@@ -24,7 +24,7 @@ class Host:
         self.swarm, self.clock, self.link = swarm, swarm.clock, link
         self.processor = Queue(swarm.clock)
         self.waiting = self.bias = self.paid_at = self.spent_s = 0.0
-        self.turnaround_s, self.next_step_at = HOST.TURNAROUND_GUESS, 0.0
+        self.turnaround_s, self.next_step_at = TURNAROUND.GUESS, 0.0
         # The bytes of replies lately granted to each caller.
         self.usage, self.median_usage = {}, 0.0
         # How long it is since a message found the queue nearly empty.
@@ -75,7 +75,7 @@ class Host:
         return is_admitted
 
     def note_turnaround(self, took_s):
-        self.turnaround_s += HOST.TURNAROUND_EMA_RATE * (took_s - self.turnaround_s)
+        self.turnaround_s += TURNAROUND.EMA_RATE * (took_s - self.turnaround_s)
 
     def keep_stepping(self, experts):
         """One expert's optimizer. The more experts a host has, the longer each rests after a step."""

@@ -46,5 +46,5 @@ def loom(field):
 CLIENT, CUSTODY, HOST, MODEL, NET, PROTOCOL, TRAIN = map(
     Constants, ["client", "custody", "host", "model", "net", "protocol", "train"]
 )
-SAVE_PACE = Constants("custody", "interval")
+SAVE_PACE, TURNAROUND = Constants("custody", "interval"), Constants("host", "turnaround")
 RESERVATIONS, UTILISATION = Constants("net", "reservations"), Constants("net", "utilisation")
