@@ -153,6 +153,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [The baseline](baseline.md): the first whole version.
 - [Earlier benchmarks](earlier-benchmarks.md): the figures that came next, with their misses.
 - [The second round's benchmarks](second-round-benchmarks.md): every scenario, before and after.
+- [What the fixes cost](cost-of-the-fixes.md): 1.0.0-rc.2 against 1.0.0-rc.1.
 - [The forecast](the-forecast.md): predicting 4,000 volunteers, with every test that it failed.
 - [Training the whole `loom`](the-whole-loom.md): 12B weights on 200 nodes.
 
@@ -216,3 +217,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
 - [Unreachable hosts](bug-unreachable-hosts.md): false openness, deaf relays and new addresses.
 - [A partition that never merged](bug-partition-never-merges.md): both sides had given up on each other.
+- [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.

@@ -18,7 +18,8 @@ On real processes, a run was started from an export in which five experts' outpu
 
 **The long run.** `scripts/long-run.py` trains for 300 million tokens on five processes. Eight times it sets the rate to 0, and compares the export with the trainers' own
 score of the same text. It also compares the export's means over the quarters. It was started before the last two changes of [the flood's fix](bug-floods.md).
-Its first comparison, at 38 million tokens, gave trainers 1.697 and the export 1.685.
+It passed, in two hours on five cores. In all eight comparisons the export was 0.010 to 0.012 bits better than the trainers' score, and its means over the quarters were
+1.733, 1.643, 1.628 and 1.612. That program had the fixes to learning and none of the others.
 
 **What it costs.** With all the fixes to learning, `home` in the simulator (12 nodes, 64 experts, 200 s, seed 1) ended at 2.09 bits and 17,354 useful tokens/s, against 2.10 and 16,781 before.
 `home`, `full-size` and `hostile` have not been run at their own sizes since.
