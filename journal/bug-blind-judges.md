@@ -14,6 +14,9 @@ cores of their own.
 first disk failed seeds 2110005, 2110007 and 2120022, until [that bug's second fix](bug-second-council.md). The new limit
 fails seed 3000075, in which [one of only two trainers lies](bug-needs-recomputing.md), and seed 2120012, which has the same attack.
 
+A sequel at first counted reports of losses, and not the saves lost. That failed seed 3000315, in which four voters with old
+disks replayed an earlier `give-up` and reported it again.
+
 **Cost.** About a third of the seeds have a sequel, and take longer.
 
 **Not done.** No seed has parts that wait for room, a founder without the organiser's folder, or the attacks

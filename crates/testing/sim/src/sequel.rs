@@ -1,6 +1,7 @@
 //! What some seeds go on to, once their faults have healed: things that ordinary use brings, and a scenario file
 //! can't say. None of them may lose a save, and each ends with the demand for progress again.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -66,9 +67,11 @@ impl Sequel {
 }
 
 impl Swarm {
-    /// How many saves the swarm has reported lost.
+    /// How many saves the swarm has reported lost. Each replica reports a loss, and one with an old disk does so again.
     pub(crate) fn losses(&self) -> usize {
-        events(self.record(), "lost").len()
+        let reports = events(self.record(), "lost");
+        let saves = reports.iter().map(|report| (report["part"].to_string(), report["lost"].to_string()));
+        saves.collect::<BTreeSet<_>>().len()
     }
 }
 
