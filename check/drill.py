@@ -5,10 +5,10 @@ import signal
 import sys
 from pathlib import Path
 
-from strict import node_drills, run_drills
+from strict import hostile_drills, node_drills, run_drills
 from strict.bench import Bench
 
-DRILLS = {drill.__name__: drill for drill in (*node_drills.ALL, *run_drills.ALL)}
+DRILLS = {drill.__name__: drill for drill in (*node_drills.ALL, *run_drills.ALL, *hostile_drills.ALL)}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("drill", choices=DRILLS)

@@ -1,7 +1,9 @@
 """Plants each kind of violation in a clean record, and sees the strict judge name it."""
 
 import unittest
+from unittest.mock import patch
 
+from strict import hostile_rules
 from strict.judge import judged
 
 PART, SHARD, OUTPUT, OTHER = "0.0", "trunk.0", [1.0, 2.0], [1.0, 2.1]
@@ -218,3 +220,162 @@ class Planted(unittest.TestCase):
     def test_two_councils_at_the_end_or_two_foundings(self):
         self.status |= {"leads": [0], "founding": "second"}
         self.breaks("P1", "P34")
+
+    def tell(self, **fields):
+        for status in (e for e in self.events if e["ev"] == "status"):
+            status |= {"troubles": [], "waiting": [], "abandoned": [], "unreadable": [], "trains": False} | fields
+
+    def test_a_storm_is_queued_or_unanswered_or_takes_memory(self):
+        calls = [self.call("forward", 40, None, outcome, storm=True) for outcome in ("ok", "Busy", "Busy", "TimedOut")]
+        storm = self.add("stormed", 60, t0=30, rise_mb=191)
+        self.breaks()
+        for event, wrong in (
+            (calls[0], {"outcome": "Busy"}),
+            (calls[1], {"outcome": "TimedOut"}),
+            (storm, {"rise_mb": 192}),
+        ):
+            with patch.dict(event, wrong):
+                self.breaks("P18")
+
+    def test_a_damaged_file_is_unnoticed_or_deleted_or_forgotten(self):
+        self.tell()
+        damaged = self.add("damaged", 119, "d", files={"copy": "hash"}, now={"copy": "hash"})
+        self.breaks("P10")
+        self.tell(unreadable=["copy"])
+        self.breaks()
+        with patch.dict(damaged, now={}):
+            self.breaks("P10")
+        self.status["unreadable"] = []
+        self.breaks("P10")
+
+    def test_damaged_text_is_counted_or_not_fetched_again(self):
+        held, copies = self.add("text_damaged", 90, sound=5, claimed=5), self.add("text_repaired", 90, copies={"a": 4})
+        self.breaks()
+        for event, wrong in ((held, {"sound": 4}), (copies, {"copies": {"a": 3}})):
+            with patch.dict(event, wrong):
+                self.breaks("P49")
+
+    def test_the_organiser_goes_early_and_nobody_warns_or_trains_or_copies(self):
+        self.tell(troubles=["some text is missing"], text=[], tokens=1)
+        self.add("text_while_away", 119, copies={"a": 0, "b": 4})
+        back = self.add("text_when_back", 120, copies={"a": 4})
+        left = self.add("organiser_left", 120, copies={"a": 3}, handed_over=False)
+        self.breaks()
+        wrongs = [(self.status, {"troubles": []}), (self.status, {"trains": True})]
+        for event, wrong in (*wrongs, (back, {"copies": {"a": 3}}), (left, {"handed_over": True})):
+            with patch.dict(event, wrong):
+                self.breaks("P48")
+
+    def test_one_member_does_not_say_what_all_must(self):
+        warning = {"troubles": [f"{PART} was given up"]}
+        for ev, promise, right, wrong in (
+            ("waits", "P8", {"waiting": [PART]}, {"waiting": []}),
+            ("is_back", "P8", {}, {"waiting": [PART]}),
+            ("given_up", "P36", warning, {"troubles": []}),
+            ("turned_up", "P36", {"abandoned": [PART]}, {"abandoned": []}),
+            ("discarded", "P36", {}, warning),
+            ("order_spread", "P35", {"rate": 0.5}, {"rate": 1}),
+            ("outage", "P32", {"troubles": ["2 more must return"]}, {"troubles": []}),
+        ):
+            self.setUp()
+            self.tell(**right)
+            look = self.add(ev, 119, t0=115, part=PART, copies=1, rate=0.5)
+            self.breaks()
+            with patch.dict(look, t0=118.5):
+                self.breaks(promise)
+            self.status |= wrong
+            self.breaks(promise)
+
+    def test_a_copy_that_turned_up_is_gone_and_a_snapshot_is_short_and_an_order_is_not_refused(self):
+        self.tell(abandoned=[PART])
+        self.add("turned_up", 119, t0=115, part=PART, copies=0)
+        self.add("snapshot_copies", 50, copies=[5, 4])
+        self.add("must_be_refused", 50, promise="P33", code=0)
+        self.breaks("P33", "P36", "P38")
+
+    def test_the_count_falls_or_differs_or_is_not_rolled_back_or_gives_another_rate(self):
+        self.add("schedule", 0, tokens=1000, rate=1, warm_up_tokens=0, decay_share=1)
+        for status in (e for e in self.events if e["ev"] == "status"):
+            status |= {"count": status["t"], "schedule_rate": 1 - status["t"] / 1000}
+        mark = self.add("count_mark", 41, t0=37, what="first")
+        again = self.add("count_again", 81, t0=77, what="first")
+        self.add("count_mark", 101, t0=97, what="later")
+        self.breaks()
+        one = next(e for e in self.events if e["ev"] == "status" and e["t"] == 80)
+        for event, wrong, promise in (
+            (self.status, {"schedule_rate": 1}, "P51"),
+            (one, {"count": 50, "schedule_rate": 0.95}, "P51"),
+            (mark, {"t0": 87, "t": 91}, "P51"),
+            (again, {"below": "first"}, "P40"),
+        ):
+            with patch.dict(event, wrong):
+                self.breaks(promise)
+        again["below"] = "later"
+        self.breaks()
+
+    def test_a_limit_is_passed(self):
+        limit = self.add("limit", 100, what="upload", used=1, limit=1)
+        self.breaks()
+        limit["used"] = 1.1
+        self.breaks("P56")
+
+    def test_the_model_stops_learning_under_churn(self):
+        scores = [self.add("score", 10 + index, bits=bits) for index, bits in enumerate((5, 3, 2.9))]
+        self.add("churned", 100)
+        self.breaks()
+        scores[-1]["bits"] = 3.1
+        self.breaks("P53")
+
+    def test_a_save_that_the_story_erased_is_told_from_one_that_it_left(self):
+        def notes():
+            return [note for note in judged(self.events).notes if "erased" in note]
+
+        self.call("saved", 5, [0, 1, 2])
+        self.add("destroyed", 50, "b")
+        self.add("fault", 50, "c", kind="up", disk="empty")
+        stale = self.add("fault", 50, "d", kind="up", disk="stale", kept_t=4)
+        self.assertTrue(notes())
+        stale["kept_t"] = 11
+        self.assertFalse(notes())
+
+
+class PlantedInALabRun(unittest.TestCase):
+    def setUp(self):
+        """The liar turns at 40 s, is named at 50 s, and has lost its part at 55 s."""
+        self.heir = {"ev": "own", "t": 55, "part": PART, "node": "heir", "version": [0, 2, 5]}
+        self.history = [
+            {"ev": "own", "t": 0, "part": PART, "node": "liar", "version": [0, 1, 0]},
+            {"ev": "saved", "t": 30, "part": PART, "version": [0, 1, 5]},
+            {"ev": "fault", "t": 40, "node": "liar", "kind": "hostile"},
+            self.heir,
+        ]
+        self.suspect = {"node": "liar", "named_s": 50, "accusers": 1}
+        self.report = {"saved_bpb": [[30, 3], [60, 2.9]], "suspects": [self.suspect]}
+
+    def holds(self, rule):
+        results = []
+        rule(lambda holds, *_: results.append(bool(holds)) or holds, self.history, self.report)
+        return all(results)
+
+    def test_a_liar_rewinds_or_saves_noise_or_is_not_named_or_keeps_its_part(self):
+        self.assertTrue(self.holds(hostile_rules.liar))
+        for record, wrong in (
+            (self.heir, {"version": [0, 2, 4]}),
+            (self.report, {"saved_bpb": [[30, 3], [50, 5], [60, 2.9]]}),
+            (self.suspect, {"named_s": None}),
+            (self.suspect, {"node": "heir"}),
+            (self.heir, {"t": 81}),
+        ):
+            with patch.dict(record, wrong):
+                self.assertFalse(self.holds(hostile_rules.liar), wrong)
+
+    def test_one_accuser_names_a_member_or_takes_its_part(self):
+        self.suspect["named_s"], self.heir["node"] = None, "liar"
+        self.assertTrue(self.holds(hostile_rules.lone_accuser))
+        for record, wrong in (
+            (self.suspect, {"named_s": 50}),
+            (self.heir, {"node": "heir"}),
+            (self.suspect, {"accusers": 2}),
+        ):
+            with patch.dict(record, wrong):
+                self.assertFalse(self.holds(hostile_rules.lone_accuser), wrong)

@@ -120,6 +120,21 @@ def reader():
         list(pool.map(follow, (client.experts[int(index)] for index in arguments[2:])))
 
 
+def stormer():
+    """Calls the first expert with large batches at 8 Mbps, which any uplink carries, and never slows down."""
+    import numpy as np
+
+    client = connect(arguments[0])
+    record.note_stalls()
+    rows, end = np.ones((128, client.swarm.run.expert_width), np.float32), time.time() + float(arguments[1])
+    call = ("forward", client.experts[0], lambda: client.swarm.forward(client.experts[0], rows), lambda _: {})
+    while time.time() < end:
+        threading.Thread(target=client.ask, args=call, kwargs={"storm": True}, daemon=True).start()
+        time.sleep(rows.nbytes * 8 / 8e6)
+    time.sleep(4)
+    record.write("end")
+
+
 def joiner():
     from joiner import probe
 

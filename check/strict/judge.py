@@ -11,7 +11,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from strict import keeping_rules
+from strict import keeping_rules, telling_rules
 
 ENDS = {
     "down": ("up",),
@@ -80,7 +80,9 @@ class Judge:
                 )
 
         def ok(op):
-            return [e | {"version": e.get("version") or []} for e in self.ev[op] if e["outcome"] == "ok"]
+            # A storm's rows are not the fixed ones, so its answers can't be compared.
+            answered = (e for e in self.ev[op] if e["outcome"] == "ok" and not e.get("storm"))
+            return [e | {"version": e.get("version") or []} for e in answered]
 
         self.forwards, self.saveds, self.downloads = ok("forward"), ok("saved"), ok("download")
         self.exports = [
@@ -456,7 +458,7 @@ def judged(events):
     judge = Judge(events)
     for rule in (judge.saves, judge.versions, judge.calls, judge.gradients, judge.joins, judge.taking, judge.nodes):
         rule()
-    for rule in keeping_rules.ALL:
+    for rule in (*keeping_rules.ALL, *telling_rules.ALL):
         rule(judge)
     return judge
 

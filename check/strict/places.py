@@ -1,5 +1,6 @@
 """Nodes and clients as processes in homelinks' namespaces, and the faults that can be done to them."""
 
+import hashlib
 import json
 import os
 import shutil
@@ -11,6 +12,7 @@ from contextlib import suppress
 from pathlib import Path
 
 PORT = 7423
+BLOCK = 4096
 ENVIRONMENT = os.environ | {
     "HIVEMESH_BACK_OFF": "never",
     "OMP_NUM_THREADS": "1",
@@ -42,6 +44,8 @@ def summary(told):
             "abandoned": [c["part"] for c in told["abandoned"]],
             "safe_to_leave": (corpus.get("replication") or {}).get("safe_to_leave"),
             "text": [corpus.get(key) for key in ("pieces", "held", "lost", "manifest_lost")],
+            "unreadable": custody.get("unreadable", []),
+            "lost": told["lost"]["parts"],
             "gathering": custody.get("gathering"),
             "count": progress.get("tokens"),
             "last_point": [progress["curve"][-1][k] for k in ("unix_s", "tokens")] if progress.get("curve") else None,
@@ -52,6 +56,12 @@ def summary(told):
         }
         | {key: node.get(key) for key in ("reachability", "founding", "peers", "duplicate", "run_paused")}
     )
+
+
+def peak_mb(process):
+    """The most memory that it has ever had."""
+    lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) / 1024 for line in lines if line.startswith("VmHWM"))
 
 
 class Place:
@@ -180,6 +190,7 @@ class Node(Place):
         self.folder, self.hivemesh = self.disk / "node", [*self.inside, rig.options.hivemesh]
         self.flags = ["--no-port-mapping", *([] if trains else ["--host-only"]), *rig.options.flag]
         self.status, self.id, self.exists, self.old, self.hidden = None, None, False, None, False
+        self.kept_t = None
         self.busy = threading.Lock()
         threading.Thread(target=self.watch, daemon=True).start()
 
@@ -193,7 +204,7 @@ class Node(Place):
             self.folder.mkdir()
             (self.folder / "node.key").write_bytes(key)
         self.rig.control("restore", self.link["host"])
-        self.fault("up", disk=disk)
+        self.fault("up", disk=disk, kept_t=self.kept_t if disk == "stale" else None)
         with self.log.open("a") as log:
             print(f"--- {time.time():.1f}: starts with its {disk} disk", file=log, flush=True)
             command = [*self.hivemesh, "join", *arguments, "--dir", self.folder, "--port", str(PORT), *self.flags]
@@ -222,10 +233,31 @@ class Node(Place):
         """A copy of the folder as it is at one instant, to come back with later."""
         self.old = self.disk.with_name(f"{self.host}.old")
         shutil.rmtree(self.old, ignore_errors=True)
+        self.kept_t = time.time()
         self.process.send_signal(signal.SIGSTOP)
         time.sleep(0.01)
         subprocess.run(["cp", "-a", self.folder, self.old], check=False)
         self.process.send_signal(signal.SIGCONT)
+
+    def damage(self, pattern):
+        """Flips a bit in every block of these files of its store. Gives each one's name, and its hash after that."""
+        damaged = {}
+        for path in (self.folder / "store").glob(pattern):
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                data = bytearray(file.read())
+                for offset in range(min(len(data), BLOCK) // 2, len(data), BLOCK):
+                    data[offset] ^= 1
+                file.seek(0)
+                file.write(data)
+                damaged[path.name] = hashlib.sha256(data).hexdigest()
+        return damaged
+
+    def files(self, pattern="*"):
+        found = {}
+        for path in (self.folder / "store").glob(pattern):
+            with suppress(FileNotFoundError):
+                found[path.name] = hashlib.sha256(path.read_bytes()).hexdigest()
+        return found
 
     def full(self, seconds):
         """Another program takes every byte that is free, or that comes free."""

@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import os
 import random
 import signal
@@ -9,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -87,13 +89,14 @@ class Rig:
             "--address",
             self.founder.address,
             "--bytes",
-            "--tokens=200000000",
+            f"--tokens={self.options.tokens}",
         ]
         command += [*self.options.init, *["--data", self.options.data] * bool(self.options.data)]
         self.invite = json.loads(subprocess.check_output(command))["invite"]
         file = run / "run.toml"
         for old, new in (edit.split("=>") for edit in self.options.edit):
             file.write_text(file.read_text().replace(old, new, 1))
+        self.log.write("schedule", **tomllib.loads(file.read_text())["schedule"])
         self.founder.flags += ["--key", run, "--found"]
         self.desk = next(self.client_places)
 
@@ -276,12 +279,14 @@ class Rig:
         self.others += (hogs := [subprocess.Popen(spin) for _ in range(count)])
         return lambda: [(hog.terminate(), hog.wait()) for hog in hogs]
 
-    def count_text(self, ev="text", but=()):
-        copies = copies_of_text(self.options, [node for node in self.nodes if node.exists and node not in but])
-        self.log.write(ev, copies=copies)
+    def count_text(self, ev="text", but=(), written_by_t=math.inf, **fields):
+        nodes = [node for node in self.nodes if node.exists and node not in but]
+        copies = copies_of_text(self.options, nodes, written_by_t)
+        self.log.write(ev, copies=copies, **fields)
         self.say(
             ev, pieces=len(copies), rarest=min(copies.values(), default=0), none=sum(not c for c in copies.values())
         )
+        return copies
 
     def finish(self):
         self.say("finish")

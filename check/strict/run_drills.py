@@ -25,8 +25,12 @@ def _versions(export):
     return json.loads((export / "versions.json").read_text())
 
 
+def bits_in(said):
+    return float(re.search(r"(\d+\.\d+) (bits )?(a|per) byte", said)[1])
+
+
 def _bits(bench, export):
-    return float(re.search(r"(\d+\.\d+) (bits )?(a|per) byte", bench.must("eval", export))[1])
+    return bits_in(bench.must("eval", export))
 
 
 def short_run(bench):
@@ -91,6 +95,13 @@ def invites(bench):
         return [bool(node.inner("run_paused")) for node in nodes]
 
     bench.need("P61", is_shut_out(LocalNode(bench, "stranger").start(bench.invite)), "the run's invite admits nobody")
+    one = invite_by(bench.key)
+    pair = [LocalNode(bench, f"shared{index}").start(one, "--host-only") for index in range(2)]
+    wait(lambda: any(node.hosts() for node in pair), 60)
+    holds = wait(lambda: sum(node.status().get("state") == "hosting" for node in pair) == 1, 100)
+    bench.need("P61", holds, "one invite is one member", [node.status().get("summary") for node in pair])
+    for node in pair:
+        node.ask("leave")
     club = bench.out / "club"
     issuer = re.search(
         "[0-9a-f]{64}", bench.must("delegate", club, "--key", bench.key, "--quota", 3, "--dir", founder.folder)
@@ -202,4 +213,57 @@ def upgrade(bench):
     bench.need("P45", _bits(bench, bench.out / "old") < 8, "its export still loads")
 
 
-ALL = (short_run, invites, cut_off_init, cut_off_export, upgrade)
+def second_founding(bench):
+    """The organiser founds again from a backup of its folder, at the address that the members know."""
+    founder = bench.init()
+    shutil.copytree(bench.key, backup := bench.out / "backup")
+    _, *members = bench.swarm(5, founder=founder)
+    first, twin = founder.inner("founding"), LocalNode(bench, "twin")
+    founder.kill()
+    twin.port = founder.port
+    twin.start("--key", backup, "--found", "--host-only")
+
+    def warns(node):
+        return "found" in str(node.status().get("troubles"))
+
+    holds = wait(lambda: warns(twin) and any(map(warns, members)), 60)
+    bench.need("P34", holds, "both foundings warn", twin.status().get("troubles"))
+    apart = twin.inner("founding") not in (None, first) and not twin.inner("peers")
+    bench.need("P34", apart and {node.inner("founding") for node in members} == {first}, "the two don't mix")
+
+
+def gathering(bench):
+    """The model is too large for its founder, so the run waits for more members, and starts only once."""
+    founder = bench.init("--set", "expert_hidden=8192")
+    founder.start("--key", bench.key, "--found", "--host-only", "--memory-mb", 250)
+    time.sleep(25)
+    holds = founder.inner("custody", "gathering") and not founder.hosts()
+    bench.need("P52", holds, "a run without room gathers", founder.status().get("summary"))
+    invite = (bench.key / "invite.txt").read_text().strip()
+    others = [LocalNode(bench, f"node{index}").start(invite, "--host-only") for index in range(4)]
+    bench.need("P52", wait(lambda: all(node.hosts() for node in others), 120), "it starts when there is room")
+    for node in others[1:]:
+        node.kill()
+    again = wait(lambda: any(node.inner("custody", "gathering") for node in (founder, others[0])), 30)
+    bench.need("P52", not again, "it doesn't gather again when the room goes")
+
+
+def thinning(bench):
+    """Snapshots are taken each minute and kept for two, and those of every third minute for longer."""
+    founder, file = bench.init(), bench.key / "run.toml"
+    tiers = "tiers = [{ every_s = 60, keep_s = 120 }, { every_s = 180, keep_s = 3600 }]"
+    file.write_text(re.sub(r"(?m)^tiers = .*", tiers, file.read_text()))
+    nodes, last_seen, end = bench.swarm(5, founder=founder), {}, time.time() + 400
+    bench.must("limits", "--cpu-cores", 0.2, "--dir", founder.folder)
+    while time.time() < end:
+        last_seen |= dict.fromkeys(map(int, _snapshots(founder)), time.time())
+        time.sleep(3)
+    ages = {id: round(t - id) for id, t in last_seen.items()}
+    early = [id for id, t in last_seen.items() if t < min(end, id + (120 if id % 180 else 3600)) - 10]
+    bench.need("P41", len(ages) >= 5 and not early, "none is dropped before its time", ages)
+    files = {int(path.name.split("-")[1]) for node in nodes for path in node.folder.glob("store/snapshot-*")}
+    due = {id for id in last_seen if id % 180 and id < end - 240}
+    bench.need("P41", due and not due & files, "those that are past their time are off the disks", due, files)
+
+
+ALL = (second_founding, gathering, thinning, short_run, invites, cut_off_init, cut_off_export, upgrade)

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import shutil
 import threading
 import time
 from functools import partial
@@ -57,12 +58,23 @@ def four_of_nine(
 
 
 def founder_early(
-    rig, dies="6", disk="never", kept="2", away="3", alone="0", offline="0", cut="0", newcomers="0", after="15", then=""
+    rig,
+    dies="6",
+    disk="never",
+    kept="2",
+    away="3",
+    alone="0",
+    offline="0",
+    cut="0",
+    newcomers="0",
+    after="15",
+    then="",
+    key="own",
 ):
     """The founder dies `dies` s after the others start. It may return, with its disk as it was `kept` s after founding.
 
     It then has no network for `offline` s, and for `cut` s more none to the old swarm. When its network is back, a new
-    client and some `newcomers` use the first invite.
+    client and some `newcomers` use the first invite. With `key=stale` the organiser's folder goes back as well.
     """
     rig.init()
     founder = rig.founder
@@ -97,12 +109,16 @@ def founder_early(
             rig.control("heal")
             founder.fault("half_mended")
 
-    together(others, lambda: (time.sleep(float(kept)), founder.keep_disk()))
+    run, old_run = rig.options.out / "run", rig.options.out / "run.old"
+    together(others, lambda: (time.sleep(float(kept)), founder.keep_disk(), shutil.copytree(run, old_run)))
     rig.say("founder dies", council=(founder.look() or {}).get("council"), saves=len(rig.saves))
     if disk == "never":
         founder.destroy()
     else:
         founder.kill()
+        if key == "stale":
+            shutil.rmtree(run)
+            old_run.rename(run)
         time.sleep(float(away))
         together(back, apart)
     recover_if_stuck(rig, f"founder {disk}", 80)
@@ -116,8 +132,11 @@ def founder_early(
         time.sleep(40)
 
 
-def organiser_early(rig, dies="20", disk="never", away="50"):
-    """The organiser dies `dies` s after the others start, or as soon as it is told that it is safe to leave."""
+def organiser_early(rig, dies="20", disk="never", away="50", leaves=""):
+    """The organiser dies `dies` s after the others start, or as soon as it is told that it is safe to leave.
+
+    It may return, and with `leaves=yes` it is then told to leave at once.
+    """
     rig.init()
     founder = rig.founder
     founder.start()
@@ -127,17 +146,21 @@ def organiser_early(rig, dies="20", disk="never", away="50"):
         rig.wait(lambda: (founder.look() or {}).get("safe_to_leave"), 240)
     else:
         time.sleep(float(dies))
+    told_t = time.time()
     founder.destroy()
-    rig.count_text("safe_to_leave" if dies == "safe" else "text_at_death")
+    rig.count_text("safe_to_leave" if dies == "safe" else "text_at_death", written_by_t=told_t)
     time.sleep(float(away))
     rig.count_text("text_while_away")
     recover_if_stuck(rig, "organiser")
     if disk != "never":
         founder.start(disk=disk)
+        if leaves:
+            rig.wait(lambda: (founder.status or {}).get("peers"), 30)
+            handed_over, t = leave(rig, founder, 300), time.time()
+            rig.count_text("organiser_left", but=[founder], written_by_t=t, handed_over=bool(handed_over))
+            founder.start()
         rig.say("safe again", ok=bool(rig.wait(lambda: (founder.status or {}).get("safe_to_leave"), 150)))
-        rig.count_text(
-            "safe_to_leave" if (founder.status or {}).get("safe_to_leave") else "text_when_back", but=[founder]
-        )
+        rig.count_text("text_when_back", but=[founder])
         founder.destroy()
         time.sleep(20)
 

@@ -1,0 +1,128 @@
+"""Faults that are drawn from the seed, several at once, so that no fix can hold for one script alone."""
+
+import shutil
+import time
+from functools import partial
+
+from strict.rig import each, together
+from strict.stories import leave, recover_if_stuck, take_snapshot
+
+#: These take copies away. Each round leaves every known save at least `spare` of them.
+ERASING = ("stale", "empty", "destroy", "damage")
+KINDS = "stale,stale,empty,destroy,damage,restart,blackout,sleep,partition,leave,rest,rollback"
+
+
+def _leaves_copies(rig, victims, spare):
+    sound = {node.id for node in rig.nodes if node.exists and node not in victims}
+    return all(len(sound.intersection(save["holders"])) >= spare for save in rig.saves.values())
+
+
+def _strike(rig, kind, node):
+    away_s = rig.random.choice((0.5, 3, 9, 20, 35))
+    if kind in ("stale", "empty", "restart"):
+        node.restart(away_s, "own" if kind == "restart" or (kind == "stale" and not node.old) else kind)
+    elif kind == "damage":
+        node.kill()
+        node.damage(rig.random.choice(("copies-*", "council-*", "mandate-*", "orders", "*")))
+        node.start(*[rig.fresh_invite()] * (node is not rig.founder))
+    elif kind == "sleep":
+        node.pause(away_s)
+    elif kind == "full":
+        node.full(away_s)
+    elif kind == "rest":
+        node.spell("paused", "resumed", away_s, partial(_rest, rig, node), partial(rig.command, "resume", on=node))
+    elif kind == "leave" and not leave(rig, node, 150):
+        node.start()
+    else:
+        node.destroy()
+        shutil.rmtree(node.folder)
+        rig.add(1, "--host-only" not in node.flags)
+
+
+def _rest(rig, node):
+    result = rig.command("pause", "--json", on=node)
+    if '"folder_needed": false' in result["said"]:
+        rig.log.write("farewell", host=node.host, command="pause", **result)
+
+
+def _cut(rig, places):
+    apart = {place.index for place in places}
+    rig.say("partition", apart=[place.host for place in places])
+    rig.control("partition", *(",".join(map(str, side)) for side in (apart, set(range(90)) - apart)))
+    each(lambda place: (place.faults.add("cut"), place.fault("cut")), places)
+
+
+def _heal(rig, places):
+    rig.control("heal")
+    each(lambda place: (place.fault("mended"), place.faults.discard("cut")), places)
+
+
+def _partition(rig):
+    """Clients are on both sides, so a call or a join that crosses it may fail."""
+    places = [place for place in rig.nodes + rig.clients if place.process]
+    _cut(rig, small := rig.random.sample(places, rig.random.randint(2, len(places) // 2)))
+    time.sleep(rig.random.choice((8, 20, 40)))
+    _heal(rig, small)
+
+
+def mix(rig, rounds="4", at_once="3", most="3", spare="1", kinds=KINDS):
+    """Each round draws `at_once` kinds of fault, each with up to `most` victims. A stale disk is of any age."""
+    rig.found()
+    each(lambda node: node.keep_disk(), rig.running())
+    snapshot = take_snapshot(rig)
+    rig.take("--midway", "--snapshot", snapshot)
+    rig.wait(lambda: rig.founder.status["safe_to_leave"], 60)
+    rollback = partial(rig.order, "rollback", snapshot, ev="way_back", snapshot=snapshot, kill_after_s=200)
+
+    def later(action):
+        time.sleep(rig.random.uniform(0, 8))
+        action()
+
+    for _ in range(int(rounds)):
+        drawn = set(rig.random.sample(kinds.split(","), int(at_once)))
+        free, struck = rig.those(lambda s: True), {}
+        if rig.random.random() < 0.5:
+            free.sort(key=lambda node: not (node.status or {}).get("leads"))
+        for kind in sorted(drawn - {"blackout", "partition", "rollback"}):
+            for node in [node for node in free if node not in struck][: rig.random.randint(1, int(most))]:
+                erased = [node, *(other for other in struck if struck[other] in ERASING)]
+                if kind not in ERASING or _leaves_copies(rig, erased, int(spare)):
+                    struck[node] = kind
+        if "blackout" in drawn:
+            struck = dict.fromkeys(free, "restart") | struck
+        rig.say("mix", drawn=sorted(drawn), struck={node.host: kind for node, kind in struck.items()})
+        actions = [partial(_strike, rig, kind, node) for node, kind in struck.items()]
+        actions += [partial(_partition, rig)] * ("partition" in drawn) + [rollback] * ("rollback" in drawn)
+        together(*(partial(later, action) for action in actions))
+        recover_if_stuck(rig, " and ".join(sorted(drawn)))
+        each(lambda node: node.keep_disk(), [n for n in rig.running() if not n.old or rig.random.random() < 0.4])
+    time.sleep(10)
+    rig.take("--midway", "--snapshot", snapshot)
+
+
+def recovery(rig, how="off", count="5", away="50"):
+    """Most voters are `off`, `cut` off or `destroyed`, and the organiser recovers. Those that can then return."""
+    rig.found()
+    voters = rig.voters()
+    groups = [rig.random.sample(voters, int(count)) for _ in range(200)]
+    gone = next((group for group in groups if _leaves_copies(rig, group, 1)), groups[0])
+    stays = next(node for node in rig.those(lambda s: s["peers"]) if node not in gone)
+    rig.say("gone", how=how, voters=[node.host for node in gone], every_save_has_a_copy=_leaves_copies(rig, gone, 1))
+    if how == "cut":
+        witness = rig.client("recorder", rig.invite_from(gone[0]), "pinned")
+        time.sleep(5)
+        _cut(rig, [*gone, witness])
+    else:
+        each(lambda node: node.kill() if how == "off" else node.destroy(), gone)
+    time.sleep(25)
+    rig.order("recover", "0", ev="recover", on=stays)
+    time.sleep(float(away))
+    if how == "cut":
+        _heal(rig, [*gone, witness])
+    elif how == "off":
+        each(lambda node: node.start(), gone)
+    recover_if_stuck(rig, f"a recovery with voters {how}")
+    time.sleep(20)
+
+
+ALL = (mix, recovery)
