@@ -16,7 +16,7 @@ from functools import partial
 from strict import hostile_rules
 from strict.bench import LocalNode, wait
 from strict.node_drills import digests
-from strict.places import ENVIRONMENT, peak_mb
+from strict.places import ENVIRONMENT, memory_mb_of
 from strict.telling_rules import MEMORY_RISE_MAX_MB
 
 SCENARIO = """
@@ -86,7 +86,7 @@ def greed(bench):
     """48 keys of an open run ask for all that they can, and half are then frozen mid-call. Needs the Python client."""
     nodes = bench.swarm(4)
     time.sleep(20)
-    before = [peak_mb(node.process) for node in nodes[1:]]
+    before = [memory_mb_of(node.process) for node in nodes[1:]]
     script = "import sys; from strict.hostile_drills import _greedy; _greedy(*sys.argv[1:])"
     command = [sys.executable, "-c", script, bench.invite, "12", "50"]
     clients = [subprocess.Popen(command, stdout=subprocess.PIPE, env=ENVIRONMENT) for _ in range(4)]
@@ -95,7 +95,7 @@ def greed(bench):
     for client in clients[2:]:
         client.send_signal(signal.SIGSTOP)
     outcomes = sum((Counter(json.loads(client.communicate(timeout=120)[0])) for client in clients[:2]), Counter())
-    rises = [round(peak_mb(node.process) - peak) for node, peak in zip(nodes[1:], before, strict=True)]
+    rises = [round(memory_mb_of(node.process) - peak) for node, peak in zip(nodes[1:], before, strict=True)]
     bench.need("P68", outcomes["ok"] and outcomes["Busy"], "the hosts answered some and refused some", dict(outcomes))
     bench.need("P68", max(rises) < MEMORY_RISE_MAX_MB, "no host's peak memory rose by 192 MB", before, rises)
     bench.need("P68", all(wait(node.hosts, 30) for node in nodes), "all still host")

@@ -5,7 +5,7 @@ import subprocess
 import time
 from functools import partial
 
-from strict.places import peak_mb
+from strict.places import memory_mb_of
 from strict.rig import together
 from strict.run_drills import bits_in
 from strict.stories import recover_if_stuck, take_snapshot
@@ -38,10 +38,10 @@ def storm(rig, clients="8", seconds="30"):
     """More calls go to one expert than any downlink carries."""
     rig.found()
     owner, t0 = rig.owner(), time.time()
-    before = peak_mb(owner.process)
+    before = memory_mb_of(owner.process)
     for place in [rig.client("stormer", rig.fresh_invite(), seconds) for _ in range(int(clients))]:
         place.process.wait()
-    rig.log.write("stormed", t0=t0, host=owner.host, rise_mb=peak_mb(owner.process) - before)
+    rig.log.write("stormed", t0=t0, host=owner.host, rise_mb=memory_mb_of(owner.process) - before)
     recover_if_stuck(rig, "a storm")
 
 

@@ -58,10 +58,10 @@ def summary(told):
     )
 
 
-def peak_mb(process):
-    """The most memory that it has ever had."""
+def memory_mb_of(process, kind="VmHWM"):
+    """By default, the most that it has ever had."""
     lines = Path(f"/proc/{process.pid}/status").read_text().splitlines()
-    return next(int(line.split()[1]) / 1024 for line in lines if line.startswith("VmHWM"))
+    return next(int(line.split()[1]) / 1024 for line in lines if line.startswith(kind))
 
 
 class Place:

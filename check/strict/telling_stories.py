@@ -5,7 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from strict.places import peak_mb
+from strict.places import memory_mb_of
 from strict.rig import each
 from strict.stories import recover_if_stuck, take_snapshot
 
@@ -150,7 +150,7 @@ def counting(rig):
     time.sleep(10)
 
 
-def capped(rig, mbps="1", disk_mb="8", memory_mb="300", monthly_gb="0.3"):
+def capped(rig, mbps="1", disk_mb="8", memory_mb="120", monthly_gb="0.08"):
     """Three trainers are given limits, which are measured on their links, in their folders and in their processes."""
     rig.found()
     slow, small, metered = [node for node in rig.running() if "--host-only" not in node.flags][-3:]
@@ -167,7 +167,7 @@ def capped(rig, mbps="1", disk_mb="8", memory_mb="300", monthly_gb="0.3"):
     for what, used, limit in (
         ("upload", (_traffic(slow)[1] - before) * 8e-6 / (time.time() - t0), mbps),
         ("disk", sum(path.stat().st_size for path in files) / 1e6, disk_mb),
-        ("memory", peak_mb(small.process), memory_mb),
+        ("memory", memory_mb_of(small.process, "VmRSS"), memory_mb),
         ("month", sum(_traffic(metered)) / 1e9, monthly_gb),
     ):
         rig.log.write("limit", what=what, used=used, limit=float(limit))
