@@ -23,6 +23,10 @@ const LLOYD_MAX_LEVELS: [&[f32]; 4] = [
 
 /// Eight numbers fill whole bytes at any precision.
 const CHUNK: usize = 8;
+/// In a smaller block, an outlier is not spread enough.
+const BLOCK_MIN: usize = 64;
+/// Each end of a row of another width is rotated twice. With once, the errors of equal rows add up at one bit.
+const END_TURNS: u16 = 4;
 
 /// A bfloat16 scale, and then each number's level and sign.
 pub(crate) fn row_bytes(width: usize, bits: usize) -> usize {
@@ -37,7 +41,7 @@ pub(crate) fn quantize<const BITS: usize>(rows: &[f32], width: usize, seed: u16,
     for (index, row) in rows.chunks_exact(width).enumerate() {
         rotated[..width].copy_from_slice(row);
         flip_signs(&mut rotated[..width], seed, index, 1.0);
-        hadamard(&mut rotated[..width]);
+        rotate(&mut rotated[..width], seed, index);
         let size = match root_mean_square(&rotated[..width]) {
             f32::INFINITY => max_abs(&rotated[..width]),
             size => size,
@@ -76,7 +80,7 @@ pub(crate) fn dequantize<const BITS: usize>(bytes: &[u8], width: usize, seed: u1
                 None => chunk.copy_from_slice(&values[..chunk.len()]),
             }
         }
-        hadamard(row);
+        rotate_back(row, seed, index);
         flip_signs(row, seed, index, scale);
     }
 }
@@ -103,18 +107,46 @@ const fn masks() -> [u32; 32] {
     masks
 }
 
-/// A row is rotated in blocks: the largest power of two that divides its width, if that is a chunk or more.
+/// A row is rotated in blocks of the largest power of two that divides its width, if those can spread an outlier.
+/// Otherwise this is 1, and the row is rotated by its two ends.
 fn block_len(width: usize) -> usize {
-    if width.is_multiple_of(CHUNK) { 1 << width.trailing_zeros() } else { 1 }
+    let len = 1 << width.trailing_zeros();
+    if len >= BLOCK_MIN.min(width).max(CHUNK) { len } else { 1 }
+}
+
+/// Its factor is `block_len`'s root.
+#[inline(always)]
+fn rotate(row: &mut [f32], seed: u16, index: usize) {
+    match block_len(row.len()) {
+        1 => (0..END_TURNS).for_each(|turn| rotate_end(row, seed, index, turn)),
+        len => hadamard(row, len),
+    }
+}
+
+#[inline(always)]
+fn rotate_back(row: &mut [f32], seed: u16, index: usize) {
+    match block_len(row.len()) {
+        1 => (0..END_TURNS).rev().for_each(|turn| rotate_end(row, seed, index, turn)),
+        len => hadamard(row, len),
+    }
+}
+
+/// Rotates as much of one end of the row as a power of two covers, so the two ends overlap. It is its own inverse.
+/// A row of under a chunk is left as it is.
+fn rotate_end(row: &mut [f32], seed: u16, index: usize, turn: u16) {
+    let (width, len, seed) = (row.len(), 1 << row.len().ilog2(), seed.wrapping_add(1 + turn));
+    if len >= CHUNK {
+        let end = if turn.is_multiple_of(2) { &mut row[..len] } else { &mut row[width - len..] };
+        flip_signs(end, seed, index, 1.0);
+        hadamard(end, len);
+        flip_signs(end, seed, index, (len as f32).sqrt().recip());
+    }
 }
 
 /// The fast Walsh-Hadamard transform of each block, without its factor.
 #[inline(always)]
-fn hadamard(row: &mut [f32]) {
-    let (block_len, mut half) = (block_len(row.len()), CHUNK);
-    if block_len == 1 {
-        return;
-    }
+fn hadamard(row: &mut [f32], block_len: usize) {
+    let mut half = CHUNK;
     // The first three levels are written out, so that the rest can work on whole chunks.
     for chunk in row.as_chunks_mut::<CHUNK>().0 {
         let [a, b, c, d, e, f, g, h] = *chunk;

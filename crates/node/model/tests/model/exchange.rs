@@ -118,22 +118,29 @@ fn a_push_carries_nothing_of_another_epoch_and_says_how_old_the_rest_is() {
 #[test]
 fn rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_their_errors_cancel() {
     for (bits, error_max) in [(Bits::One, 0.67), (Bits::Two, 0.37), (Bits::Three, 0.20), (Bits::Four, 0.11)] {
-        for width in [64, 512] {
+        // A row of under 8 numbers is not rotated. Each width has two of the scales, and each scale many widths.
+        for (width, turn) in (8..=200).chain([512]).flat_map(|width| [(width, 0), (width, 12)]) {
+            let scale = 10f32.powi(((width + turn) % 25) as i32 - 20);
             let mut rows = noise(&mut rng(4), 200 * width);
             rows.iter_mut().skip(7).step_by(width).for_each(|outlier| *outlier += 4.0);
             rows[..width].fill(0.0);
-            let dequantized = Quantized::new(&rows, width, bits).dequantize(width).unwrap();
+            let scaled = Vec::from_iter(rows.iter().map(|value| value * scale));
+            let mut dequantized = Quantized::new(&scaled, width, bits).dequantize(width).unwrap();
+            dequantized.iter_mut().for_each(|value| *value /= scale);
             let error = moved(&dequantized, -1.0, &rows);
-            assert!((dot(&error, &error) / dot(&rows, &rows)).sqrt() < error_max, "{bits:?} at {width}");
+            let error = (dot(&error, &error) / dot(&rows, &rows)).sqrt();
+            assert!(error < error_max, "{error} with {bits:?}, at a width of {width} and a scale of {scale}");
             assert!(dequantized[..width].iter().all(|&value| value == 0.0));
 
             let row = &rows[width..2 * width];
             let copies = Quantized::new(&row.repeat(400), width, bits).dequantize(width).unwrap();
             let sum = copies.chunks(width).fold(vec![0.0; width], |sum, copy| moved(&sum, 1.0, copy));
             let cosine = dot(&sum, row) / (dot(&sum, &sum) * dot(row, row)).sqrt();
+            // A short row has too few rotations for its signs alone to average out.
+            let bias_max = if bits == Bits::One && width < 64 { error_max } else { error_max / 3.0 };
             assert!(
-                (1.0 - cosine * cosine).max(0.0).sqrt() < error_max / 3.0,
-                "at {bits:?}, the errors of equal rows add up: {cosine}"
+                (1.0 - cosine * cosine).max(0.0).sqrt() < bias_max,
+                "at {bits:?} and {width}, the errors of equal rows add up: {cosine}"
             );
         }
     }
