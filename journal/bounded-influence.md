@@ -32,7 +32,7 @@ shards.
 
 Experts were still harmed. Their signal is weak, since only the sum of a call's output gradients is compared. So a liar
 slipped back over the threshold now and then, and spent at once all the allowance that it had saved up. The last design
-has no threshold: the allowance falls by one median for each standard error of disagreement. On real processes (seed 2)
+has no threshold: the allowance falls by one median for each standard error of disagreement ([less, now, where members hardly agree](bug-loosened-tests.md#restored)). On real processes (seed 2)
 it gave 2.274 against a calm 2.210, and each liar was named 39 to 43 s after it began, by 15 or 16 owners. Nobody was
 named in the calm runs. We did not run the earlier designs on real processes, so the two sets of figures can't be
 compared.

@@ -34,9 +34,15 @@ const REFERENCE_DECAY: f32 = 0.3;
 const REFERENCE_STEPS_MAX: u32 = 4;
 /// The weight of the newest cosine in a member's agreement.
 const AGREEMENT_EMA_RATE: f32 = 0.1;
-/// A member loses one median of its allowance for each standard error by which its agreement is below the median's,
-/// or below this if that is less. So one whose gradients are merely unlike the others' keeps about one median.
+/// A member's allowance shrinks by how many standard errors its agreement is below the median's, or below this if
+/// that is less. So one whose gradients are merely unlike the others' keeps about one median.
 const AGREEMENT_EXPECTED_MAX: f32 = 2.0;
+/// At this shortfall it counts for nothing.
+const SHORTFALL_MAX: f32 = 3.0;
+/// Where members have nothing in common, chance alone leaves an honest one this far short a fortieth of the time, and
+/// so much is forgiven. None is once the median's agreement is `AGREEMENT_CLEAR`, since chance then leaves nobody short.
+const SHORTFALL_BY_CHANCE: f32 = 2.0;
+const AGREEMENT_CLEAR: f32 = 4.0;
 /// The agreement of what counted is the noisier, so this many standard errors of its shortfall are forgiven.
 const COUNTED_AGREEMENT_SLACK: f32 = 1.0;
 /// A member that counts for nothing is still judged, once in a period, as if it had contributed this share of the
@@ -213,7 +219,9 @@ impl Contributor {
     fn medians_allowed(&self, medians: &Medians) -> f32 {
         let shortfall = |median: f32, own: &Agreement| median.min(AGREEMENT_EXPECTED_MAX) - own.z_score();
         let counted = shortfall(medians.counted_agreement, &self.counted_agreement) - COUNTED_AGREEMENT_SLACK;
-        MEDIANS_MAX - shortfall(medians.agreement, &self.agreement).max(counted).clamp(0.0, MEDIANS_MAX)
+        let shortfall = shortfall(medians.agreement, &self.agreement).max(counted);
+        let forgiven = SHORTFALL_BY_CHANCE * (1.0 - medians.agreement / AGREEMENT_CLEAR).clamp(0.0, 1.0);
+        MEDIANS_MAX * ((SHORTFALL_MAX - shortfall) / (SHORTFALL_MAX - forgiven)).clamp(0.0, 1.0)
     }
 }
 
@@ -279,9 +287,15 @@ mod tests {
     fn honest_members_count_almost_in_full_whether_or_not_they_have_a_signal_in_common() {
         for signal in [0.0, 0.3] {
             let (influence, [usual, faster]) = counted(signal, 1.0, 1.0, 2);
-            assert!(usual.0 > 0.98 && faster.0 > 1.85, "{usual:?} {faster:?}");
+            assert!(usual.0 > 0.99 && faster.0 > 1.98, "{usual:?} {faster:?}");
             assert!((0..HONEST + LIARS).all(|id| !influence.is_reversing(PeerId([id; 32]))));
         }
+    }
+
+    #[test]
+    fn a_weak_signal_is_enough_to_tell_liars_from_honest_members() {
+        let (_, [honest, liar]) = counted(0.08, -3.0, 1.0, 1);
+        assert!(honest.0 > 0.99 && liar.0 < 0.4, "{honest:?} {liar:?}");
     }
 
     #[test]
