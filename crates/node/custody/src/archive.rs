@@ -216,7 +216,17 @@ impl Archive {
                 self.directory.world().sleep(TICK * 4).await;
             }
         };
-        self.directory.world().within(ARCHIVE_PATIENCE, ask).await == Some(true)
+        let is_seconded = self.directory.world().within(ARCHIVE_PATIENCE, ask).await;
+        if is_seconded == Some(false) {
+            self.doubt_leader(council).await;
+        }
+        is_seconded == Some(true)
+    }
+
+    /// Looks for a newer leader. One that was deposed for lying goes on answering, and nobody tells a pure client.
+    async fn doubt_leader(&self, council: u16) {
+        let leader = Vec::from_iter(self.directory.leader(council));
+        self.directory.search(council, &self.directory.signers(council, &leader), true).await;
     }
 
     /// Every part, in order. It is the leaders' word alone, so its versions don't count as seen.
@@ -310,7 +320,7 @@ impl Archive {
                 ArchiveError::Outdated(part)
             };
             let again = async {
-                world.sleep(TICK * 4).await;
+                join(world.sleep(TICK * 4), self.doubt_leader(council_of(part, self.councils))).await;
                 look().await
             };
             found = world.before(deadline, again).await.ok_or(error)??;
