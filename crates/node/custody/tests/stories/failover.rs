@@ -148,13 +148,19 @@ fn an_heir_that_has_long_had_no_word_from_its_leader_takes_up_no_part() {
 fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
     let story = async |bed| {
         let mut swarm = Swarm::training(bed, 12, 24).await;
-        let (part, _) = swarm.ordinary_part();
+        // The heir must be one who can't get a copy. So the leader stays, and has no room for it.
+        let leader = swarm.leaders()[0].0;
+        swarm.life(leader).custody.set_parts_max(Some(0));
+        swarm.until("the leader owns nothing", 60, |swarm| swarm.life(leader).host.served().is_empty()).await;
+        swarm.serve_all(30).await;
+        swarm.save_all(30).await;
+        let part = swarm.parts().find(|&part| !swarm.holders(part).contains(&leader)).unwrap();
         let (holders, epochs) = (swarm.holders(part), swarm.history(part).epochs.len());
         swarm.kill(&holders);
         swarm.wait(25).await;
 
         // The holders return, but only the leader can hear them.
-        let (others, leader) = (swarm.up(), swarm.leaders()[0].0);
+        let others = swarm.up();
         let machines = |nodes: &[usize]| -> Vec<_> {
             nodes.iter().filter(|&&node| node != leader).map(|&node| swarm.machine(node).clone()).collect()
         };
@@ -163,12 +169,13 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
         swarm.shun(&followers, &holders);
         for &holder in &holders {
             swarm.restart(holder).await;
+            swarm.life(holder).custody.set_parts_max(Some(0));
         }
         swarm.wait(20).await;
-        // An heir that has its copy may have been confirmed by its council too, and is then right to begin.
-        if swarm.up().into_iter().any(|node| swarm.life(node).host.version(part).is_some()) {
-            return false;
-        }
+        let survey = swarm.machine(leader).run(swarm.life(leader).archive.survey()).await.unwrap().unwrap();
+        let heir = survey.iter().find(|line| line.part == part).unwrap().owner.map(|heir| swarm.index(heir));
+        assert!(heir.is_some_and(|heir| followers.contains(&heir)), "no heir was left waiting: {heir:?}");
+        assert!(swarm.up().into_iter().all(|node| swarm.life(node).host.version(part).is_none()));
 
         // Whoever is waiting to start the part loses its leader, and then finds a holder.
         others
@@ -192,7 +199,6 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
         swarm.bed.heal();
         swarm.machine(leader).resume();
         swarm.serve_all(60).await;
-        true
     };
-    assert_ne!((19..25).filter(|&seed| run(seed, story)).count(), 0, "no heir was left waiting");
+    (19..25).for_each(|seed| run(seed, story));
 }

@@ -112,9 +112,14 @@ fn parts_move_off_an_overloaded_host_and_off_one_whose_limit_falls() {
 async fn with_many_shards(bed: hivemesh_testbed::Testbed) -> Swarm {
     let mut swarm = Swarm::new(bed, 66);
     (swarm.config.shards_from, swarm.config.checkpoint_bytes) = (6, (2000, 136_000));
-    swarm.grow(6).await;
-    swarm.up().into_iter().for_each(|node| swarm.life(node).host.makes_deltas.store(true, Relaxed));
+    // A founder that was alone for a moment would take all, and its link would need over a minute to pass them on.
+    for node in 0..6 {
+        swarm.grow(1).await;
+        swarm.life(node).custody.set_parts_max(Some(11));
+        swarm.life(node).host.makes_deltas.store(true, Relaxed);
+    }
     swarm.settle(60).await;
+    swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_parts_max(None));
     swarm.train(true);
     swarm.save_all(30).await;
     swarm

@@ -11,9 +11,13 @@ use crate::harness::{Harness, PART, ROW, race};
 /// An expert and a node to inherit it. Neither the heir nor the leader holds it, and the heir doesn't lead.
 /// Nobody but the heir has room for another part.
 async fn choose_an_heir(swarm: &Harness) -> (PartId, Host) {
+    choose_an_heir_that(swarm, |_| true).await
+}
+
+async fn choose_an_heir_that(swarm: &Harness, suits: impl Fn(Host) -> bool) -> (PartId, Host) {
     let leader = swarm.voters()[0];
     let part = swarm.experts().into_iter().find(|&part| !swarm.holders_of(part).contains(&leader)).unwrap();
-    let is_free = |host: &Host| *host != leader && !swarm.holders_of(part).contains(host);
+    let is_free = |host: &Host| *host != leader && !swarm.holders_of(part).contains(host) && suits(*host);
     let heir =
         swarm.nodes().into_iter().filter(is_free).min_by_key(|&host| swarm.parts_on(host).len()).unwrap();
     for host in swarm.nodes().into_iter().filter(|&host| host != heir) {
@@ -185,6 +189,8 @@ fn a_deposed_owner_is_not_expected_to_answer() {
 
         let reached = swarm.parts_that_a_newcomer_reaches(swarm.bystander(&holders), async {}).await;
         assert!(!reached.contains(&PART) && swarm.owner(PART) == Some(holders[0]));
+        // The newcomer records its miss only when its last call has ended, which may have begun just before 10 s.
+        swarm.wait(3).await;
     });
     assert_ne!(outcome.report.verdict.exercised.joins_excused, 0);
 }
@@ -193,8 +199,9 @@ fn a_deposed_owner_is_not_expected_to_answer() {
 fn an_expert_that_comes_to_an_empty_host_still_steps() {
     race(async |swarm| {
         swarm.set_working(false);
-        let (part, heir) = choose_an_heir(swarm).await;
-        assert!(swarm.parts_on(heir).iter().all(|held| !swarm.experts().contains(held)));
+        let is_empty = |host| swarm.parts_on(host).iter().all(|held| !swarm.experts().contains(held));
+        let (part, heir) = choose_an_heir_that(swarm, is_empty).await;
+        assert!(is_empty(heir));
         swarm.node(swarm.owner(part).unwrap()).unwrap().custody().set_parts_max(Some(0));
         swarm.until("the heir serves", 60, || swarm.serves(heir, part)).await;
         swarm.bed().sleep(Duration::from_secs(10)).await;

@@ -1,0 +1,16 @@
+# Nine stories that failed on other seeds
+
+**How it showed.** Each passed on its own seed, and failed with another `HIVEMESH_STORY_SEED` or `HIVEMESH_SEED_SHIFT`. So any
+change to the node could have turned it red.
+
+| test | cause | fix |
+| --- | --- | --- |
+| `an_expert_that_comes_to_an_empty_host_still_steps` | The story's. Its heir was the node with the fewest parts, which had an expert on 4 seeds of 19. | It chooses among the nodes that have none. |
+| `a_deposed_owner_is_not_expected_to_answer` | The story's, by reading; it didn't fail on 19 seeds. A newcomer records a miss when its last call ends, up to 12.6 s after it began, and the story ended at 11 s. | It waits for that line. |
+| `a_node_whose_upload_falls_to_one_mbps_is_soon_rid_of_its_shards` | Its setup. A founder that was alone for the first placement took all 66 parts, and needed 75 s to pass 55 on, at an even pace. | Each node has room for 11 until the swarm has settled. |
+| `records_follow_their_keys_when_a_crowd_triples_the_swarm` | [The node's.](bug-partial-lookup.md) | Mended there. |
+| `a_run_ends_at_its_length_without_its_founder_and_can_be_extended_and_rolled_back` | Probably [the node's count](bug-count-of-tokens.md), which dipped after a restart. The old failure was not traced. | Mended there. |
+| `trainers_that_a_shards_owner_has_framed_find_it_out` | [The node's.](bug-framed-members.md) | See there. |
+| the test that one of only two trainers can't wreck the model | [It can.](bug-needs-recomputing.md) | It is a known issue. |
+
+**Cost.** None: no limit, seed or assertion of these tests has changed.
