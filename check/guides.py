@@ -18,6 +18,8 @@ JUST_WOKEN_S = 3
 JOINS_AT_WAKING = "joins to an owner that had just woken with no council"
 #: `expert_weights` may wait 40 s for a council, so one that begins this long after the last fault has no excuse.
 DOWNLOADS_WORK_AFTER_S = 60
+#: A council has at most nine voters.
+MAJORITY_MAX = 5
 
 
 def recovery(events, timeline):
@@ -97,7 +99,7 @@ def waking(events, timeline):
 
 
 def unsaved(events, timeline):
-    """Once the faults are over, how long a step that an owner had shown was still missing from the last save."""
+    """How long a step that an owner had shown was still missing from the last save, with nothing to excuse that."""
     verdict, calm_t = Verdict(), max((fault["t"] for fault in timeline.faults), default=0)
     for e in with_version(events["saved"]):
         claims = (c for c in timeline.claims[e["part"]] if calm_t < c["t"] < e["t0"] and epoch(c) >= epoch(e))
@@ -105,7 +107,30 @@ def unsaved(events, timeline):
             age_s = e["t0"] - oldest["t"]
             verdict.seen["longest, in seconds"] = max(verdict.seen["longest, in seconds"], round(age_s))
             verdict.require(age_s <= UNSAVED_S_MAX, "work stayed unsaved for over 85 s", oldest, e)
+        since_t = e["t0"] - UNSAVED_S_MAX
+        old = [c for c in timeline.claims[e["part"]] if c["t"] < since_t <= calm_t and epoch(c) >= epoch(e)][-1:]
+        if old and old[0]["version"][-1] > e["version"][-1] and could_save(old[0], since_t, e["t0"], timeline):
+            verdict.require(False, "work stayed unsaved for over 85 s amid faults that spared its council", old[0], e)
     return verdict
+
+
+def could_save(claim, t0, t1, timeline):
+    """Whether, from `t0` to `t1`, no fault touched the claim's owner, nor a majority of any council."""
+
+    def is_well(host):
+        was_hit = any(fault["host"] == host and t0 <= fault["t"] <= t1 for fault in timeline.faults)
+        return not was_hit and not timeline.struck(host, t0, t1)
+
+    if timeline.steady_owner(claim["part"], claim["t"], t1) != claim["host"] or not is_well(claim["host"]):
+        return False
+    # Those who vote in each council, both just before that time and at its end.
+    voting, councils = Counter(), set()
+    for host, statuses in timeline.statuses.items():
+        first, last = ([s.get("votes", []) for s in statuses if t - STATUS_GAP_S < s["t"] <= t] for t in (t0, t1))
+        councils.update(council for status in statuses for council in status.get("votes", []))
+        if first and last and is_well(host):
+            voting.update(set(first[-1]) & set(last[-1]))
+    return bool(councils) and all(voting[council] >= MAJORITY_MAX for council in councils)
 
 
 def taking(events, timeline):

@@ -192,6 +192,12 @@ def gradients(events, timeline):
     for part, calls in forwards.items():
         for name in {tuple(epoch(e)) for e in calls}:
             known_in[part, name] = highest_before(e for e in calls if tuple(epoch(e)) == name)
+    shown = grouped(with_version(events["forward"] + events["download"] + events["saved"]), "by", "part")
+    seen_by = {key: highest_before(sightings) for key, sightings in shown.items()}
+    for e in (e for e in events["backward"] if (e["by"], e["part"]) in seen_by):
+        if (seen := seen_by[e["by"], e["part"]](e["t0"])) and epoch(seen) > epoch(e):
+            verdict.seen["gradients sent after their client had seen the heir"] += 1
+            verdict.require(e["outcome"] != "ok", "a deposed owner took a gradient after its heir was seen", seen, e)
     for sends in tickets.values():
         verdict.require(len(answered(sends)) <= 1, "one ticket's gradient was taken twice", *sends)
         for index, e in enumerate(sends):

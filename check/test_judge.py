@@ -416,6 +416,25 @@ class Planted(Story):
         self.call("saved", 207, version=[0, 1, 5], holders=["A", "B", "C"])
         self.finds("unsaved: work stayed unsaved for over 85 s")
 
+    def test_work_stays_unsaved_amid_faults(self):
+        for t in range(120, 230, 2):
+            for host in "bcdefg":
+                parts = [[0, [0, 2, 6], True]] * (host == "b")
+                self.add("status", t, host, id=host.upper(), parts=parts, trains=False, troubles=[], votes=[0])
+        self.call("saved", 210, version=[0, 1, 5], holders=["A", "B", "C"])
+        for host in "fg":
+            self.add("fault", 150, host, kind="paused")
+            self.add("fault", 220, host, kind="resumed")
+        self.finds()
+        self.events["fault"] = [fault for fault in self.events["fault"] if fault["host"] != "f"]
+        self.finds("unsaved: work stayed unsaved for over 85 s amid faults that spared its council")
+
+    def test_a_deposed_owner_takes_a_gradient(self):
+        late = self.backward(34, "second", [0, 1, 5])
+        self.finds()
+        late.update(t0=37, t=37.5)
+        self.finds("gradients: a deposed owner took a gradient after its heir was seen")
+
     def test_a_swarm_that_stays_silent(self):
         self.sweep["silent"] = [PART]
         self.add("exit", 60, "c", code=101)

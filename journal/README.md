@@ -166,7 +166,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
 - [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
 - [Gradients were applied over 32 versions late](bug-late-gradients.md): and what clearing the residual costs.
-- [Eleven tests that were loosened after a failure](bug-loosened-tests.md): which are right as they are, and which are still to be restored.
+- [Eleven tests that were loosened after a failure](bug-loosened-tests.md): which are right as they are, and how the others were restored.
 - [The head's bias sank for ever](bug-sinking-bias.md): it had no weight decay.
 - [One trainer's flood made the others count for nothing](bug-floods.md): three estimates went by gradients, and not by members.
 - [The count of tokens was wrong, and dipped](bug-count-of-tokens.md): with experts that wait for room, move or restart.
@@ -217,4 +217,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
 - [Unreachable hosts](bug-unreachable-hosts.md): false openness, deaf relays and new addresses.
 - [A partition that never merged](bug-partition-never-merges.md): both sides had given up on each other.
+- [Rows of odd widths were not rotated](bug-odd-widths.md)
+- [A reader stayed with a deposed liar](bug-reader-stays-with-a-liar.md)
+- [Nine stories that failed on other seeds](bug-stories-on-other-seeds.md)
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.

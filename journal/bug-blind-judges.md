@@ -19,6 +19,34 @@ disks replayed an earlier `give-up` and reported it again.
 
 **Cost.** About a third of the seeds have a sequel, and take longer.
 
-**Not done.** No seed has parts that wait for room, a founder without the organiser's folder, or the attacks
-`patient_wreck`, `frame` and `overcount`. Saving is still judged only once the faults are over. The lab's probes download
-nothing, and no judge of a scenario compares the export with what trainers see.
+## What the judges still missed
+
+| blind spot | now | planted in |
+| --- | --- | --- |
+| Saving was judged only after the last fault. | Work may not stay unsaved for 85 s while its owner and enough of its council are well. That fails a seed and the black-box judge. The lab reports it, but its exit code is for the five promises. | `work_must_be_saved_amid_faults_while_its_owner_and_enough_voters_are_well`, `a_stall_that_no_fault_explains_fails_the_run_though_saving_resumes`, `test_work_stays_unsaved_amid_faults` |
+| A gradient could go to a deposed owner. | It may not be taken once its client has seen the heir. | `no_gradient_is_taken_by_an_owner_whose_heir_its_client_has_seen`, `test_a_deposed_owner_takes_a_gradient` |
+| The lab's probes read no saves, and no download's hash was recorded. | They do, and it is. | `a_download_has_the_hash_of_its_version` |
+| Deadlines were judged only on recorded parts. | A late call to any other part enters the ledger. | `a_part_with_no_history_is_still_watched_for_late_calls` |
+| Any hostile holder counted as having lost its copy. | Only one that keeps none does. | `a_hostile_holder_has_lost_its_copy_only_if_it_keeps_none` |
+| Nothing compared the export with what trainers see. | Each drawn seed ends with a download of every part, which must score within 0.03 bits of each trainer. The test of routing with slow hosts has 0.03 for 0.05. | `an_export_that_scores_otherwise_than_the_trainers_do_is_noticed` |
+| A sequel believed the swarm's own reports of losses. | Each part's last save must descend from the one before the sequel. | `a_part_that_has_begun_again_is_noticed_though_the_checker_excuses_it` |
+
+Seeds also draw the five remaining attacks, too little room, and pauses and changes of rate amid their faults. Those draws have
+random numbers of their own, so each seed keeps its faults.
+
+**What they found.**
+
+- Seed 4100040: [a reader stayed with a deposed liar](bug-reader-stays-with-a-liar.md).
+- Seed 4100032: with four of nine voters away, two others whose disks had been full elected nobody. A replica that can't write its
+  log restarts, so this is the case of [four gone and a fifth restarted](bug-census-forgets.md), and the rule treats it so.
+- Seed 4100044: an owner that saves the last step that a version can have saves nothing more, and keeps its parts. Any owner can
+  stop saving, and only it knows that it has work to save. Callers see it run ahead of its save, but so does an honest owner whose leader lies.
+- With `frame` and `patient_wreck`, one version names two sets of weights. The hash comes from the owner too, and a caller
+  can't know what the others were told unless it asks them on every call.
+- Seed 4100104 was the checker's fault: it couldn't follow an heir's descent through a version that a liar had made up.
+
+The third and fourth are known issues. A seed that meets one says so by name, and only the liar's own versions are excused.
+
+**Not done.** The export is compared at rest, so a difference in routing that lasts only under load is left to
+`the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow`. On real processes only `scripts/long-run.py` compares the two.
+A download that fails amid faults is not judged. Stalls are not judged while a voter is hostile.

@@ -101,6 +101,7 @@ fn real_processes_learn_through_a_pause_and_a_power_cut() {
         assert_eq!(workspace.mentions("run", &format!(r#""kind":"{kind}""#)), 1, "{kind}");
     }
     assert_eq!(report["promises"]["join"]["checked"], 2 * 8);
+    assert_ne!(workspace.mentions("run", r#""ev":"read""#), 0, "no probe has read a save");
     let left = |name| workspace.0.path().join("run").join(name).exists();
     assert!(left("model/model.safetensors") && left("report.html") && !left("nodes") && !left("corpus"));
     assert_eq!(workspace.lab("check run").status().unwrap(), status);

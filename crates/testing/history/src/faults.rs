@@ -98,8 +98,8 @@ impl FaultIntervals {
             crashes.map(|crash| crash.from).next_back().unwrap_or(t)
         };
         let machine_lost = |fault: &FaultInterval| fault.is(FaultEvent::RecordLost) && fault.from <= t;
-        self.of(node).iter().any(machine_lost)
-            || self.is_hostile(node, t)
+        let keeps_nothing = |fault: &FaultInterval| fault.is(FaultEvent::NoStore) && fault.from <= t;
+        self.of(node).iter().any(|fault| machine_lost(fault) || keeps_nothing(fault))
             || self.during(node, stored_t, t).any(|fault| {
                 fault.is(FaultEvent::DiskLost)
                     || fault.is(FaultEvent::DiskCorrupt)

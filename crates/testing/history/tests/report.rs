@@ -191,3 +191,44 @@ fn the_scorer_follows_a_save_that_is_superseded_as_it_reads() {
     let gathered = futures::executor::block_on(Gathered::from_holders(&run.record, &mut view, read)).unwrap();
     assert_eq!((gathered.t, &gathered.checkpoints[..2]), (11.0, &[Some("newer".into()), None][..]));
 }
+
+#[test]
+fn a_part_with_no_history_is_still_watched_for_late_calls() {
+    let late_calls = |returns_s: Option<f64>, sampled_s: f64| {
+        let (run, op, id) = (Run::new(0.0), Op::Forward, CallId { client: ClientId(1), number: 2 });
+        run.at(10.0).scribes[3].record(Event::Ask { part: PART, op, id });
+        run.at(sampled_s).scribes[3].sample(&Default::default(), None);
+        if let Some(t) = returns_s {
+            run.at(t).scribes[3].record(Event::Call { part: PART, op, id, outcome: "timeout", shown: None });
+        }
+        run.at(20.0).scribes[3].sample(&Default::default(), None);
+        let deadline = &run.conclude().0["promises"]["deadline"];
+        [&deadline["checked"], &deadline["violations"]].map(|count| count.as_u64().unwrap())
+    };
+    assert_eq!(late_calls(Some(12.9), 12.0), [0, 0]);
+    assert_eq!(
+        [late_calls(Some(13.1), 12.0), late_calls(Some(15.0), 14.0), late_calls(None, 12.0)],
+        [[1, 1]; 3]
+    );
+}
+
+#[test]
+fn work_must_be_saved_amid_faults_while_its_owner_and_enough_voters_are_well() {
+    let stalls = |saved_s: f64, faults: &[(f64, usize, FaultEvent)]| {
+        let run = Run::new(1.0);
+        run.at(0.0).log.voters(0, &[0, 1, 2, 3, 4].map(peer));
+        run.at(0.5).save([0, 1, 2], at(1, 0));
+        run.at(5.0).step(0, at(1, 1), 8);
+        faults.iter().for_each(|&(t, node, fault)| run.at(t).log.fault(peer(node), fault));
+        run.at(saved_s).save([0, 1, 2], at(1, 1));
+        run.conclude().0["stalls"].as_array().unwrap().len()
+    };
+    let (down, up) = (FaultEvent::Down, FaultEvent::Up);
+    assert_eq!([89.0, 91.0].map(|saved_s| stalls(saved_s, &[])), [0, 1]);
+    assert_eq!(stalls(91.0, &[(1.0, 3, down), (50.0, 4, down)]), 1, "a minority is no excuse");
+    assert_eq!(stalls(91.0, &[(1.0, 3, down), (50.0, 4, down), (60.0, 2, FaultEvent::Paused)]), 0);
+    assert_eq!(stalls(91.0, &[(50.0, 0, FaultEvent::Paused)]), 0);
+    let restarted =
+        [(1.0, 2, down), (2.0, 2, up), (1.0, 3, down), (2.0, 3, up), (1.0, 4, down), (2.0, 4, up)];
+    assert_eq!([6, 5].map(|lines| stalls(91.0, &restarted[..lines])), [1, 0]);
+}

@@ -1,13 +1,16 @@
 //! Clients that measure a swarm from outside. They use only the public client, and their gradients are
 //! zero, so they teach the model nothing.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use hivemesh_client::{Client, Ticket};
+use hivemesh_history::NodeRecorder;
 use hivemesh_history::contract::STALENESS_MAX;
 use hivemesh_ids::PartId;
 use hivemesh_model::{Bits, Quantized};
+use hivemesh_node::Guest;
 use hivemesh_world::{Rng, World};
 use rand::Rng as _;
 use rand::seq::{IndexedRandom, index};
@@ -30,6 +33,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const STORM_TICK: Duration = Duration::from_millis(10);
 /// The time between the sweep's calls. 1,000 calls a second, of one row each, fit the slowest home link.
 const SWEEP_GAP: Duration = Duration::from_millis(1);
+/// Each of a dozen parts is then read about as often as it is saved.
+const READ_EVERY: Duration = Duration::from_secs(2);
+/// What a probe's downloads may average: a fiftieth of the slowest home link, so that they hardly disturb a benchmark.
+const DOWNLOAD_BYTES_PER_READ: usize = 50_000;
 
 /// Looks experts up and calls them at the rate asked for, however slowly they answer. It never returns.
 ///
@@ -83,6 +90,35 @@ async fn wait_until_stale(client: &Client, ticket: &Ticket, rng: &mut Rng) {
         wait = world.since(began).mul_f64(LATE_VERSIONS as f64 / moved.max(1) as f64);
     }
     world.sleep_until(began + HOLD_MAX).await;
+}
+
+/// Downloads the last saves of recorded parts, or asks which those are, so that the checker can hold them against the
+/// same client's calls. It never returns.
+pub async fn reads(guest: Guest, recorder: Arc<NodeRecorder>, recorded: Vec<PartId>) {
+    let (world, mut allowed_bytes) = (guest.client.world(), 0);
+    let rng = &mut world.rng();
+    loop {
+        world.sleep(READ_EVERY).await;
+        let Some(&part) = recorded.choose(rng) else { continue };
+        let bytes = guest.run.model.checkpoint_bytes(part);
+        allowed_bytes += DOWNLOAD_BYTES_PER_READ;
+        let downloads = rng.random() && bytes <= allowed_bytes;
+        allowed_bytes -= if downloads { bytes } else { 0 };
+        // Reads overlap, so that an older one may return later.
+        world.spawn(read(guest.clone(), recorder.clone(), part, downloads));
+    }
+}
+
+async fn read(guest: Guest, recorder: Arc<NodeRecorder>, part: PartId, downloads: bool) {
+    let read = match downloads {
+        true => {
+            guest.fetch(part).await.map(|state| state.map(|state| (state.version, state.weights)).unzip())
+        }
+        false => guest.archive.saved(part).await.map(|saved| (saved.map(|saved| saved.version), None)),
+    };
+    if let Ok((version, weights)) = read {
+        recorder.read(guest.client.id(), part, version.unwrap_or_default(), weights);
+    }
 }
 
 /// Calls its targets on a fixed schedule, whatever comes back.

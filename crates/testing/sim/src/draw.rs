@@ -9,7 +9,7 @@ use hivemesh_world::Rng;
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
-use crate::Sequel;
+use crate::{Routine, Sequel};
 
 /// Faults begin within this time. More than a minute, so that a stale disk can hold something.
 const LAST_FAULT_S: u32 = 90;
@@ -36,6 +36,11 @@ const ATTACKS: &[&str] = &["wreck", "no_store", "flip", "garbage", "coup"];
 const SEQUEL_SHARE: f64 = 0.5;
 const DOWNLOADS_SHARE: f64 = 0.5;
 
+/// The share of the seeds with neither a liar nor a sequel that draw one of the subtler attacks.
+const SUBTLE_SHARE: f64 = 0.35;
+const SUBTLE_ATTACKS: &[&str] = &["patient_wreck", "frame", "overcount", "overcount_to_limit", "last_step"];
+const ROUTINE_SHARE: f64 = 0.3;
+
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
 const NODES_TO_LOSE_ONE: u32 = 9;
 /// This many nodes always stay, since fewer than three could save nothing.
@@ -61,6 +66,7 @@ pub struct Extras {
     pub rollback: Option<[Duration; 2]>,
     /// Whether a probe downloads saves beside its calls.
     pub downloads: bool,
+    pub routine: Option<Routine>,
     pub sequel: Option<Sequel>,
 }
 
@@ -85,12 +91,19 @@ pub fn draw(seed: u64) -> Draw {
     let mut scenario = generator.swarm(seed, nodes, last_fault_s + AFTERMATH_S) + &faults;
     let pauses = [(); 2].map(|()| Duration::from_millis(generator.number(0..=50_000).into()));
     extras.rollback = generator.chance(ROLLBACK_SHARE).then_some(pauses);
-    if generator.chance(HOSTILE_SHARE) {
-        scenario += &generator.attack();
+    let has_liar = generator.chance(HOSTILE_SHARE);
+    if has_liar {
+        scenario += &generator.attack(ATTACKS);
     } else if generator.chance(SEQUEL_SHARE) {
         extras.sequel = Some(generator.sequel(nodes));
     }
     extras.downloads = generator.chance(DOWNLOADS_SHARE);
+    // These have numbers of their own, so that they and any draw above can change apart.
+    let mut generator = Generator { rng: Rng::seed_from_u64(!seed), expendable: 0 };
+    extras.routine = Some(generator.routine()).filter(|_| generator.chance(ROUTINE_SHARE));
+    if !has_liar && extras.sequel.is_none() && generator.chance(SUBTLE_SHARE) {
+        scenario += &generator.attack(SUBTLE_ATTACKS);
+    }
     Draw { scenario, extras }
 }
 
@@ -192,9 +205,9 @@ join_probe_every_s = 25
         self.table(at_s, &format!("{keys}\nselect = {select}"))
     }
 
-    fn attack(&mut self) -> String {
+    fn attack(&mut self, attacks: &[&str]) -> String {
         let (attack, role) =
-            (self.pick(ATTACKS), self.pick(&["busiest_hosts", "holders", "voters", "founders"]));
+            (self.pick(attacks), self.pick(&["busiest_hosts", "holders", "voters", "founders"]));
         let at_s = self.number(3..=LAST_FAULT_S);
         let keys =
             format!("kind = \"hostile\"\nattack = {attack:?}\nselect = {{ role = {role:?}, count = 1 }}");
@@ -203,6 +216,17 @@ join_probe_every_s = 25
 
     fn seconds(&mut self, range: RangeInclusive<u32>) -> Duration {
         Duration::from_millis(self.number(range.start() * 1000..=range.end() * 1000).into())
+    }
+
+    /// It is over when the first faults are.
+    fn routine(&mut self) -> Routine {
+        let from = self.seconds(1..=LAST_FAULT_S - FAULT_LENGTH_MAX_S);
+        let during = from..from + self.seconds(20..=2 * FAULT_LENGTH_MAX_S);
+        match self.number(0..=3) {
+            0..=1 => Routine::Squeeze { during, share: self.pick(&[0.4, 0.6, 0.8]) },
+            2 => Routine::Pause { during },
+            _ => Routine::Rate { during, scale: self.pick(&[0.1, 2.0, 4.0]) },
+        }
     }
 
     fn sequel(&mut self, nodes: u32) -> Sequel {
@@ -303,12 +327,34 @@ join_probe_every_s = 25
 mod tests {
     use std::collections::BTreeSet;
 
-    use crate::Simulation;
+    use hivemesh_world::Attack;
+
+    use crate::{Extras, Routine, Sequel, Simulation};
 
     #[test]
     fn a_few_hundred_seeds_draw_all_thirteen_kinds_of_fault() {
         let faults = (0..300).flat_map(|seed| Simulation::drawn(seed).scenario.faults);
         assert_eq!(faults.map(|fault| fault.kind.name()).collect::<BTreeSet<_>>().len(), 13);
+    }
+
+    #[test]
+    fn they_draw_every_attack() {
+        let scenarios: String = (0..300).map(|seed| super::draw(seed).scenario).collect();
+        let attacks = scenarios.lines().filter(|line| line.starts_with("attack = "));
+        assert_eq!(attacks.collect::<BTreeSet<_>>().len(), Attack::LastStep as usize + 1);
+    }
+
+    #[test]
+    fn they_draw_what_ordinary_use_brings() {
+        let extras = Vec::from_iter((0..1000).map(|seed| super::draw(seed).extras));
+        let has = |is_it: fn(&Extras) -> bool| extras.iter().filter(|extras| is_it(extras)).count() >= 5;
+        assert!(has(|it| matches!(it.routine, Some(Routine::Squeeze { .. }))));
+        assert!(has(|it| matches!(it.routine, Some(Routine::Pause { .. })) && it.rollback.is_some()));
+        assert!(has(|it| matches!(it.routine, Some(Routine::Rate { .. })) && it.downloads));
+        assert!(has(|it| matches!(it.sequel, Some(Sequel::Exodus { stay: 1, .. }))));
+        assert!(has(|it| matches!(it.sequel, Some(Sequel::OldDisks { count: 5.., .. }))));
+        assert!(has(|it| matches!(it.sequel, Some(Sequel::FirstDisk { .. }))));
+        assert!(has(|it| matches!(it.sequel, Some(Sequel::Attrition { .. }))));
     }
 
     #[test]

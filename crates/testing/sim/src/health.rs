@@ -72,6 +72,18 @@ impl Swarm {
         })
     }
 
+    /// Tells the record of each change to a council's voters. It never returns.
+    pub async fn keep_noting_voters(&self) -> ! {
+        loop {
+            for (council, (_, leader)) in
+                (0..self.councils()).filter_map(|one| Some((one, self.leader(one)?)))
+            {
+                self.log().voters(council, &leader.voters);
+            }
+            self.bed().sleep(POLL_EVERY).await;
+        }
+    }
+
     pub fn replica(&self, host: Host, council: u16) -> Option<ReplicaStatus> {
         self.node(host)?.custody().status().replicas.into_iter().find(|replica| replica.council == council)
     }

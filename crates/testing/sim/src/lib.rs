@@ -5,18 +5,22 @@
 //! drive a [`Swarm`] by hand.
 
 mod command;
+mod descent;
 mod downloads;
 mod draw;
+mod export;
 mod fault_budget;
 mod growth;
 mod health;
 mod history;
+mod known_issues;
 mod life;
 mod limits;
 mod logging;
 mod lone_liar;
 mod organiser;
 mod rollback;
+mod routine;
 mod sequel;
 mod simulation;
 mod swarm;
@@ -28,6 +32,7 @@ pub use draw::Extras;
 pub use growth::CouncilGrowth;
 pub use history::events;
 pub use logging::start as start_logging;
+pub use routine::Routine;
 pub use sequel::Sequel;
 pub use simulation::{Outcome, Simulation};
 pub use swarm::Swarm;

@@ -1,4 +1,4 @@
-//! Notices when every trainer that is still at work reverses its gradients.
+//! Notices when half of the trainers that are still at work, or all, reverse their gradients.
 //!
 //! An owner judges a trainer only by comparing it with the others, so the model is then beyond any defence.
 //! Only the harm that is done in that time is excused.
@@ -10,7 +10,7 @@ use hivemesh_world::Attack;
 
 use crate::Swarm;
 
-/// Harm takes a save to show, so it is looked for in this many scores after the liar was last alone.
+/// Harm takes a save to show, so it is looked for in this many scores after the liar last had no majority against it.
 const SCORES_EXCUSED: u32 = 3;
 
 #[derive(Default)]
@@ -32,7 +32,8 @@ impl LoneLiar {
             is_at_work.then(|| node.net().world().is_attacking(Attack::Flip))
         };
         let hosts = swarm.plan().members.iter().map(|member| member.host);
-        if hosts.filter_map(lies_if_at_work).reduce(|all, lies| all && lies) == Some(true) {
+        let (liars, honest): (Vec<bool>, _) = hosts.filter_map(lies_if_at_work).partition(|&lies| lies);
+        if !liars.is_empty() && liars.len() >= honest.len() {
             self.scores_to_excuse = SCORES_EXCUSED;
         }
     }

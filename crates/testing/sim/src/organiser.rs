@@ -1,10 +1,13 @@
 //! What a run's organiser does when the design calls for its key.
 
-use hivemesh_ids::PeerId;
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_run::Order;
 use hivemesh_scenario::PlannedMember;
 use hivemesh_trust::FoundingKey;
+use hivemesh_world::Attack;
 
 use crate::limits::FORGETFUL_MAX;
+use crate::sequel::order;
 use crate::{CouncilGrowth, Swarm};
 
 impl Swarm {
@@ -41,6 +44,30 @@ impl Swarm {
             }
         }
         refounded
+    }
+
+    /// Whether some council has no leader, though most of its voters run.
+    pub fn has_a_stranded_majority(&self) -> bool {
+        (0..self.councils()).filter(|&council| self.leader(council).is_none()).any(|council| {
+            let mut replicas =
+                self.plan().members.iter().filter_map(|member| self.replica(member.host, council));
+            replicas.any(|replica| {
+                let running = replica.voters.iter().filter(|&&id| self.machine(self.host(id)).is_up());
+                2 * running.count() > replica.voters.len()
+            })
+        })
+    }
+
+    /// Bans a member that has saved a part at the last step that a version can have, and still owns it. Returns whether
+    /// there was one.
+    pub async fn ban_unsaving_owner(&self) -> bool {
+        let mut parts = (0..).map(PartId).zip(self.saved_versions());
+        let liar = parts.find_map(|(part, saved)| {
+            let owner = self.owner(part).filter(|_| saved.is_some_and(|saved| saved.step == u64::MAX))?;
+            self.net(owner)?.world().is_attacking(Attack::LastStep).then(|| self.id(owner))
+        });
+        let Some(liar) = liar else { return false };
+        order(self, Order::Ban(liar)).await.is_ok()
     }
 
     /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.

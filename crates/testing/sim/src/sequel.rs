@@ -148,7 +148,7 @@ async fn attrition(swarm: &Swarm, running: &[Host], rate: f32, trained: Duration
 }
 
 /// An order that nobody took is given again, as a person would.
-async fn order(swarm: &Swarm, order: Order) -> Result<(), String> {
+pub(crate) async fn order(swarm: &Swarm, order: Order) -> Result<(), String> {
     let probe = swarm.plan().members.iter().find(|member| member.role == Role::Probe);
     let (host, guest) =
         probe.and_then(|probe| Some((probe.host, swarm.guest(probe.host)?))).ok_or("no probe")?;

@@ -3,13 +3,18 @@
 use std::fmt;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join};
+use futures::future::{OptionFuture, join, try_join};
 use hivemesh_corpus::{Text, Token};
 use hivemesh_history::{Gathered, Report, RunRecord, Scorer, View};
+use hivemesh_scenario::file::FaultKind;
 use hivemesh_scenario::{Action, Nemesis, Overrides, Plan, Role, Scenario};
+use hivemesh_world::{Attack, Offence};
 
 use crate::draw::{Draw, Extras, draw};
 use crate::fault_budget::FaultBudget;
+use crate::known_issues::{
+    self, FALSE_WEIGHTS, PATIENT_OWNER, STRANDED_COUNCIL, TWO_TRAINERS, UNSAVING_OWNER,
+};
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
@@ -34,8 +39,10 @@ pub struct Outcome {
     pub report: Report,
     /// What went wrong, other than a broken promise.
     pub failures: Vec<String>,
-    /// What a run that passed was let off with: the organiser's help, or a harm against which there is no defence.
+    /// What a run that passed was let off with: the organiser's help, or a known issue.
     pub allowances: Vec<String>,
+    /// How many of the broken promises a known issue accounts for.
+    known_violations: u64,
     pub record: RunRecord,
     /// Each machine's id, by its number in the log.
     pub hosts: Vec<String>,
@@ -55,11 +62,27 @@ impl Simulation {
             let plan = Plan::new(&self.scenario);
             let swarm = Swarm::new(&bed, &plan, self.text.train.clone());
             let mut allowances = Vec::new();
-            let result = self.play(&swarm, &mut Nemesis::new(&plan), &mut allowances).await;
+            let mut nemesis = Nemesis::new(&plan);
+            let result = tokio::select! {
+                biased;
+                result = self.play(&swarm, &mut nemesis, &mut allowances) => result,
+                never = swarm.keep_noting_voters() => never,
+            };
             let mut outcome = Outcome { allowances, ..Outcome::of(&swarm) };
             outcome.failures.extend(result.err());
+            if [Attack::PatientWreck, Attack::Frame, Attack::LastStep]
+                .into_iter()
+                .any(|it| self.has_drawn(it))
+            {
+                outcome.allow_false_weights(self.has_drawn(Attack::Frame));
+            }
             outcome
         })
+    }
+
+    fn has_drawn(&self, wanted: Attack) -> bool {
+        let is_it = |kind: &FaultKind| matches!(*kind, FaultKind::Hostile { attack } if attack == wanted);
+        self.drawn.is_some() && self.scenario.faults.iter().any(|fault| is_it(&fault.kind))
     }
 
     async fn play(
@@ -68,7 +91,7 @@ impl Simulation {
         nemesis: &mut Nemesis,
         allowances: &mut Vec<String>,
     ) -> Result<(), String> {
-        let Extras { idle, rollback, downloads, sequel } = self.drawn.clone().unwrap_or_default();
+        let Extras { idle, rollback, downloads, routine, sequel } = self.drawn.clone().unwrap_or_default();
         let preparing = OptionFuture::from(sequel.as_ref().map(|sequel| sequel.prepare(swarm)));
         let (formed, _) = join(swarm.form(nemesis), preparing).await;
         swarm.begin();
@@ -81,44 +104,58 @@ impl Simulation {
         let drilling = drill.as_ref().and_then(|drill| drill.start(swarm));
         let (mut elapsed, mut growth) = (Duration::ZERO, CouncilGrowth::default());
         let (mut lone_liar, mut wrecked_at) = (LoneLiar::default(), None);
-        while elapsed <= length {
-            while let Some(due) = nemesis.next_due().filter(|&due| due < elapsed) {
-                bed.sleep_until(zero + due).await;
-                let mut actions = nemesis.actions(due, swarm);
-                actions.retain(|action| !(idle.contains(&due) && starts_a_join_probe(swarm, action)));
-                let limited = (actions.into_iter()).filter_map(|action| {
-                    if self.drawn.is_some() { budget.limit(swarm, action) } else { Some(action) }
-                });
-                for action in limited {
-                    drill.iter().for_each(|drill| drill.observe(&action));
-                    swarm.apply(action);
+        let faults = async {
+            while elapsed <= length {
+                while let Some(due) = nemesis.next_due().filter(|&due| due < elapsed) {
+                    bed.sleep_until(zero + due).await;
+                    let mut actions = nemesis.actions(due, swarm);
+                    actions.retain(|action| !(idle.contains(&due) && starts_a_join_probe(swarm, action)));
+                    let limited = (actions.into_iter()).filter_map(|action| {
+                        if self.drawn.is_some() { budget.limit(swarm, action) } else { Some(action) }
+                    });
+                    for action in limited {
+                        drill.iter().for_each(|drill| drill.observe(&action));
+                        swarm.apply(action);
+                    }
                 }
-            }
-            bed.sleep_until(zero + elapsed).await;
-            budget.review(swarm);
-            growth.review(swarm);
-            swarm.set_working(!idle.contains(&elapsed));
-            tracing::trace!("\n{}", swarm.describe());
-            let every = |period: Duration| {
-                let is_due = elapsed.as_secs().is_multiple_of(period.as_secs()) && !idle.contains(&elapsed);
-                is_due || elapsed + POLL_EVERY > length
-            };
-            if every(SAMPLE_EVERY) {
-                swarm.lives().for_each(|life| life.sample());
-                lone_liar.review(swarm);
-            }
-            if every(SCORE_EVERY) {
-                let bits = score(swarm, &scorer, &mut view, elapsed + POLL_EVERY > length).await?;
-                let wrecked_at = *wrecked_at.get_or_insert(bits.clamp(8.0, 9.0) + WRECKED_BY_BITS);
-                if !(..wrecked_at).contains(&lone_liar.discount(bits)) {
-                    return Err(format!("the saved model was wrecked at {elapsed:?}: {bits} bits per byte"));
+                bed.sleep_until(zero + elapsed).await;
+                budget.review(swarm);
+                growth.review(swarm);
+                swarm.set_working(!idle.contains(&elapsed));
+                tracing::trace!("\n{}", swarm.describe());
+                let every = |period: Duration| {
+                    let is_due =
+                        elapsed.as_secs().is_multiple_of(period.as_secs()) && !idle.contains(&elapsed);
+                    is_due || elapsed + POLL_EVERY > length
+                };
+                if every(SAMPLE_EVERY) {
+                    swarm.lives().for_each(|life| life.sample());
+                    lone_liar.review(swarm);
                 }
-                if bits >= wrecked_at && allowances.is_empty() {
-                    allowances.push("a liar that was the only trainer at work wrecked the model".into());
+                if every(SCORE_EVERY) {
+                    let bits = score(swarm, &scorer, &mut view, elapsed + POLL_EVERY > length).await?;
+                    let wrecked_at = *wrecked_at.get_or_insert(bits.clamp(8.0, 9.0) + WRECKED_BY_BITS);
+                    let is_patient = self.has_drawn(Attack::PatientWreck);
+                    if !(..wrecked_at).contains(&lone_liar.discount(bits)) && !is_patient {
+                        return Err(format!(
+                            "the saved model was wrecked at {elapsed:?}: {bits} bits per byte"
+                        ));
+                    }
+                    if bits >= wrecked_at && allowances.is_empty() {
+                        allowances.push(known_issues::met(if is_patient {
+                            PATIENT_OWNER
+                        } else {
+                            TWO_TRAINERS
+                        }));
+                    }
                 }
+                elapsed += POLL_EVERY;
             }
-            elapsed += POLL_EVERY;
-        }
+            Ok(())
+        };
+        let routine =
+            async { OptionFuture::from(routine.as_ref().map(|it| it.play(swarm))).await.transpose() };
+        try_join(faults, routine).await?;
         swarm.log().callable(swarm.reachability_sweep().await);
         drop(drilling);
         if self.drawn.is_some() {
@@ -127,8 +164,19 @@ impl Simulation {
         if let Some(drill) = drill {
             drill.judge(swarm).await?;
         }
-        let Some(sequel) = sequel else { return Ok(()) };
-        play_sequel(swarm, &sequel).await.map_err(|why| format!("after {sequel:?}: {why}"))
+        if let Some(sequel) = sequel {
+            play_sequel(swarm, &sequel).await.map_err(|why| format!("after {sequel:?}: {why}"))?;
+        }
+        if self.drawn.is_none() {
+            return Ok(());
+        }
+        // Trainers don't see the true model while an owner lies about it.
+        let lies = [Attack::Garbage, Attack::Wreck, Attack::PatientWreck, Attack::Frame]
+            .map(|it| self.has_drawn(it));
+        // Nor do the two agree on a model that is already known to be wrecked.
+        let is_comparable = !lies.contains(&true) && !allowances.contains(&known_issues::met(TWO_TRAINERS));
+        let trainers = swarm.plan().members.iter().filter(|member| member.trains() && is_comparable);
+        swarm.judge_export(&self.text.held_out, &Vec::from_iter(trainers.map(|member| member.host))).await
     }
 }
 
@@ -151,13 +199,13 @@ async fn score(swarm: &Swarm, scorer: &Scorer, view: &mut View, last: bool) -> R
 
 /// Nobody has gone for good in a sequel, so the organiser isn't needed.
 async fn play_sequel(swarm: &Swarm, sequel: &Sequel) -> Result<(), String> {
-    let losses = swarm.losses();
+    let (losses, saved) = (swarm.losses(), swarm.saved_versions());
     sequel.play(swarm).await?;
     let before = swarm.saved_versions();
     let result = swarm.wait_until_clear(HEALING_MAX, async || swarm.stalled(&before).await).await;
     result.map_err(|why| format!("no progress: {why}\n{}", swarm.describe()))?;
     match swarm.losses() - losses {
-        0 => Ok(()),
+        0 => swarm.broken_descent(&saved).map_or(Ok(()), Err),
         lost => Err(format!("{lost} saves were lost")),
     }
 }
@@ -170,12 +218,20 @@ async fn demand_progress(
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
+    if result.is_err() && swarm.ban_unsaving_owner().await {
+        allowances.push(known_issues::met(UNSAVING_OWNER));
+        result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
+    }
+    let is_stranded = swarm.has_a_stranded_majority();
     if result.is_err() && swarm.refound_hopeless_councils(growth).await {
-        allowances.push("it needed `order recover`".into());
+        allowances.push(match is_stranded {
+            true => known_issues::met(STRANDED_COUNCIL),
+            false => "it needed `order recover`, since most of a council had gone for good".into(),
+        });
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     if result.is_err() && swarm.give_up_waiting_parts().await {
-        allowances.push("it needed `order give-up`".into());
+        allowances.push("it needed `order give-up`, since all of a part's holders had gone for good".into());
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
     result.map_err(|why| format!("no progress after healing: {why}\n{}", swarm.describe()))
@@ -191,16 +247,37 @@ impl Outcome {
         let framed = suspects.filter(|one| {
             one.named_s.is_some_and(|named_s| one.hostile_s.is_none_or(|hostile_s| named_s < hostile_s))
         });
+        let stall = report.figures.iter().filter_map(|figures| figures.stalls.first());
         let failures = exits
             .map(|why| format!("unplanned exit of {why}"))
             .chain(framed.map(ToString::to_string))
+            .chain(stall.map(ToString::to_string))
             .collect();
         let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
-        Self { report, failures, allowances: Vec::new(), hosts, record: swarm.record().clone() }
+        Self {
+            report,
+            failures,
+            allowances: Vec::new(),
+            known_violations: 0,
+            hosts,
+            record: swarm.record().clone(),
+        }
+    }
+
+    /// Sets aside the versions that a lying owner has itself forked, and the trainers that it has framed so.
+    fn allow_false_weights(&mut self, frames: bool) {
+        let suspects = self.report.figures.iter().flat_map(|figures| &figures.suspects);
+        let framed = suspects.filter(|one| frames && one.offence == Offence::FalseGradients);
+        let (framed, failures) = (Vec::from_iter(framed.map(ToString::to_string)), self.failures.len());
+        self.failures.retain(|failure| !framed.contains(failure));
+        self.known_violations = self.report.verdict.forks_by_liars;
+        if self.known_violations > 0 || self.failures.len() < failures {
+            self.allowances.push(known_issues::met(FALSE_WEIGHTS));
+        }
     }
 
     pub fn passed(&self) -> bool {
-        self.failures.is_empty() && self.report.verdict.promises.violations() == 0
+        self.failures.is_empty() && self.report.verdict.promises.violations() == self.known_violations
     }
 
     /// A hash of everything that was recorded. Equal digests mean that two runs did exactly the same.

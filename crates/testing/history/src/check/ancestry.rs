@@ -23,7 +23,7 @@ impl Ancestry {
 
     /// When an owner's machine is lost, its last `step` and `own` lines may be lost too, although holders stored
     /// those versions. Each such version is assumed to follow the last one known in its epoch, or else the last save
-    /// before that epoch.
+    /// before that epoch. So is a version that a hostile owner has made up, since only it could say what came before.
     fn bridge_lost_records(&mut self, facts: &Facts, part: &PartFacts) {
         let faults = &facts.faults;
         let created =
@@ -34,7 +34,9 @@ impl Ancestry {
             let hid_it =
                 |node: &str| faults.unrecorded(node).is_some_and(|gap| gap.contains(&first_stored_t));
             let hidden = match part.owns.iter().find(|own| own.version.same_epoch(version)) {
-                Some(own) => hid_it(facts.text(own.node)),
+                Some(own) => {
+                    hid_it(facts.text(own.node)) || faults.is_hostile(facts.text(own.node), first_stored_t)
+                }
                 None => faults.all().any(|(node, _)| hid_it(node)),
             };
             let stored = part.stored.keys().map(|(earlier, _)| *earlier);
@@ -50,8 +52,8 @@ impl Ancestry {
 
     /// `version` and its ancestors, nearest first, each with how many steps back it lies.
     pub fn from(&self, version: Version) -> impl Iterator<Item = (Version, usize)> {
-        std::iter::successors(Some((version, 0)), |(child, back)| {
-            self.0.get(child).map(|(parent, steps)| (*parent, back + steps))
+        std::iter::successors(Some((version, 0usize)), |(child, back)| {
+            self.0.get(child).map(|(parent, steps)| (*parent, back.saturating_add(*steps)))
         })
     }
 }

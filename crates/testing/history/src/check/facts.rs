@@ -185,9 +185,12 @@ impl Facts {
                 let (client, node, outcome) = (name(client), name(node), name(outcome));
                 part.calls.push(CallLine { call: (name(id), op), client, node, t0, t1, outcome, version });
             }
-            Line::Read { client, part, t, version: read } => {
-                let read = ReadLine { client: name(client), t, version: version(read) };
-                group.part(parts, part)?.reads.push(read);
+            Line::Read { client, part, t, version: read, weights } => {
+                let (part, version) = (group.part(parts, part)?, version(read));
+                if let Some(weights) = weights {
+                    part.hashed(version, name(weights));
+                }
+                part.reads.push(ReadLine { client: name(client), t, version });
             }
             Line::Step { node, part, t, parent, version: made, weights, gradients, .. } => {
                 let (made, gradients) = (version(made), gradients.unwrap_or_default());

@@ -32,8 +32,8 @@ const GROUP_BYTES_MIN: u64 = 32 << 20;
 const GROUPS_AT_ONCE_MAX: usize = 8;
 
 /// The verdict comes from `history/`. If the run also has `ledger/`, that is read first, to add the missed joins and
-/// their excuses to the history. It also extends the checks on saves and versions to the parts that have no full
-/// history.
+/// their excuses to the history. It also extends the checks on saves, versions and deadlines to the parts that have
+/// no full history.
 pub fn judge(store: &RecordStore) -> Result<Verdict, RecordError> {
     let all_parts = judge_files(store, FileKind::Events)?;
     if !all_parts.missed_joins.is_empty() {
@@ -42,7 +42,11 @@ pub fn judge(store: &RecordStore) -> Result<Verdict, RecordError> {
         all_parts.missed_joins.into_iter().try_for_each(&mut write).map_err(RecordError::at("history"))?;
     }
     let mut verdict = judge_files(store, FileKind::History)?;
+    verdict.promises.deadline.add(all_parts.promises.deadline);
     verdict.promises.saved.widen(all_parts.promises.saved);
+    if all_parts.promises.versions.violations > verdict.promises.versions.violations {
+        verdict.forks_by_liars = all_parts.forks_by_liars;
+    }
     verdict.promises.versions.widen(all_parts.promises.versions);
     if all_parts.losses.len() > verdict.losses.len() {
         verdict.losses = all_parts.losses;
@@ -80,7 +84,7 @@ fn judge_facts(facts: &Facts) -> Verdict {
     for (name, part) in &facts.parts {
         let ancestry = Ancestry::of(facts, part);
         saved::check(facts, name, part, &ancestry, &mut verdict);
-        versions::check(facts, name, part, &mut verdict.promises.versions);
+        versions::check(facts, name, part, &mut verdict);
         deadline::check(facts, name, part, &mut verdict.promises.deadline);
         gradients::check_freshness(facts, name, part, &ancestry, &mut verdict.promises.gradients);
         gradients::count_exercised(facts, part, &mut verdict.exercised);

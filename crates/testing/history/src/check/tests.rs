@@ -255,6 +255,62 @@ fn what_a_client_has_downloaded_counts_as_seen() {
 }
 
 #[test]
+fn no_gradient_is_taken_by_an_owner_whose_heir_its_client_has_seen() {
+    let ticket = History::saved_once().call(20.0, 21.0, "x", (1, 20)).own(22.0, "b", Some((1, 10)), (2, 10));
+    let send = |history: History, t0: f64, outcome: &str| {
+        history.with(json!({
+            "ev": "call", "client": "p1", "node": "p", "op": "backward", "id": "x", "t0": t0, "t1": t0 + 2.0,
+            "outcome": outcome,
+        }))
+    };
+    let apply = |history: History| history.step((1, 41), &[("x", (1, 20))]);
+    for seen in [ticket.clone().read(30.0, (2, 10)), ticket.clone().call(29.0, 30.0, "y", (2, 10))] {
+        send(seen.clone(), 31.0, "ok").breaks("versions");
+        apply(send(seen.clone(), 31.0, "timeout")).breaks("versions");
+        send(seen.clone(), 31.0, "moved").holds();
+        send(seen.clone(), 29.0, "ok").holds();
+        apply(send(send(seen.clone(), 29.0, "timeout"), 32.0, "moved")).holds();
+        send(seen.but("client", "p2"), 31.0, "ok").holds();
+    }
+    send(ticket.read(30.0, (1, 25)), 31.0, "ok").holds();
+}
+
+#[test]
+fn a_download_has_the_hash_of_its_version() {
+    History::trained().read(30.0, (1, 20)).but("weights", "w20").holds();
+    History::trained().read(30.0, (1, 20)).but("weights", "other").breaks("versions");
+}
+
+#[test]
+fn a_fork_is_put_down_to_a_liar_only_if_it_owned_that_version() {
+    let forked = History::trained().call(20.0, 21.0, "x", (1, 20)).but("weights", "other");
+    let forks = ["a", "b"].map(|liar| forked.clone().fault(10.0, &[liar], "hostile").verdict());
+    assert_eq!(
+        forks.map(|verdict| (verdict.promises.violations(), verdict.forks_by_liars)),
+        [(1, 1), (1, 0)]
+    );
+}
+
+#[test]
+fn only_a_hostile_owner_may_save_a_version_that_no_step_made() {
+    let (holders, made_up) = (["b", "c", "d"], (1, 1000));
+    let saved = History::saved_once().stored(44.0, &holders, made_up).saved(45.0, &holders, made_up);
+    let heir = |history: History, from: At| history.own(60.0, "b", Some(from), (2, from.1));
+    heir(saved.clone().fault(42.0, &["e"], "hostile"), made_up).breaks("saved");
+    heir(saved.clone().fault(42.0, &["a"], "hostile"), made_up).holds();
+    heir(saved.fault(42.0, &["a"], "hostile"), (1, 10)).breaks("saved");
+}
+
+#[test]
+fn a_hostile_holder_has_lost_its_copy_only_if_it_keeps_none() {
+    let loss = (History::saved_once().fault(50.0, &["a", "b"], "disk_lost").fault(20.0, &["c"], "hostile"))
+        .with(json!({"ev": "lost", "t": 60, "lost": version((1, 10))}))
+        .own(60.0, "d", None, (2, 0));
+    loss.breaks("saved");
+    loss.fault(20.0, &["c"], "no_store").holds();
+}
+
+#[test]
 fn one_version_has_one_hash_and_is_made_once() {
     History::trained().call(20.0, 21.0, "x", (1, 20)).but("weights", "other").breaks("versions");
     History::trained().stored(11.0, &["b"], (1, 10)).but("weights", "other").breaks("versions");

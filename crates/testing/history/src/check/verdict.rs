@@ -37,7 +37,7 @@ impl Tally {
         self.examples.truncate(EXAMPLES_MAX);
     }
 
-    fn add(&mut self, other: Self) {
+    pub(super) fn add(&mut self, other: Self) {
         self.checked += other.checked;
         self.violations += other.violations;
         self.describe(other.examples);
@@ -104,6 +104,9 @@ pub struct Verdict {
     pub promises: Promises,
     pub exercised: Exercised,
     pub losses: Vec<Loss>,
+    /// Those violations of `versions` in which a hostile owner's own version names two sets of weights.
+    #[serde(skip)]
+    pub forks_by_liars: u64,
     #[serde(skip)]
     pub(super) missed_joins: Vec<Join>,
 }
@@ -122,6 +125,7 @@ impl Verdict {
         exercised.refused_as_stale += other.exercised.refused_as_stale;
         exercised.joins_excused += other.exercised.joins_excused;
         exercised.lookups_with_a_host_long_dead += other.exercised.lookups_with_a_host_long_dead;
+        self.forks_by_liars += other.forks_by_liars;
         self.losses.extend(other.losses);
         self.missed_joins.extend(other.missed_joins);
     }

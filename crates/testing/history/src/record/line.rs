@@ -61,6 +61,9 @@ pub enum Line {
         part: String,
         t: f64,
         version: VersionTuple,
+        /// Only of a download.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        weights: Option<String>,
     },
     Step {
         node: String,

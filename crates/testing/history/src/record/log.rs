@@ -1,6 +1,6 @@
 //! Writes down what the lab does to the swarm, and what it measures from outside.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hivemesh_ids::PeerId;
@@ -27,6 +27,8 @@ pub enum FaultEvent {
     RecordLost,
     /// The node lies from now on, so the checker ignores what it reports.
     Hostile,
+    /// Written beside `Hostile`, of a node that also throws its copies away.
+    NoStore,
 }
 
 impl FaultEvent {
@@ -42,6 +44,7 @@ impl FaultEvent {
             Self::PowerLoss => "power_loss",
             Self::RecordLost => "record_lost",
             Self::Hostile => "hostile",
+            Self::NoStore => "no_store",
         }
     }
 }
@@ -50,11 +53,12 @@ pub struct LabLog {
     record: RunRecord,
     writer: Arc<Mutex<RecordWriter>>,
     running: Mutex<BTreeSet<PeerId>>,
+    voters: Mutex<BTreeMap<u16, Vec<PeerId>>>,
 }
 
 impl LabLog {
     pub(super) fn new(record: RunRecord, writer: Arc<Mutex<RecordWriter>>) -> Self {
-        Self { record, writer, running: Mutex::default() }
+        Self { record, writer, running: Mutex::default(), voters: Mutex::default() }
     }
 
     /// Once for each node and probe, as it first starts.
@@ -91,6 +95,13 @@ impl LabLog {
         let line = Line::Fault { node: node.to_string(), t, kind: kind.into(), until };
         writer.history(line.clone());
         writer.event(line);
+    }
+
+    /// As often as a council's leader says who its voters are. Saving is judged only while enough of them are well.
+    pub fn voters(&self, council: u16, voters: &[PeerId]) {
+        if self.voters.lock().insert(council, voters.to_vec()).is_none_or(|before| before != voters) {
+            self.note(Note::Voters { council, voters: voters.iter().map(PeerId::to_string).collect() });
+        }
     }
 
     /// The loss of the checkpoints that were gathered by the run's time `t`.

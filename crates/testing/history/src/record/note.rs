@@ -82,6 +82,11 @@ pub enum Note {
     Visits(Vec<u64>),
     /// An owner's first answer of an epoch.
     Answered(String, VersionTuple),
+    /// A council's voters by its leader's word, when they have changed.
+    Voters {
+        council: u16,
+        voters: Vec<String>,
+    },
     SoloTokens(u64),
     SavedBpb(f64),
     LiveBpb(LivePoint),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use hivemesh_ids::{CallId, ClientId, PartId, PeerId, Version};
+use hivemesh_ids::{CallId, ClientId, Fingerprint, PartId, PeerId, Version};
 use hivemesh_world::Readings;
 use hivemesh_world::history::{self, Event, Recorder};
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use super::line::{AccusationLine, Join, JoinOutcome, Line, Op, stamp};
 use super::note::{Exported, LivePoint, Note, Sample, Usage};
 use super::run_record::RunRecord;
 use super::writer::RecordWriter;
-use crate::contract::JOIN_DEADLINE_S;
+use crate::contract::{CALL_DEADLINE_S, JOIN_DEADLINE_S};
 
 pub struct NodeRecorder {
     record: RunRecord,
@@ -25,6 +25,8 @@ pub struct NodeRecorder {
 struct State {
     /// When each call in flight began. A resend may overlap the call that it repeats.
     asked: BTreeMap<(CallId, Op), VecDeque<f64>>,
+    /// The same of calls to parts that have no full history. Those are written only if they are late.
+    asked_quietly: BTreeMap<(CallId, Op), VecDeque<(PartId, f64)>>,
     /// When each part that is not yet owned was last said to be loaded.
     loaded: BTreeMap<PartId, f64>,
     trunk_pushed: BTreeMap<PartId, f64>,
@@ -42,6 +44,7 @@ impl NodeRecorder {
 
     /// Notes what has changed since the last sample. A killed process loses what came after its last.
     pub fn sample(&self, readings: &Readings, usage: Option<Usage>) {
+        self.write_overdue_asks();
         let (state, now) = (&mut *self.state.lock(), self.record.clock());
         let mut writer = self.writer.lock();
         let (then, earlier, used) =
@@ -102,9 +105,10 @@ impl NodeRecorder {
     }
 
     /// `client` has just downloaded the part's last save, or been told which version that is.
-    pub fn read(&self, client: ClientId, part: PartId, version: Version) {
+    pub fn read(&self, client: ClientId, part: PartId, version: Version, weights: Option<Fingerprint>) {
         let (client, part, t) = (client.to_string(), self.record.part_name(part), self.record.clock());
-        self.writer.lock().history(Line::Read { client, part, t, version: stamp(version) });
+        let weights = weights.map(|weights| weights.to_string());
+        self.writer.lock().history(Line::Read { client, part, t, version: stamp(version), weights });
     }
 
     fn note_trunk_exchange(&self, part: PartId, pushed: bool) {
@@ -115,6 +119,40 @@ impl NodeRecorder {
             state.trunk_gap_s = state.trunk_gap_s.max(now - last.max(zero_s));
             *last = now;
         }
+    }
+
+    /// A call to a part without a full history enters the ledger once it is late, so that every call's deadline is judged.
+    fn write_overdue_asks(&self) {
+        let (due, mut overdue) = (self.record.clock() - CALL_DEADLINE_S, Vec::new());
+        self.state.lock().asked_quietly.retain(|&call, asks| {
+            let late = asks.partition_point(|&(_, t)| t < due);
+            overdue.extend(asks.drain(..late).map(|ask| (call, ask)));
+            !asks.is_empty()
+        });
+        for ((id, op), (part, t)) in overdue {
+            let op = if op == Op::Forward { history::Op::Forward } else { history::Op::Backward };
+            let line = self.line(Event::Ask { part, op, id }, t);
+            self.writer.lock().event(line);
+        }
+    }
+
+    /// Whether a call to a part without a full history has ended in time. If not, its `ask` has been written.
+    fn ends_quietly(&self, id: CallId, op: Op) -> bool {
+        {
+            let (state, due) = (&mut *self.state.lock(), self.record.clock() - CALL_DEADLINE_S);
+            if state.asked.contains_key(&(id, op)) {
+                return false;
+            }
+            let Some(asks) = state.asked_quietly.get_mut(&(id, op)) else { return true };
+            if asks.pop_front_if(|(_, t)| *t >= due).is_some() {
+                if asks.is_empty() {
+                    state.asked_quietly.remove(&(id, op));
+                }
+                return true;
+            }
+        }
+        self.write_overdue_asks();
+        false
     }
 
     fn call_began(&self, id: CallId, op: Op) -> Option<f64> {
@@ -128,7 +166,6 @@ impl NodeRecorder {
     fn line(&self, event: Event<'_>, t: f64) -> Line {
         let (node, name) = (self.node.clone(), |part| self.record.part_name(part));
         let names = |peers: &[PeerId]| peers.iter().map(PeerId::to_string).collect();
-        let written = |op| if op == history::Op::Forward { Op::Forward } else { Op::Backward };
         match event {
             Event::Ask { part, op, id } => {
                 let op = written(op);
@@ -198,6 +235,10 @@ impl NodeRecorder {
     }
 }
 
+fn written(op: history::Op) -> Op {
+    if op == history::Op::Forward { Op::Forward } else { Op::Backward }
+}
+
 impl Recorder for NodeRecorder {
     fn record(&self, event: Event<'_>) {
         if let Event::Call { part, op, outcome, .. } = event
@@ -208,7 +249,16 @@ impl Recorder for NodeRecorder {
             self.note_trunk_exchange(part, taken);
         }
         match event {
-            Event::Ask { part, .. } | Event::Call { part, .. } if !self.record.is_recorded(part) => {}
+            Event::Ask { part, op, id } if !self.record.is_recorded(part) => {
+                let asks = &mut self.state.lock().asked_quietly;
+                asks.entry((id, written(op))).or_default().push_back((part, self.record.clock()));
+            }
+            Event::Call { part, op, id, .. } if !self.record.is_recorded(part) => {
+                if !self.ends_quietly(id, written(op)) {
+                    let line = self.line(event, self.record.clock());
+                    self.writer.lock().event(line);
+                }
+            }
             Event::Ask { .. } | Event::Call { .. } | Event::Lookup { .. } => {
                 let line = self.line(event, self.record.clock());
                 self.writer.lock().history(line);

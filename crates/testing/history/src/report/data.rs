@@ -41,6 +41,8 @@ pub struct PartData {
     pub owns: Vec<OwnData>,
     pub saves: Vec<SaveData>,
     pub first_answers: Vec<(Version, f64)>,
+    /// In no order.
+    pub deposed: Vec<(Version, f64)>,
 }
 
 /// One sample of one node, with only the figures that the report needs node by node.
@@ -77,6 +79,8 @@ pub struct RunData {
     pub experts: usize,
     pub nodes: BTreeMap<String, NodeData>,
     pub faults: FaultIntervals,
+    /// By council, in order of time.
+    pub voters: BTreeMap<u16, Vec<(f64, Vec<String>)>>,
     pub joins_s: Vec<f64>,
     pub accusations: Vec<AccusationLine>,
     /// By suspect and offence: the nodes that have named it, and when.
@@ -125,6 +129,7 @@ impl RunData {
             part.saves.sort_by(|a, b| a.version.cmp(&b.version).then(a.t.total_cmp(&b.t)));
             part.first_answers.sort_by_key(|(version, _)| *version);
         }
+        data.voters.values_mut().for_each(|all| all.sort_by(|a, b| a.0.total_cmp(&b.0)));
         data.saved_bpb.sort_by(|a, b| a.0.total_cmp(&b.0));
         Ok(data)
     }
@@ -157,6 +162,9 @@ impl RunData {
             Line::Saved { part, t, version: saved, holders, .. } => {
                 self.part(setup, &part)?.saves.push(SaveData { t, version: version(saved), holders });
             }
+            Line::Deposed { part, t, version: last } => {
+                self.part(setup, &part)?.deposed.push((version(last), t))
+            }
             Line::Suspect(accusation) => self.accusations.push(accusation),
             Line::Named { node, t, suspect, offence } => {
                 self.namings.entry((suspect, offence)).or_default().push((node, t))
@@ -178,6 +186,7 @@ impl RunData {
             Note::Sample(sample) => self.take_sample(t, sample)?,
             Note::Visits(visits) => self.visits.iter_mut().zip(visits).for_each(|(sum, more)| *sum += more),
             Note::Answered(part, stamp) => self.part(setup, &part)?.first_answers.push((version(stamp), t)),
+            Note::Voters { council, voters } => self.voters.entry(council).or_default().push((t, voters)),
             Note::SoloTokens(tokens) => self.solo_tokens.push((t, tokens)),
             Note::SavedBpb(bpb) => self.saved_bpb.push((t, bpb)),
             Note::LiveBpb(point) => {

@@ -11,6 +11,7 @@ use super::incidents::{self, Crash, PowerCut, StormFigures};
 use super::learning::{self, UsefulTokens};
 use super::recovery;
 use super::spread::{Spread, ratio, rounded};
+use super::stalls::{Stall, stalls};
 use super::suspects::{SuspectFigures, suspects};
 use crate::Exported;
 use crate::{RecordedRole, Setup};
@@ -69,6 +70,7 @@ pub struct Figures {
     pub power_cuts: Vec<PowerCut>,
     pub storms: Vec<StormFigures>,
     pub suspects: Vec<SuspectFigures>,
+    pub stalls: Vec<Stall>,
     /// Every histogram and counter that any node kept, for whoever is looking for a bottleneck.
     pub meter_histograms: BTreeMap<String, Spread>,
     pub meter_counters: BTreeMap<String, Counts>,
@@ -146,6 +148,7 @@ impl Figures {
             node_cores: (volunteers().filter(|node| node.cpu_s > 0.0))
                 .filter_map(|node| ratio(node.cpu_s, node.sampled_s()))
                 .collect(),
+            stalls: stalls(setup, data),
             crashes: incidents::crashes(data, &tokens),
             power_cuts: incidents::power_cuts(data),
             storms: incidents::storms(data),

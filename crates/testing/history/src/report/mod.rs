@@ -8,6 +8,7 @@ mod page;
 mod plot;
 mod recovery;
 mod spread;
+mod stalls;
 mod summary;
 mod suspects;
 

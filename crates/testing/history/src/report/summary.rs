@@ -95,11 +95,14 @@ impl Figures {
             )
         });
         let exits = self.unplanned_exit_reasons.iter().map(|why| format!("UNPLANNED EXIT of {why}"));
+        let stalled =
+            self.stalls.first().map(|first| format!("{} STALLED parts, first {first}", self.stalls.len()));
         let void = self.void.iter().map(|why| format!("VOID: {why}"));
         crashes
             .chain(cuts)
             .chain(storms)
             .chain(self.suspects.iter().map(ToString::to_string))
+            .chain(stalled)
             .chain(exits)
             .chain(void)
             .collect()

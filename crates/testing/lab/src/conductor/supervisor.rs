@@ -262,6 +262,7 @@ async fn listen(output: ChildStdout, lab: Arc<Lab>, host: Host, ready: Arc<Notif
             Ok(FromMember::Callable(share)) => observed.callable_share = Some(share),
             Ok(FromMember::Heartbeat(mut heartbeat)) => {
                 observed.punctuality += heartbeat.punctuality;
+                heartbeat.councils.iter().for_each(|(council, voters)| lab.log.voters(*council, voters));
                 observed.voters.extend(std::mem::take(&mut heartbeat.councils));
                 observed.process(host).heartbeat = heartbeat;
             }

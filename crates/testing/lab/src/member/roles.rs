@@ -108,10 +108,12 @@ fn held_out(launch: &Launch) -> Option<Arc<[Token]>> {
 async fn steady_probe(machine: &LabMachine, joined: &OnceLock<Joined>) {
     let client = connect(machine, joined).await;
     client.watch_all();
-    let experts = (0..client.spec().experts()).map(PartId);
-    let recorded = experts.filter(|&part| machine.record.is_recorded(part)).collect();
+    let recorded = |count| (0..count).map(PartId).filter(|&part| machine.record.is_recorded(part)).collect();
+    let (experts, parts) = (recorded(client.spec().experts()), recorded(client.spec().parts()));
+    let Some(Joined::Guest(guest)) = joined.get() else { return };
     machine.until(0.0).await;
-    probe::steady(client, machine.launch.probes, recorded).await;
+    let reads = probe::reads(Guest::clone(guest), machine.recorder.clone(), parts);
+    futures::future::join(probe::steady(client, machine.launch.probes, experts), reads).await;
 }
 
 async fn storm_client(machine: &LabMachine, joined: &OnceLock<Joined>) {

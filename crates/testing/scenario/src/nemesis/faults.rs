@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use hivemesh_history::FaultEvent;
 use hivemesh_links::{Cut, Distances, Host, Path, PathOverride};
 use hivemesh_world::{Attack, Rng};
 use rand::Rng as _;
@@ -168,6 +169,9 @@ impl Nemesis {
                 // Corruption is over in an instant, and the history learns of it from its own action.
                 if !matches!(kind, FaultKind::Disk { full: false, fsync_ms: Span([_, 0.0]), .. }) {
                     self.announce(host, index, lasts);
+                }
+                if let FaultKind::Hostile { attack: Attack::NoStore } = kind {
+                    self.actions.push(Action::Announce { host, kind: FaultEvent::NoStore.name(), lasts });
                 }
                 self.affected_hosts(index).for_each(|hosts| _ = hosts.insert(host));
                 if let Some(impairment) = Impairment::draw(&kind, rng) {

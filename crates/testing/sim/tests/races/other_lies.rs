@@ -6,7 +6,7 @@ use hivemesh_client::{Answer, Client, Gradient, Payload};
 use hivemesh_ids::PartId;
 use hivemesh_links::Host;
 use hivemesh_model::{Bits, Quantized, ShardGradient};
-use hivemesh_scenario::{Action, DiskLeft};
+use hivemesh_scenario::{Action, DiskLeft, Roles};
 use hivemesh_world::{Attack, Offence, Suspicion};
 use rand::Rng as _;
 
@@ -160,4 +160,44 @@ fn steps_of(outcome: &hivemesh_sim::Outcome) -> Vec<(u64, u64)> {
         .iter()
         .map(|line| (line["parent"][2].as_u64().unwrap(), line["version"][2].as_u64().unwrap()))
         .collect()
+}
+
+/// No leader polls a pure client, so it hears of a new one only by asking.
+#[test]
+fn a_reader_that_has_met_a_lying_leader_finds_its_successor() {
+    race_in(&[], async |swarm| {
+        let (liar, (probe, guest)) = (swarm.voters()[0], swarm.organiser_probe());
+        let fetch = async || swarm.machine(probe).run(guest.fetch(PART)).await.unwrap().map(drop);
+        assert_eq!(fetch().await, Ok(()));
+        swarm.turn(liar, Attack::Coup);
+        swarm
+            .until("it is deposed", 180, || swarm.leader(0).is_some() && !swarm.voters().contains(&liar))
+            .await;
+        swarm.recovers().await;
+        assert_eq!(fetch().await, Ok(()));
+    });
+}
+
+/// Only an owner knows that it has something to save.
+#[test]
+#[should_panic(expected = "the liar has kept its part")]
+fn known_bug_an_owner_that_saves_nothing_more_loses_its_parts() {
+    play(&[], async |swarm| {
+        let liar = swarm.owner(PART).unwrap();
+        swarm.turn(liar, Attack::LastStep);
+        swarm.until("it saves the last step", 90, || swarm.saved().step == u64::MAX).await;
+        let last = swarm.saved();
+        swarm.wait(240).await;
+        assert!(swarm.saved() > last, "the liar has kept its part");
+    });
+}
+
+#[test]
+#[should_panic(expected = "one version has two sets of weights")]
+fn known_bug_a_lying_owner_cannot_serve_other_weights_than_its_version_names() {
+    let outcome = play(&TWELVE_TRAINERS, async |swarm| {
+        swarm.turn(swarm.owner(swarm.head()).unwrap(), Attack::Frame);
+        swarm.wait(20).await;
+    });
+    assert_eq!(outcome.report.verdict.forks_by_liars, 0, "one version has two sets of weights");
 }

@@ -1,0 +1,129 @@
+//! Saving must go on amid faults. Finds work that stayed unsaved although its owner and its council were well.
+//!
+//! None of the five promises sets a time for a save, so this is kept apart from them.
+
+use std::fmt;
+
+use hivemesh_ids::PartId;
+use serde::Serialize;
+
+use super::data::{OwnData, PartData, RunData};
+use super::spread::rounded;
+use crate::contract::COPIES_MIN;
+use crate::{FaultEvent, Setup};
+
+/// The longest that an owner means to leave work unsaved (`docs/custody.md`).
+const UNSAVED_S_MAX: f64 = 85.0;
+/// After a blackout, a council waits for this many more than a majority.
+const FORGETFUL_MAX: usize = 2;
+/// A voter that has restarted counts again if its council was still saving this long afterwards.
+const CATCHING_UP_S: f64 = 30.0;
+/// A long wait for a save is searched in steps of this.
+const SEARCH_STEP_S: f64 = 5.0;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Stall {
+    pub part: String,
+    pub owner: String,
+    /// The oldest step that was unsaved.
+    pub version: String,
+    /// When the 85 s began.
+    pub t: f64,
+}
+
+/// The first stall of each part, in order of time.
+pub fn stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
+    let Some(councils) = data.voters.keys().last().map(|&last| usize::from(last) + 1) else {
+        return Vec::new();
+    };
+    let mut stalls = Vec::new();
+    for (&number, voters) in &data.voters {
+        let parts = || (0..).zip(&data.parts).skip(number.into()).step_by(councils);
+        let mut saves_t: Vec<_> = parts().flat_map(|(_, part)| &part.saves).map(|save| save.t).collect();
+        saves_t.sort_by(f64::total_cmp);
+        let council = Council { data, voters, saves_t };
+        let stall = |(id, part)| council.first_stall(&setup.spec.part_name(PartId(id)), part);
+        stalls.extend(parts().filter_map(stall));
+    }
+    stalls.sort_by(|a, b| a.t.total_cmp(&b.t));
+    stalls
+}
+
+struct Council<'a> {
+    data: &'a RunData,
+    voters: &'a [(f64, Vec<String>)],
+    saves_t: Vec<f64>,
+}
+
+impl Council<'_> {
+    fn first_stall(&self, name: &str, part: &PartData) -> Option<Stall> {
+        let mut last_save = None;
+        part.steps.iter().find_map(|step| {
+            let own = part.owns.iter().rfind(|own| own.version.same_epoch(step.version))?;
+            let save = part.saves.partition_point(|save| save.version < step.version);
+            // Of the steps that wait for one save, the oldest waits longest.
+            if last_save.replace((own.version, save)) == Some((own.version, save)) {
+                return None;
+            }
+            let until = part.saves.get(save).map_or(f64::INFINITY, |save| save.t).min(self.end_of(part, own));
+            let starts = (0..).map(|turn| step.t + SEARCH_STEP_S * f64::from(turn));
+            let t = starts
+                .take_while(|t| t + UNSAVED_S_MAX < until)
+                .find(|&t| self.is_well(&own.node, t) && self.could_save(t))?;
+            let (owner, version) = (own.node.clone(), step.version.to_string());
+            Some(Stall { part: name.into(), owner, version, t: rounded(t) })
+        })
+    }
+
+    /// When the owner was replaced or went down, or else the end of the run.
+    fn end_of(&self, part: &PartData, own: &OwnData) -> f64 {
+        let heirs = part.owns.iter().filter(|heir| heir.version > own.version).map(|heir| heir.t);
+        let deposed = part.deposed.iter().filter(|(last, _)| last.same_epoch(own.version)).map(|&(_, t)| t);
+        let faults = self.data.faults.of(&own.node).iter();
+        let crashes = faults.filter(|fault| fault.is(FaultEvent::Down) && fault.from >= own.t);
+        let end = heirs.chain(deposed).chain(crashes.map(|crash| crash.from)).reduce(f64::min);
+        end.unwrap_or(self.data.train_s)
+    }
+
+    /// Whether no fault acts on the node in the 85 s from `t`.
+    fn is_well(&self, node: &str, t: f64) -> bool {
+        let (faults, until) = (&self.data.faults, t + UNSAVED_S_MAX);
+        faults.during(node, t, until).next().is_none() && !faults.is_hostile(node, until)
+    }
+
+    /// Whether, in the 85 s from `t`, each of its sets of voters had what promise 1 assumes.
+    fn could_save(&self, t: f64) -> bool {
+        let (faults, until) = (&self.data.faults, t + UNSAVED_S_MAX);
+        let Some(first) = self.voters.iter().rposition(|&(since, _)| since <= t) else { return false };
+        let last_save_t = self.saves_t[..self.saves_t.partition_point(|&save_t| save_t < until)].last();
+        let has_caught_up = |voter: &&&String| {
+            let mut earlier = faults.during(voter, f64::NEG_INFINITY, t);
+            earlier.all(|fault| {
+                // A replica that can't write its log stops, and starts again.
+                let restarts =
+                    fault.is(FaultEvent::Down) || fault.is(FaultEvent::DiskCorrupt) || fault.kind == "disk";
+                !restarts || last_save_t.is_some_and(|&save_t| fault.until + CATCHING_UP_S < save_t)
+            })
+        };
+        self.voters[first..].iter().take_while(|&&(since, _)| since < until).all(|(_, voters)| {
+            let well: Vec<_> = voters.iter().filter(|voter| self.is_well(voter, t)).collect();
+            let majority = voters.len() / 2 + 1;
+            let can_elect = well.len() >= voters.len().min(majority + FORGETFUL_MAX)
+                || well.iter().filter(has_caught_up).count() >= majority;
+            // Any voter can take the lead, and a lying leader is given two minutes before it is accused.
+            can_elect
+                && well.len() >= COPIES_MIN
+                && !voters.iter().any(|voter| faults.is_hostile(voter, until))
+        })
+    }
+}
+
+impl fmt::Display for Stall {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { part, owner, version, t } = self;
+        write!(
+            f,
+            "{part}: {version} stayed unsaved for {UNSAVED_S_MAX} s from {t:.0} s, though its owner {owner:.8} and its council were well"
+        )
+    }
+}

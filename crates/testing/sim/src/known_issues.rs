@@ -1,0 +1,13 @@
+//! The README's known issues that a seed can meet. Such a seed names the issue, and never passes plainly.
+
+/// Each but the last is how its row begins.
+pub const PATIENT_OWNER: &str = "A patient owner spoils its parts";
+pub const TWO_TRAINERS: &str = "One of only two trainers reverses its gradients";
+pub const FALSE_WEIGHTS: &str = "A lying owner serves other weights than its version names";
+pub const UNSAVING_OWNER: &str = "A lying owner saves nothing more";
+pub const STRANDED_COUNCIL: &str =
+    "A council that has lost voters for good needs `order recover` after a restart";
+
+pub fn met(issue: &str) -> String {
+    format!("it met the known issue \"{issue}\"")
+}

@@ -1,0 +1,78 @@
+//! The simulator's own judges, each shown a swarm that deserves to fail.
+
+use std::time::Duration;
+
+use hivemesh_ids::PartId;
+use hivemesh_scenario::DiskLeft;
+use hivemesh_sim::{Routine, small_text};
+use hivemesh_world::Attack;
+
+use crate::harness::{PART, play, race};
+
+#[test]
+fn a_stall_that_no_fault_explains_fails_the_run_though_saving_resumes() {
+    let outcome = play(&[], async |swarm| {
+        let story = async {
+            swarm.wait(5).await;
+            // The record is not told, so all that it shows is nodes that are well and don't save.
+            swarm.nodes().into_iter().for_each(|host| swarm.machine(host).disk().set_full(true));
+            swarm.wait(100).await;
+            swarm.nodes().into_iter().for_each(|host| swarm.machine(host).disk().set_full(false));
+            swarm.recovers().await;
+        };
+        tokio::select! {
+            biased;
+            () = story => {}
+            never = swarm.keep_noting_voters() => never,
+        }
+    });
+    assert!(outcome.failures.iter().any(|failure| failure.contains("stayed unsaved")), "{outcome}");
+}
+
+#[test]
+fn an_export_that_scores_otherwise_than_the_trainers_do_is_noticed() {
+    play(&[], async |swarm| {
+        let trainer = swarm.plan().members.iter().find(|member| member.trains()).unwrap().host;
+        let text = small_text().held_out;
+        swarm.wait(30).await;
+        swarm.judge_export(&text, &[trainer]).await.unwrap();
+
+        // Every expert answers with noise, and the saves stay true.
+        swarm.nodes().into_iter().for_each(|host| swarm.turn(host, Attack::Garbage));
+        let why = swarm.judge_export(&text, &[trainer]).await.unwrap_err();
+        assert!(why.starts_with("the export scores"), "{why}");
+    });
+}
+
+#[test]
+fn a_part_that_has_begun_again_is_noticed_though_the_checker_excuses_it() {
+    race(async |swarm| {
+        let before = swarm.saved_versions();
+        swarm.kill(&[swarm.owner(PART).unwrap()], DiskLeft::Own);
+        swarm.recovers().await;
+        assert_eq!(swarm.broken_descent(&before), None);
+
+        let ((probe, guest), organiser) = (swarm.organiser_probe(), swarm.organiser());
+        let snapshot = swarm.machine(probe).run(guest.take_snapshot(organiser)).await.unwrap().unwrap().id;
+        swarm.recovers().await;
+        let before = swarm.saved_versions();
+        swarm.machine(probe).run(guest.roll_back(organiser, snapshot, false)).await.unwrap().unwrap();
+        swarm.recovers().await;
+        assert!(swarm.broken_descent(&before).is_some());
+    });
+}
+
+#[test]
+fn a_squeeze_makes_experts_wait_for_room_and_they_come_back() {
+    play(&["swarm.nodes=8", "model.grid=[3,4]"], async |swarm| {
+        let squeeze = Routine::Squeeze { during: Duration::ZERO..Duration::from_secs(45), share: 0.6 };
+        let waits = |part: &PartId| swarm.nodes().iter().all(|&host| !swarm.parts_on(host).contains(part));
+        let count = async {
+            swarm.wait(44).await;
+            swarm.experts().into_iter().filter(waits).count()
+        };
+        let (_, waiting) = futures::future::join(squeeze.play(swarm), count).await;
+        assert!(waiting >= 2, "only {waiting} experts waited");
+        swarm.recovers().await;
+    });
+}
