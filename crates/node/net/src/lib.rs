@@ -30,6 +30,7 @@ mod turns;
 mod wire;
 
 pub use bounded::at_most;
+pub use calls::HANDLERS_MAX;
 pub use certificate::Certificate;
 pub use config::NetConfig;
 pub use contact::{Contact, Reachability};

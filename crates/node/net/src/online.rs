@@ -3,8 +3,10 @@
 //! A sleep shows in one of three ways: the monotonic clock jumps between two ticks; the wall clock runs ahead
 //! of it; or, if both stood still, the timestamps on peers' messages run ahead of it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
+use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::TICK;
@@ -15,9 +17,11 @@ const SLEEP_MIN: Duration = Duration::from_secs(3);
 /// together, since keys cost nothing.
 const ALARMS_MAX: u8 = 4;
 const ALARM_MEMORY: Duration = Duration::from_secs(300);
-/// Any further alarm is believed only if, for this long, no other peer's timestamp shows that we were awake. A
-/// council's leader polls more often than this.
+/// Any further alarm is believed unless, within this time, as many members show that we were awake as have lately
+/// raised one. A council's leader polls more often than this.
 const REFUTATION_TIME: Duration = Duration::from_secs(3);
+/// How long an alarm counts in that. A waking node hears from its neighbours in less.
+const ALARM_COUNTS_FOR: Duration = Duration::from_secs(15);
 /// Hearing nobody for this long, with several peers silent, means that we are the one cut off.
 const CUT_OFF_TIME: Duration = Duration::from_secs(8);
 
@@ -36,8 +40,10 @@ pub struct OnlineTracker {
     last_packet: Instant,
     /// How many alarms have been believed at once, and since when.
     alarms: (u8, Instant),
-    /// When an alarm came that was not, unless it has been refuted.
-    doubted_alarm: Option<Instant>,
+    /// When an alarm came that was not, unless it has been refuted, and the members that have contradicted it.
+    doubted_alarm: Option<(Instant, BTreeSet<PeerId>)>,
+    /// The members that have lately raised such an alarm, and when.
+    alarmed_by: BTreeMap<PeerId, Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -67,6 +73,7 @@ impl OnlineTracker {
             last_packet: now,
             alarms: (0, now),
             doubted_alarm: None,
+            alarmed_by: BTreeMap::new(),
         }
     }
 
@@ -83,7 +90,9 @@ impl OnlineTracker {
 
     /// Returns whether the node has slept since the last tick.
     pub fn tick(&mut self, now: Instant, wall: SystemTime) -> bool {
-        let is_unrefuted = self.doubted_alarm.is_some_and(|raised| now - raised >= REFUTATION_TIME);
+        self.alarmed_by.retain(|_, raised| now - *raised < ALARM_COUNTS_FOR);
+        let is_unrefuted =
+            self.doubted_alarm.as_ref().is_some_and(|&(raised, _)| now - raised >= REFUTATION_TIME);
         let overslept = self.overslept(now, wall) || is_unrefuted;
         self.ticked = (now, wall);
         if overslept {
@@ -120,11 +129,21 @@ impl OnlineTracker {
         Timestamp((self.reading(now) & !0xff | u32::from(self.era)).to_le_bytes())
     }
 
-    /// Returns whether `timestamp` shows that our clock stood still.
-    pub fn compare(&mut self, now: Instant, clock: &mut Option<PeerClock>, timestamp: Timestamp) -> bool {
+    /// Returns whether `timestamp` shows that our clock stood still. All the keys of one `member` have one say.
+    pub fn compare(
+        &mut self,
+        now: Instant,
+        member: PeerId,
+        clock: &mut Option<PeerClock>,
+        timestamp: Timestamp,
+    ) -> bool {
         let eras = (self.era, timestamp.0[0]);
         let offset = (u32::from_le_bytes(timestamp.0) & !0xff).wrapping_sub(self.reading(now));
-        let clock = clock.get_or_insert(PeerClock { eras, offset, read: now, alarmed: None });
+        let Some(clock) = clock else {
+            // A first reading shows nothing either way.
+            *clock = Some(PeerClock { eras, offset, read: now, alarmed: None });
+            return false;
+        };
         let elapsed = to_fixed_point(now - std::mem::replace(&mut clock.read, now)) as i32;
         let gain = offset.wrapping_sub(clock.offset) as i32;
         if clock.eras != eras {
@@ -136,8 +155,11 @@ impl OnlineTracker {
         if gain <= to_fixed_point(SLEEP_MIN) as i32 + elapsed / 1000 {
             clock.offset = clock.offset.wrapping_add_signed(gain.min(elapsed / 8).max(-elapsed / 500));
             // A peer that has just seen the jump itself says nothing against it by keeping time afterwards.
-            if clock.alarmed.is_none_or(|alarmed| now - alarmed > 2 * REFUTATION_TIME) {
-                self.doubted_alarm = None;
+            if clock.alarmed.is_none_or(|alarmed| now - alarmed > ALARM_COUNTS_FOR) {
+                self.doubted_alarm.take_if(|(_, contradicted_by)| {
+                    contradicted_by.insert(member);
+                    contradicted_by.len() >= self.alarmed_by.len()
+                });
             }
             return false;
         }
@@ -154,13 +176,15 @@ impl OnlineTracker {
             self.alarms.0 += 1;
             self.woke(now);
         } else {
-            self.doubted_alarm.get_or_insert(now);
+            self.doubted_alarm.get_or_insert((now, BTreeSet::new()));
+            self.alarmed_by.insert(member, now);
         }
         believed
     }
 
     fn woke(&mut self, now: Instant) {
         self.doubted_alarm = None;
+        self.alarmed_by.clear();
         self.state = OnlineState::InDoubt(now);
         self.era = self.era.wrapping_add(1);
     }

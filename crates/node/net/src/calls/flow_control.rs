@@ -8,6 +8,7 @@ use std::time::Instant;
 use quinn_proto::Dir;
 
 use super::grant_use::GrantUse;
+use super::hoards::Delivery;
 use crate::Class;
 use crate::handles::{CallNumber, StreamKey};
 use crate::limits::{
@@ -38,12 +39,13 @@ pub struct PerConnection {
     pub(super) is_peer_backing_off: bool,
     /// What we last told the peer in a [`ControlMessage::BackingOff`].
     told_backing_off: bool,
-    window_bytes: u32,
+    pub(super) window_bytes: u32,
     /// The size of the bodies that have begun to arrive since the last tick.
     admitted_bytes: usize,
     /// The bytes a second that we last granted the peer.
     granted_rate: f64,
     pub(super) grant_use: GrantUse,
+    pub(super) deliveries: Vec<Delivery>,
 }
 
 impl Default for PerConnection {
@@ -57,6 +59,7 @@ impl Default for PerConnection {
             admitted_bytes: 0,
             granted_rate: 0.0,
             grant_use: GrantUse::default(),
+            deliveries: Vec::new(),
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::wire::message::Rejection;
 
 /// It has room for the largest checkpoint, which is 32 MB.
 const MEMBER_BYTES_MAX: usize = 48 << 20;
-const TOTAL_BYTES_MAX: usize = 192 << 20;
+pub const TOTAL_BYTES_MAX: usize = 192 << 20;
 /// What each member may hold even when others have taken the total, and the room that is kept for that.
 const MEMBER_BYTES_ASSURED: usize = 64 << 10;
 const ASSURED_BYTES_MAX: usize = 32 << 20;

@@ -8,6 +8,8 @@ mod downloads;
 mod exchange;
 mod flow_control;
 mod grant_use;
+mod handlers;
+mod hoards;
 mod memory;
 mod read;
 mod server;
@@ -20,6 +22,7 @@ pub use client::OutgoingCall;
 pub use flow_control::PerConnection;
 #[cfg(test)]
 pub use flow_control::{EXTRA_STREAMS_MAX, STREAMS_MAX};
+pub use handlers::HANDLERS_MAX;
 pub use server::{Handler, ReadyRequest, ReplyHandle, Service};
 
 use crate::handles::{CallNumber, StreamKey};
@@ -28,6 +31,7 @@ use crate::transport::Transport;
 use downloads::Downloads;
 use exchange::StreamExchange;
 use flow_control::FlowControl;
+use handlers::HandlerRoom;
 use memory::MemoryBudget;
 use server::Services;
 use write::QueueEntry;
@@ -41,6 +45,7 @@ pub struct CallLayer {
     queue: FairQueue<QueueEntry>,
     downloads: Downloads,
     memory: MemoryBudget,
+    handlers: HandlerRoom,
     flow_control: FlowControl,
 }
 
@@ -54,6 +59,7 @@ impl CallLayer {
             queue: FairQueue::new(),
             downloads: Downloads::default(),
             memory: MemoryBudget::default(),
+            handlers: HandlerRoom::default(),
             flow_control: FlowControl::new(now),
         }
     }

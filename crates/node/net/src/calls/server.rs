@@ -11,6 +11,7 @@ use quinn_proto::Dir;
 
 use super::CallLayer;
 use super::exchange::{CallSide, StreamExchange, Unsent};
+use super::handlers::HandlerPlace;
 use super::memory::HANDLER_BYTES;
 use crate::Class;
 use crate::handles::{ConnectionNumber, StreamKey};
@@ -60,7 +61,7 @@ pub struct ReadyRequest {
 /// It holds a request's memory until its handler ends, even if the caller resets the stream.
 pub struct ReplyHandle {
     pub caller: PeerId,
-    member: PeerId,
+    place: HandlerPlace,
     key: StreamKey,
     held_bytes: usize,
 }
@@ -129,7 +130,10 @@ impl CallLayer {
             return;
         };
         let decoded_bytes = body.len() * (method.expansion - 1);
-        if !self.take_memory(transport, member, held_bytes, decoded_bytes) {
+        let place = HandlerPlace { method: method.id, member, bytes: HANDLER_BYTES + decoded_bytes };
+        if !self.handlers.has_room_for(&place)
+            || !self.take_memory(transport, member, held_bytes, decoded_bytes)
+        {
             return self.reject(transport, key, Rejection::Busy);
         }
         let Some(exchange) = self.exchanges.get_mut(&key) else { return };
@@ -138,9 +142,10 @@ impl CallLayer {
             return;
         };
         let Some(connection) = transport.connections.get(key.0) else { return };
+        self.handlers.enter(&place);
         let handle = ReplyHandle {
             caller: exchange.peer,
-            member,
+            place,
             key,
             held_bytes: std::mem::take(&mut exchange.held_bytes),
         };
@@ -150,7 +155,9 @@ impl CallLayer {
 
     /// `body` is `None` if the handler could not read the request.
     pub fn reply(&mut self, transport: &mut Transport, handle: ReplyHandle, body: Option<Bytes>) {
-        let (now, ReplyHandle { member, key, held_bytes, .. }) = (transport.now, handle);
+        let (now, ReplyHandle { place, key, held_bytes, .. }) = (transport.now, handle);
+        let member = place.member;
+        self.handlers.leave(&place);
         self.memory.release(member, held_bytes);
         let Some(&StreamExchange { method: Some(method), expires, .. }) = self.exchanges.get(&key) else {
             return;

@@ -7,6 +7,7 @@ use quinn_proto::WriteError;
 
 use super::CallLayer;
 use super::exchange::{CallSide, Unsent};
+use super::hoards::Delivery;
 use crate::Class;
 use crate::handles::{CallNumber, StreamKey};
 use crate::limits::{
@@ -134,8 +135,11 @@ impl CallLayer {
             self.reject(transport, key, Rejection::TooLate);
             return None;
         }
+        // A caller that acknowledges nothing may have turned its replies on somebody else.
+        let is_unheard =
+            side == CallSide::Server && unsent.body_bytes > QUIC_PACKET_BYTES && connection.is_deaf(now);
         // A long message to a silent peer would only delay the others.
-        let wait = if connection.is_silent(now) && unsent.body_bytes > QUANTUM_BYTES {
+        let wait = if is_unheard || connection.is_silent(now) && unsent.body_bytes > QUANTUM_BYTES {
             GRANT_PERIOD
         } else if unsent.is_scheduled(connection) {
             connection.transfers.wait(now, !connection.calls.is_peer_backing_off)
@@ -144,7 +148,8 @@ impl CallLayer {
         };
         let (choke, is_long) = (&connection.transfers.choke, unsent.body_bytes > QUANTUM_BYTES);
         let wait = if is_long { wait.max(choke.data_wait(now)) } else { wait };
-        let is_trickling = is_long && choke.is_on()
+        let is_trickling = is_unheard
+            || is_long && choke.is_on()
             || side == CallSide::Server
                 && unsent.is_scheduled(connection)
                 && connection.transfers.rate() < transport.link.up.rate() * TRICKLE_SHARE;
@@ -240,6 +245,11 @@ impl CallLayer {
         let [header_left, quantum_left] = chunks;
         let bytes = quantum_bytes - quantum_left.len();
         let is_finished = header_left.is_empty() && bytes == unsent.body.len() && stream.finish().is_ok();
+        if is_finished {
+            let is_reply = exchange.side == CallSide::Server;
+            let delivery = Delivery { stream: key.1, bytes: unsent.body_bytes, is_reply, since: now };
+            connection.calls.deliveries.push(delivery);
+        }
         if is_scheduled {
             connection.transfers.sent(now, with_headers(bytes));
         }

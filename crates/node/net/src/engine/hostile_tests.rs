@@ -1,11 +1,14 @@
 //! A member that has the invite and a real connection, and does anything that QUIC allows with it.
 
+use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_testbed::{Links, Testbed, run};
-use hivemesh_world::{Rng, Task};
+use hivemesh_world::{Rng, Socket, Task, World};
 use parking_lot::Mutex;
 use quinn_proto::{Dir, StreamId};
 use rand::Rng as _;
@@ -31,6 +34,10 @@ const METHOD: Method = Method {
 /// An engine that echoes, whose private state the tests can read.
 fn start(bed: &Testbed) -> (Arc<SharedEngine>, Task) {
     let (world, socket) = bed.machine().boot();
+    start_on(world, socket)
+}
+
+fn start_on(world: World, socket: Arc<dyn Socket>) -> (Arc<SharedEngine>, Task) {
     let config = NetConfig::new(Identity::generate(&mut world.rng()), [0; 32]);
     let mut engine = Engine::new(world.clone(), socket.clone(), config).unwrap();
     engine.serve(METHOD, Arc::new(|_, _, body| Box::pin(async { Some(body) })));
@@ -200,4 +207,68 @@ fn many_members_that_open_all_the_streams_they_may_are_allowed_only_so_many_toge
         let (newcomer, _driver) = start(&bed);
         assert!(echoes(&bed, &newcomer, &victim, 1).await);
     });
+}
+
+/// It never sends a packet of about [`Gappy::GAP_BYTES`], nor the parity of one.
+struct Gappy(Arc<dyn Socket>);
+
+impl Gappy {
+    const GAP_BYTES: usize = 600;
+}
+
+impl Socket for Gappy {
+    fn send(&self, to: SocketAddr, packet: &[u8]) {
+        let is_handshake = packet[0] == 1;
+        if is_handshake || !(Self::GAP_BYTES..Self::GAP_BYTES + 100).contains(&packet.len()) {
+            self.0.send(to, packet);
+        }
+    }
+
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        self.0.send_aside(to, packet);
+    }
+
+    fn poll_recv(&self, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<(usize, SocketAddr)>> {
+        self.0.poll_recv(cx, buffer)
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr()
+    }
+}
+
+#[test]
+fn what_follows_a_gap_at_the_start_of_a_stream_is_not_kept_without_limit() {
+    for direction in [Dir::Bi, Dir::Uni] {
+        run(2, |bed| async move {
+            bed.set_links(Links::steady(1000.0));
+            let [(victim, _a), (honest, _b)] = [(); 2].map(|()| start(&bed));
+            assert!(echoes(&bed, &honest, &victim, 1).await);
+            let mut rogues = Vec::new();
+            for _ in 0..48 {
+                let (world, socket) = bed.machine().boot();
+                let (rogue, driver) = start_on(world, Arc::new(Gappy(socket)));
+                assert!(echoes(&bed, &rogue, &victim, 1).await);
+                bed.sleep(Duration::from_secs(2)).await;
+                rogue.change(|engine| {
+                    let Engine { transport, .. } = engine;
+                    let number = transport.connections.iter().next().unwrap().0;
+                    let connection = transport.connections.get_mut(number).unwrap();
+                    let (stream, peer) =
+                        (connection.quic.streams().open(direction).unwrap(), connection.peer());
+                    for bytes in [Gappy::GAP_BYTES, 950_000] {
+                        let quic = &mut transport.connections.get_mut(number).unwrap().quic;
+                        assert_eq!(quic.send_stream(stream).write(&vec![0; bytes]), Ok(bytes));
+                        transport.flush(number);
+                    }
+                    transport.warm(peer.unwrap());
+                });
+                rogues.push((rogue, driver));
+            }
+            bed.sleep(Duration::from_secs(20)).await;
+            let kept = victim.engine().transport.connections.count() - 1;
+            assert!(kept <= 36, "it keeps 950 KB for each of {kept} keys");
+            assert!(echoes(&bed, &honest, &victim, 1).await);
+        });
+    }
 }

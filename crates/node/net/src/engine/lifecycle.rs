@@ -67,10 +67,8 @@ impl Engine {
 
     pub(super) fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
         if self.transport.connections.can_accept() && self.make_room() {
-            if matches!(route, Route::Relayed(_)) {
-                self.nat.on_relayed_dial(self.transport.now);
-            }
-            self.transport.accept(incoming, route, preamble);
+            let was_missed = self.nat.on_dial(&mut self.transport, route);
+            self.transport.accept(incoming, route, preamble, was_missed);
         } else {
             self.transport.connections.ignore(incoming);
         }
@@ -101,6 +99,9 @@ impl Engine {
         }
         if let Some(code) = transport.peers.why_refused(id) {
             return self.close_connection(number, code.into());
+        }
+        if established.was_missed {
+            self.nat.on_missed_by(transport.peers.member_behind(id));
         }
         let (displaced, waiting) = transport.activate(number, id);
         if let Some(displaced) = displaced {

@@ -39,6 +39,7 @@ use crate::link::Link;
 use crate::nat::NatTraversal;
 use crate::rpc::Method;
 use crate::transport::Transport;
+use crate::wire::message::CloseCode;
 use crate::{CallError, Class, NetConfig, Reachability, TlsSetupError};
 
 pub struct Engine {
@@ -92,6 +93,9 @@ impl Engine {
         self.calls.expire(&mut self.transport);
         for (number, reason) in self.transport.expired_connections() {
             self.close_connection(number, reason);
+        }
+        for number in self.calls.hoarders(&mut self.transport) {
+            self.close_connection(number, CloseCode::Idle.into());
         }
         self.calls.tick(&mut self.transport);
         self.transport.tick_connections(!self.nat.may_be_filtered(self.transport.now));

@@ -8,6 +8,7 @@ use super::Engine;
 use crate::Purpose;
 use crate::contact::RelayPath;
 use crate::handles::ConnectionNumber;
+use crate::nat::FarRelays;
 use crate::transport::{CloseReason, Received};
 use crate::wire::envelope::{Packet, Preamble, Route, UnreadablePacket};
 use crate::wire::message::{CloseCode, ControlMessage};
@@ -48,12 +49,16 @@ impl Engine {
                 Some(Purpose::Relay)
             }
             Ok(Packet::Forwarded { from: remote, inner }) => {
-                let route = Route::Relayed(RelayPath { relay: path.remote, remote });
-                let packet = envelope.read(inner);
-                if !self.nat.far_relays.admit(&mut self.transport, path.relay, path.remote) {
+                let (back, packet) = (RelayPath { relay: path.remote, remote }, envelope.read(inner));
+                // Probes need no proof, or two nodes that are both short of flows would wait for each other.
+                let is_admitted = match packet {
+                    Ok(Packet::Probe(_) | Packet::ProbeAnswer(_)) => FarRelays::may_probe(path.relay, back),
+                    _ => self.nat.far_relays.admit(&mut self.transport, path.relay, back),
+                };
+                if !is_admitted {
                     return Some(Purpose::Relay);
                 }
-                self.receive_on(route, packet, inner.len())
+                self.receive_on(Route::Relayed(back), packet, inner.len())
             }
             packet => self.receive_on(Route::Relayed(path), packet, bytes.len()),
         }
@@ -95,9 +100,7 @@ impl Engine {
                 Packet::ProbeAnswer(nonce),
                 Purpose::Relay,
             ),
-            Ok(Packet::ProbeAnswer(nonce)) => {
-                self.nat.far_relays.on_answer(self.transport.now, route.remote(), nonce)
-            }
+            Ok(Packet::ProbeAnswer(nonce)) => self.nat.far_relays.on_answer(nonce),
             Err(UnreadablePacket::Stranger { version, mac }) => {
                 self.transport.refuse_stranger(route, version, mac, bytes)
             }
@@ -171,7 +174,7 @@ impl Engine {
 
     pub(super) fn read_control_messages(&mut self, number: ConnectionNumber) {
         let Some(connection) = self.transport.connections.get_mut(number) else { return };
-        let Ok(complete) = connection.read_control_streams() else {
+        let Ok(complete) = connection.read_control_streams(self.transport.now) else {
             return self.close_connection(number, CloseCode::Misbehaved.into());
         };
         for (stream, bytes) in complete {

@@ -1,6 +1,7 @@
 //! The node's socket and its pacer. Every byte in or out passes here, and is counted.
 
 mod flows;
+mod written;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -19,6 +20,7 @@ use crate::quic::AckReport;
 use crate::wire::envelope::{Packet, PacketCodec, Route};
 use crate::wire::parity::RecentPackets;
 use flows::FlowTable;
+use written::WrittenTo;
 
 /// The share of each direction that a node keeps to while it backs off (journal/backing-off.md).
 const BACKED_OFF_SHARE: f64 = 0.25;
@@ -29,6 +31,7 @@ pub struct Link {
     pub up_used: Utilisation,
     pub down_used: Utilisation,
     pub flows: FlowTable,
+    pub written_to: WrittenTo,
     pub recent_packets: RecentPackets,
     back_off: BackOff,
     standing_queue: StandingQueue,
@@ -51,6 +54,7 @@ impl Link {
             up_used: Utilisation::default(),
             down_used: Utilisation::default(),
             flows: FlowTable::default(),
+            written_to: WrittenTo::new(now),
             recent_packets: RecentPackets::default(),
             back_off: BackOff::default(),
             standing_queue: StandingQueue::default(),
@@ -84,6 +88,7 @@ impl Link {
             self.wrap_for_relay(std::mem::replace(&mut to, relay));
         }
         self.socket.send(to, &self.packet);
+        self.written_to.note(to.ip());
         self.count_sent(now, self.packet.len(), purpose);
     }
 
@@ -149,6 +154,7 @@ impl Link {
         self.down_used.tick();
         self.report(meter);
         self.flows.expire(now);
+        self.written_to.expire(now);
         was_uplink_full
     }
 

@@ -1,7 +1,7 @@
 //! The relays that senders name as their own.
 //!
 //! A packet that has crossed two relays is answered through the first, whose address the sender could have made up. So
-//! nothing is taken from such a packet until a node of this run has answered at that address.
+//! nothing is taken from such a packet until a probe that went that way has been answered.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -9,45 +9,63 @@ use std::time::{Duration, Instant};
 
 use super::is_public;
 use crate::Purpose;
+use crate::contact::RelayPath;
 use crate::limits::CONNECTIONS_MAX;
 use crate::transport::Transport;
 use crate::wire::envelope::{Packet, Route};
 
-/// An answer counts for this long. The relay is asked again from half way, so that its traffic never stops.
+/// An answer counts for this long. The path is probed again from half way, so that its traffic never stops.
 const PROVEN_FOR: Duration = Duration::from_secs(600);
 
+type Nonce = [u8; 8];
+
+/// Paths go by their nonces, since an answer may come back by another way.
 pub struct FarRelays {
-    /// A probe's nonce is a keyed hash of its address, so nothing is kept for an address that doesn't answer.
+    /// A probe's nonce is a keyed hash of its path.
     key: [u8; 32],
-    answered: BTreeMap<SocketAddr, Instant>,
+    asked: BTreeMap<Nonce, Instant>,
+    answered: BTreeMap<Nonce, Instant>,
 }
 
 impl FarRelays {
     pub(super) fn new(key: [u8; 32]) -> Self {
-        Self { key, answered: BTreeMap::new() }
+        Self { key, asked: BTreeMap::new(), answered: BTreeMap::new() }
     }
 
-    /// Whether to believe a packet from `sender` that names `relay`. Sends at most one probe, which is shorter.
-    pub fn admit(&self, transport: &mut Transport, sender: SocketAddr, relay: SocketAddr) -> bool {
-        let age = self.answered.get(&relay).map_or(PROVEN_FOR, |&answered| transport.now - answered);
-        if age >= PROVEN_FOR / 2 && (is_public(relay.ip()) || !is_public(sender.ip())) {
-            let probe = Packet::Probe(self.nonce(relay));
-            transport.link.send(transport.now, Route::Direct(relay), probe, Purpose::Relay);
+    /// Whether to believe a packet from `sender` that names `path`. Sends at most one probe, which is shorter.
+    pub fn admit(&mut self, transport: &mut Transport, sender: SocketAddr, path: RelayPath) -> bool {
+        let (now, nonce) = (transport.now, self.nonce(path));
+        let age = self.answered.get(&nonce).map_or(PROVEN_FOR, |&answered| now - answered);
+        if age >= PROVEN_FOR / 2 && Self::may_probe(sender, path) {
+            remember(&mut self.asked, nonce, now);
+            transport.link.send(now, Route::Relayed(path), Packet::Probe(nonce), Purpose::Relay);
         }
         age < PROVEN_FOR
     }
 
-    pub fn on_answer(&mut self, now: Instant, from: SocketAddr, nonce: [u8; 8]) {
-        if nonce == self.nonce(from) {
-            if self.answered.len() >= CONNECTIONS_MAX {
-                self.answered.pop_first();
-            }
-            self.answered.insert(from, now);
+    /// Whether a probe, or the answer to one, may be sent by a path that `sender` has named.
+    pub fn may_probe(sender: SocketAddr, path: RelayPath) -> bool {
+        is_public(path.relay.ip()) || !is_public(sender.ip())
+    }
+
+    pub fn on_answer(&mut self, nonce: Nonce) {
+        if let Some(asked) = self.asked.remove(&nonce) {
+            remember(&mut self.answered, nonce, asked);
         }
     }
 
-    fn nonce(&self, address: SocketAddr) -> [u8; 8] {
-        let hash = blake3::keyed_hash(&self.key, address.to_string().as_bytes());
+    fn nonce(&self, RelayPath { relay, remote }: RelayPath) -> Nonce {
+        let hash = blake3::keyed_hash(&self.key, &crate::wire::message::encode(&(relay, remote)));
         std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}
+
+/// A full table drops its neighbour in the order of the nonces, which nobody else can foresee.
+fn remember(table: &mut BTreeMap<Nonce, Instant>, nonce: Nonce, time: Instant) {
+    if table.insert(nonce, time).is_none() && table.len() > CONNECTIONS_MAX {
+        let neighbour = table.range(..nonce).next_back().or(table.last_key_value());
+        if let Some((&neighbour, _)) = neighbour {
+            table.remove(&neighbour);
+        }
     }
 }

@@ -9,6 +9,7 @@ mod reflexive;
 mod relay_client;
 mod relay_server;
 mod scope;
+mod strangers;
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
@@ -19,12 +20,14 @@ use crate::Reachability;
 use crate::contact::Candidates;
 use crate::handles::ConnectionNumber;
 use crate::transport::Transport;
+use crate::wire::envelope::Route;
 use dial_back::{DialBackTest, Exposure};
-use far_relays::FarRelays;
+pub use far_relays::FarRelays;
 use reflexive::{OBSERVATIONS_KEPT, ReflexiveAddress};
 use relay_client::RelayClient;
 use relay_server::RelayServer;
 pub use scope::is_public;
+use strangers::Strangers;
 
 /// How long a relay keeps an allocation that is neither refreshed nor used. A client avoids a relay that has refused
 /// it for as long.
@@ -40,6 +43,7 @@ pub struct NatTraversal {
     client: RelayClient,
     address: ReflexiveAddress,
     test: DialBackTest,
+    strangers: Strangers,
     /// The port that the router says it forwards to us.
     forwarded_port: Option<u16>,
     /// When a dial last reached this node through a relay first, although the node had passed its test.
@@ -55,12 +59,20 @@ impl NatTraversal {
             client: RelayClient::default(),
             address: ReflexiveAddress::new(local),
             test: DialBackTest::new(now),
+            strangers: Strangers::default(),
             forwarded_port: None,
         }
     }
 
     pub fn is_open(&self) -> bool {
-        self.test.exposure() == Exposure::Open
+        self.exposure() == Exposure::Open
+    }
+
+    fn exposure(&self) -> Exposure {
+        match self.test.exposure() {
+            Exposure::Open if self.strangers.are_filtered() => Exposure::Filtered,
+            tested => tested,
+        }
     }
 
     /// Whether strangers may be unable to reach this node without a relay.
@@ -68,16 +80,32 @@ impl NatTraversal {
         !self.is_open() || self.was_missed.is_some_and(|missed| now - missed < RELAYS_KEPT_FOR)
     }
 
-    /// The test is passed by a router that filters by address alone, since the helper's address is one that we have
-    /// written to. This is the sign of one. The node still counts as open, since any member could fake the sign.
-    pub fn on_relayed_dial(&mut self, now: Instant) {
-        if self.is_open() {
-            self.was_missed = Some(now);
+    /// A dial has arrived, and nothing has been sent in answer. Returns whether it is a stranger's that should have come
+    /// directly and didn't. One such sign makes the node keep relays, but any member could fake it.
+    pub fn on_dial(&mut self, transport: &mut Transport, route: Route) -> bool {
+        let ip = route.remote().ip();
+        let is_stranger = is_public(ip) && transport.link.written_to.is_stranger(ip);
+        match route {
+            Route::Relayed(_) if self.is_open() => {
+                self.was_missed = Some(transport.now);
+                return is_stranger;
+            }
+            Route::Direct(_) if is_stranger => {
+                self.strangers = Strangers::GetThrough;
+                self.advertise(transport);
+            }
+            _ => {}
         }
+        false
+    }
+
+    /// Such a dial has turned out to be this member's.
+    pub fn on_missed_by(&mut self, member: PeerId) {
+        self.strangers.note_miss(member);
     }
 
     pub fn reachability(&self) -> Reachability {
-        match self.test.exposure() {
+        match self.exposure() {
             Exposure::Unknown => Reachability::Unknown,
             Exposure::Open => Reachability::Open,
             Exposure::Filtered => Reachability::BehindNat {
@@ -162,6 +190,7 @@ impl NatTraversal {
     }
 
     fn retest(&mut self, transport: &mut Transport) {
+        self.strangers = Strangers::default();
         self.test.restart(transport.now);
         self.test_reachability(transport);
     }

@@ -1,7 +1,7 @@
 //! Being a relay. It passes packets to and from its clients, and can't read them.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
@@ -16,13 +16,29 @@ use crate::wire::envelope::{Packet, Route};
 use crate::wire::message::ControlMessage;
 
 /// With one node in ten reachable, a relay has 18 clients.
+/// Those that were only introduced don't count, since anyone who knows the run's secret can have that done.
 const CLIENTS_MAX: usize = 64;
+/// Of those, one member's. An honest one needs a single place.
+const MEMBER_CLIENTS_MAX: usize = 4;
 /// For how long a burst may exceed [`RELAY_SHARE`].
 const BURST_TIME: Duration = Duration::from_millis(250);
+/// The same for a sender that offers less than the average one. Packets are passed on before anyone knows whose they
+/// are, so this is all that keeps a banned key from taking the whole share.
+const MODEST_BURST_TIME: Duration = Duration::from_millis(375);
+
+struct Client {
+    id: PeerId,
+    /// The member behind it, if it has asked for its allocation.
+    asker: Option<PeerId>,
+    /// When it last refreshed or used its allocation.
+    renewed: Instant,
+}
 
 pub struct RelayServer {
-    /// By address: each client's id, and when it last refreshed or used its allocation.
-    clients: BTreeMap<SocketAddr, (PeerId, Instant)>,
+    clients: BTreeMap<SocketAddr, Client>,
+    /// The bytes that each sender has offered, and their sum. They are halved each tick.
+    offered: BTreeMap<IpAddr, usize>,
+    offered_in_all: usize,
     /// Those on this machine or its LAN that have sent a client something, and when. Only they are sent its answers.
     local_senders: BTreeMap<SocketAddr, Instant>,
     bucket: LeakyBucket,
@@ -30,7 +46,8 @@ pub struct RelayServer {
 
 impl RelayServer {
     pub(super) fn new(now: Instant) -> Self {
-        Self { clients: BTreeMap::new(), local_senders: BTreeMap::new(), bucket: LeakyBucket::new(now) }
+        let (clients, offered, local_senders) = Default::default();
+        Self { clients, offered, offered_in_all: 0, local_senders, bucket: LeakyBucket::new(now) }
     }
 
     pub fn on_allocate(&mut self, transport: &mut Transport, number: ConnectionNumber) {
@@ -39,7 +56,15 @@ impl RelayServer {
         if let (Some(id), Route::Direct(address)) = (connection.peer(), connection.route()) {
             connection.last_used = transport.now;
             self.evict(id);
-            allocated = self.allocate(transport, id, address).then_some(address);
+            let member = transport.peers.member_behind(id);
+            let askers = || self.clients.values().filter_map(|client| client.asker);
+            if transport.peers.own().is_open()
+                && askers().count() < CLIENTS_MAX
+                && askers().filter(|&asker| asker == member).count() < MEMBER_CLIENTS_MAX
+            {
+                self.clients.insert(address, Client { id, asker: Some(member), renewed: transport.now });
+                allocated = Some(address);
+            }
         }
         transport.connections.send_control(number, &ControlMessage::Allocated(allocated));
     }
@@ -48,7 +73,10 @@ impl RelayServer {
     pub fn introduce(&mut self, transport: &mut Transport, from: SocketAddr, id: PeerId, inner: &[u8]) {
         let live = transport.connection_to(id).filter(|connection| !connection.is_silent(transport.now));
         let Some(Route::Direct(address)) = live.map(|connection| connection.route()) else { return };
-        self.allocate(transport, id, address);
+        if transport.peers.own().is_open() && self.clients.len() < CONNECTIONS_MAX {
+            let client = Client { id, asker: None, renewed: transport.now };
+            self.clients.entry(address).or_insert(client).renewed = transport.now;
+        }
         self.forward(transport, from, address, inner);
     }
 
@@ -65,27 +93,37 @@ impl RelayServer {
         }
         // Use renews an allocation, since a client that has found a nearer relay keeps its old connections through
         // this one.
-        let is_from_client = self.clients.get_mut(&from).map(|(_, renewed)| *renewed = now).is_some();
-        if (is_from_client || self.clients.contains_key(&to)) && self.bucket.queue(now) < BURST_TIME {
+        let is_from_client = self.clients.get_mut(&from).map(|client| client.renewed = now).is_some();
+        if !is_from_client && !self.clients.contains_key(&to) {
+            return;
+        }
+        let is_modest = self.note_offer(from.ip(), inner.len() + HEADER_BYTES);
+        if self.bucket.queue(now) < if is_modest { MODEST_BURST_TIME } else { BURST_TIME } {
             self.bucket.charge(now, inner.len() + HEADER_BYTES, link.up.rate() * RELAY_SHARE);
             link.send(now, Route::Direct(to), Packet::Forwarded { from, inner }, Purpose::Relay);
         }
     }
 
-    pub fn evict(&mut self, id: PeerId) {
-        self.clients.retain(|_, (client, _)| *client != id);
+    /// Returns whether the sender has lately offered less than the average one.
+    fn note_offer(&mut self, sender: IpAddr, bytes: usize) -> bool {
+        if self.offered.len() >= CONNECTIONS_MAX && !self.offered.contains_key(&sender) {
+            return false;
+        }
+        let own = *self.offered.entry(sender).and_modify(|own| *own += bytes).or_insert(bytes);
+        self.offered_in_all += bytes;
+        own < self.offered_in_all / self.offered.len()
     }
 
+    pub fn evict(&mut self, id: PeerId) {
+        self.clients.retain(|_, client| client.id != id);
+    }
+
+    /// Call it once a tick.
     pub(super) fn expire(&mut self, now: Instant) {
         self.local_senders.retain(|_, heard| now - *heard < ALLOCATION_LIFETIME);
-        self.clients.retain(|_, (_, renewed)| now - *renewed < ALLOCATION_LIFETIME);
-    }
-
-    fn allocate(&mut self, transport: &Transport, id: PeerId, address: SocketAddr) -> bool {
-        let is_granted = transport.peers.own().is_open() && self.clients.len() < CLIENTS_MAX;
-        if is_granted {
-            self.clients.insert(address, (id, transport.now));
-        }
-        is_granted
+        self.clients.retain(|_, client| now - client.renewed < ALLOCATION_LIFETIME);
+        self.offered.values_mut().for_each(|bytes| *bytes /= 2);
+        self.offered.retain(|_, bytes| *bytes >= HEADER_BYTES);
+        self.offered_in_all = self.offered.values().sum();
     }
 }

@@ -9,7 +9,7 @@ use super::LeakyBucket;
 use super::affected::LATELY;
 use super::transfer::OVERFLOW_LOSS;
 use super::uplink::STANDING_QUEUE;
-use crate::limits::{QUANTUM_BYTES, QUEUE_PROBING, RATE_MIN};
+use crate::limits::{QUANTUM_BYTES, QUEUE_PROBING, QUIC_PACKET_BYTES, RATE_MIN};
 
 /// Three packets a second.
 const CHOKED_RATE_MIN: f64 = RATE_MIN / 4.0;
@@ -27,6 +27,7 @@ pub struct Choke {
     good_seconds: u32,
     /// When an acknowledgement last showed a standing queue.
     late_at: Option<Instant>,
+    seconds_without_loss: u32,
 }
 
 /// What the connections say of a full uplink. Choked peers alone prove nothing of it, since anyone can lose packets.
@@ -34,6 +35,8 @@ pub struct Choke {
 pub struct Witnesses {
     pub some_are_choked: bool,
     pub others_were_late: bool,
+    /// Only one member's packets were late or lost, and it has had long replies. Nothing tells its link from ours.
+    pub is_one_caller: bool,
 }
 
 impl Choke {
@@ -45,6 +48,7 @@ impl Choke {
             lost_most: false,
             good_seconds: 0,
             late_at: None,
+            seconds_without_loss: u32::MAX,
         }
     }
 
@@ -60,7 +64,15 @@ impl Choke {
 
     pub fn testify(&self, now: Instant, witnesses: &mut Witnesses) {
         witnesses.some_are_choked |= self.is_on();
-        witnesses.others_were_late |= !self.is_on() && self.late_at.is_some_and(|then| now < then + LATELY);
+        witnesses.others_were_late |= !self.is_on() && self.was_late(now);
+    }
+
+    pub fn has_suffered(&self, now: Instant) -> bool {
+        self.was_late(now) || u64::from(self.seconds_without_loss) < LATELY.as_secs()
+    }
+
+    fn was_late(&self, now: Instant) -> bool {
+        self.late_at.is_some_and(|then| now < then + LATELY)
     }
 
     pub fn sent(&mut self, now: Instant, bytes: usize) {
@@ -79,15 +91,17 @@ impl Choke {
         self.bucket.wait_without_probing(now)
     }
 
-    /// Call it once a second, with that second's bytes.
-    pub fn tick(&mut self, acked: f64, lost: f64) {
-        // An outage shows as one bad second, when it ends. A second without news says nothing.
+    /// Call it once a second, with that second's bytes, and whether any packet is waiting to be acknowledged.
+    pub fn tick(&mut self, acked: f64, lost: f64, is_ack_due: bool) {
+        self.seconds_without_loss = if lost > 0.0 { 0 } else { self.seconds_without_loss.saturating_add(1) };
+        // An outage shows as one bad second, when it ends. A second without news says nothing, and nor does one
+        // in which only a ping got through.
+        let has_news = lost > 0.0 || acked > QUIC_PACKET_BYTES as f64 / 2.0;
         let lost_most = self.has_had_long_reply && lost > acked.max(QUANTUM_BYTES as f64 / 2.0);
-        let did_so_again =
-            acked + lost > 0.0 && std::mem::replace(&mut self.lost_most, lost_most) && lost_most;
+        let did_so_again = has_news && std::mem::replace(&mut self.lost_most, lost_most) && lost_most;
         if did_so_again || self.is_on() && lost > OVERFLOW_LOSS * (acked + lost) {
             (self.limit, self.good_seconds) = (Some((acked * 0.85).max(CHOKED_RATE_MIN)), 0);
-        } else if let Some(limit) = self.limit {
+        } else if let Some(limit) = self.limit.filter(|_| has_news || !is_ack_due) {
             self.good_seconds += 1;
             self.limit = (self.good_seconds < SECONDS_TO_LIFT).then_some(limit * 2.0);
         }

@@ -25,8 +25,8 @@ const MARGIN: Duration = Duration::from_millis(8);
 pub(super) const STANDING_QUEUE: Duration = Duration::from_millis(100);
 /// A second in which less was sent says nothing about the rate.
 const SAMPLE_BYTES_MIN: usize = 40_000;
-/// The estimate falls no lower than this on the evidence of choked peers. If the link really is slower, their chokes
-/// relieve it.
+/// The estimate falls no lower than this on the evidence of choked peers, or of one caller. If the link really is
+/// slower, their connections' own limits relieve it.
 const DOUBTFUL_RATE_MIN: f64 = INITIAL_RATE / 2.0;
 /// How often the bounds are worked out while the link is in demand.
 const REVIEW_SLOTS: u64 = 4;
@@ -179,7 +179,8 @@ impl Uplink {
             return false;
         }
         let carried = self.best_bound(first, first + SLOTS_A_SECOND);
-        let is_doubtful = witnesses.some_are_choked && !(standing && witnesses.others_were_late);
+        let is_doubtful =
+            witnesses.is_one_caller || witnesses.some_are_choked && !(standing && witnesses.others_were_late);
         let least = if is_doubtful { DOUBTFUL_RATE_MIN } else { 0.0 };
         self.estimate.saturated(carried.max(least));
         standing && carried >= least

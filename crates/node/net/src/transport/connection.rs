@@ -34,8 +34,8 @@ pub struct Connection {
     pub(super) handshake: Handshake,
     pub(super) path: PathState,
     pub(super) sending: Sending,
-    /// The part of each control message that has arrived so far.
-    control_streams: Vec<(StreamId, Vec<u8>)>,
+    /// The part of each control message that has arrived so far, and when its stream was opened.
+    control_streams: Vec<(StreamId, Vec<u8>, Instant)>,
 }
 
 #[derive(Default)]
@@ -52,6 +52,8 @@ pub(super) struct Handshake {
     pub urgent: bool,
     /// The peer's `Hello` has arrived. No request is served before that.
     pub greeted: bool,
+    /// It is a stranger's dial that came through another member, although this node counts as open.
+    pub was_missed: bool,
 }
 
 /// Which way packets go, and whether that way works.
@@ -62,6 +64,8 @@ pub(super) struct PathState {
     pub last_sent: Instant,
     /// When we sent the first ack-eliciting packet since we last received one.
     pub unanswered_since: Option<Instant>,
+    /// The same, since any of our packets was last acknowledged.
+    pub unacked_since: Option<Instant>,
     /// When to probe all routes, if nothing arrives by then.
     pub probe_due: Option<Instant>,
     pub hole_punch: Option<HolePunch>,
@@ -119,6 +123,7 @@ impl Connection {
                 last_received: None,
                 last_sent: now,
                 unanswered_since: None,
+                unacked_since: None,
                 probe_due: None,
                 hole_punch: None,
                 reported_address: None,
@@ -170,9 +175,22 @@ impl Connection {
 
     /// Whether a packet and its retransmission have both gone unanswered.
     pub fn is_silent(&self, now: Instant) -> bool {
-        self.path
-            .unanswered_since
-            .is_some_and(|since| now - since > self.ack_timeout() * 2 + QUEUE_PROBING * 2)
+        self.path.unanswered_since.is_some_and(|since| now - since > self.patience())
+    }
+
+    /// Whether they have gone unacknowledged, though the peer may still be sending.
+    pub fn is_deaf(&self, now: Instant) -> bool {
+        self.path.unacked_since.is_some_and(|since| now - since > self.patience())
+    }
+
+    fn patience(&self) -> Duration {
+        self.ack_timeout() * 2 + QUEUE_PROBING * 2
+    }
+
+    /// Since when QUIC may have been keeping bytes that wait for a `Hello`, or for the start of a control message.
+    pub fn unread_since(&self) -> Option<Instant> {
+        let control = self.control_streams.first().map(|&(.., opened)| opened);
+        if self.peer().is_some() && !self.is_greeted() { Some(self.opened) } else { control }
     }
 
     /// Whether it is established and not silent.
@@ -193,15 +211,15 @@ impl Connection {
     }
 
     /// Returns the control messages that are now complete, each with its stream.
-    pub fn read_control_streams(&mut self) -> Result<Vec<(StreamId, Vec<u8>)>, Misbehaviour> {
+    pub fn read_control_streams(&mut self, now: Instant) -> Result<Vec<(StreamId, Vec<u8>)>, Misbehaviour> {
         let (mut complete, mut is_oversized) = (Vec::new(), false);
         if self.peer().is_none() {
             return Ok(complete);
         }
         while let Some(id) = self.quic.streams().accept(Dir::Uni) {
-            self.control_streams.push((id, Vec::new()));
+            self.control_streams.push((id, Vec::new(), now));
         }
-        self.control_streams.retain_mut(|(id, bytes)| {
+        self.control_streams.retain_mut(|(id, bytes, _)| {
             let mut stream = self.quic.recv_stream(*id);
             let Ok(mut chunks) = stream.read(true) else { return false };
             while bytes.len() <= CONTROL_MESSAGE_BYTES_MAX {
@@ -222,6 +240,7 @@ impl Connection {
 
     pub(super) fn expect_ack(&mut self, now: Instant) {
         self.path.unanswered_since.get_or_insert(now);
+        self.path.unacked_since.get_or_insert(now);
         // A relay is as likely to have died as the peer is, so a relayed connection probes sooner.
         let timeouts = if self.peer().is_some() && !self.is_relayed() { 2 } else { 1 };
         let due = now + (self.ack_timeout() * timeouts).max(PATH_PROBE_PERIOD_MIN);

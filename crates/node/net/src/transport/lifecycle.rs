@@ -57,13 +57,14 @@ pub struct Established {
     /// The peer that we meant to dial. Another may have answered at its address.
     pub expected: Option<PeerId>,
     pub why_not_callable: Option<CallError>,
+    pub was_missed: bool,
 }
 
 impl Transport {
-    pub fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
+    pub fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>, was_missed: bool) {
         let (urgent, newest_version) =
             preamble.map_or((false, 0), |theirs| (theirs.urgent, theirs.versions.newest));
-        let handshake = Handshake { urgent, newest_version, ..Handshake::default() };
+        let handshake = Handshake { urgent, newest_version, was_missed, ..Handshake::default() };
         if let Some(number) = self.connections.accept(self.now, incoming, route, handshake) {
             // The MAC has shown that the peer knows the run's secret, so our `Hello` can leave with the handshake.
             self.greet(number);
@@ -77,7 +78,7 @@ impl Transport {
         if peer == self.peers.own().id() {
             return Err(CloseReason::Refused(DialError::Myself));
         }
-        let dial = connection.handshake.dial.take();
+        let (dial, was_missed) = (connection.handshake.dial.take(), connection.handshake.was_missed);
         tracing::debug!(?peer, dialled = dial.is_some(), route = ?connection.route(), "connected");
         (connection.handshake.peer, connection.handshake.first_flight) = (Some(peer), Vec::new());
         connection.sending.with_parity = connection.handshake.urgent;
@@ -94,7 +95,7 @@ impl Transport {
             }
             None => self.connections.end_incoming_handshake(),
         }
-        Ok(Established { peer, expected, why_not_callable })
+        Ok(Established { peer, expected, why_not_callable, was_missed })
     }
 
     /// Puts an established connection to use. Returns an older one that must now be closed, and the calls that were
@@ -190,8 +191,13 @@ impl Transport {
 
     /// Call it once a tick. A node that `is_open` has no NAT mappings of its own to keep alive.
     pub fn tick_connections(&mut self, is_open: bool) {
+        // Their replies wait for an acknowledgement, and QUIC's own probes become rare.
+        for number in self.connections.select(|one| one.is_live(self.now) && one.is_deaf(self.now)) {
+            self.connections.get_mut(number).into_iter().for_each(|connection| connection.quic.ping());
+            self.connections.mark_dirty(number);
+        }
         for connection in self.connections.values_mut() {
-            connection.transfers.tick();
+            connection.transfers.tick(connection.path.unacked_since.is_some());
             let needs_keep_alive = !is_open || connection.is_relayed();
             if needs_keep_alive && self.now - connection.path.last_sent >= KEEP_ALIVE_PERIOD {
                 connection.path.last_sent = self.now;

@@ -31,7 +31,14 @@ impl Transport {
 
     /// A peer's timestamp can reveal a sleep in which all of this machine's clocks stood still.
     pub fn on_timestamp(&mut self, peer: PeerId, timestamp: Timestamp) {
-        if self.peers.clock_mut(peer).is_some_and(|clock| self.online.compare(self.now, clock, timestamp)) {
+        // In an open run keys are free, so however many agree, they may all be one person's.
+        let member =
+            if self.peers.policy().invite_only { self.peers.member_behind(peer) } else { PeerId([0; 32]) };
+        if self
+            .peers
+            .clock_mut(peer)
+            .is_some_and(|clock| self.online.compare(self.now, member, clock, timestamp))
+        {
             self.on_wake();
         }
     }
@@ -60,6 +67,7 @@ impl Transport {
         // The time that we slept must not count as the peers' silence.
         for connection in self.connections.values_mut() {
             connection.path.unanswered_since = connection.path.unanswered_since.and(Some(self.now));
+            connection.path.unacked_since = connection.path.unacked_since.and(Some(self.now));
         }
         self.ping_some_peers();
     }

@@ -82,6 +82,11 @@ impl Transport {
         for connection in self.connections.values_mut() {
             connection.transfers.choke.testify(self.now, &mut witnesses);
         }
+        let sufferers = || self.connections.values().filter(|one| one.transfers.choke.has_suffered(self.now));
+        let mut members = sufferers().filter_map(|one| Some(self.peers.member_behind(one.peer()?)));
+        witnesses.is_one_caller = members.next().is_some_and(|first| members.all(|other| other == first))
+            && sufferers().any(|one| one.transfers.choke.has_had_long_reply);
+        drop(members);
         let was_uplink_full = self.link.tick(self.now, lag, witnesses, meter);
         if was_uplink_full {
             // Our own link caused the losses that lowered these ceilings.

@@ -103,6 +103,7 @@ impl Transport {
         let report = self.acks.take();
         let Some(connection) = self.connections.get_mut(number) else { return false };
         if let Some(newest) = report.newest() {
+            connection.path.unacked_since = None;
             connection.path.rtt.sample(self.now, self.now - newest, self.link.up.queue_at(newest));
             report.acked.iter().for_each(|&(sent, bytes)| connection.sending.tails.on_ack(sent, bytes));
             self.link.on_acks(self.now, number, report, connection.rtt());

@@ -121,7 +121,7 @@ pub enum Packet<'a> {
     /// Sent from a port that the receiver never wrote to, to see if its NAT lets it in.
     DialBack([u8; 8]),
     KeepAlive,
-    /// Asks whether a node of this run is at the address. Any answers, with as many bytes.
+    /// Asks whether a node of this run is at the end of a route. Any answers, with as many bytes.
     Probe([u8; 8]),
     ProbeAnswer([u8; 8]),
 }

@@ -5,22 +5,22 @@ use hivemesh_testbed::{Links, Testbed, run};
 
 use crate::support::*;
 
-fn key(seed: u8) -> Identity {
+pub fn key(seed: u8) -> Identity {
     Identity::from_seed([seed; 32])
 }
 
-const ORGANISER: u8 = 1;
+pub const ORGANISER: u8 = 1;
 const ISSUER: u8 = 2;
 
-fn policy() -> AccessPolicy {
+pub fn policy() -> AccessPolicy {
     AccessPolicy { invite_only: true, organiser_keys: vec![key(ORGANISER).id()], ..AccessPolicy::default() }
 }
 
-fn node(bed: &Testbed, seed: u8, certificate: Option<Certificate>) -> Node {
+pub fn node(bed: &Testbed, seed: u8, certificate: Option<Certificate>) -> Node {
     Node::boot(bed, bed.machine(), |config| (config.identity, config.certificate) = (key(seed), certificate))
 }
 
-fn certificate(organiser: u8, member: u8) -> Certificate {
+pub fn certificate(organiser: u8, member: u8) -> Certificate {
     Certificate::issue(&key(organiser), &key(ISSUER), key(member).id())
 }
 

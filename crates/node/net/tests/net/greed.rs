@@ -1,7 +1,15 @@
 //! Peers that would take a node's link or memory at little cost to themselves.
 
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll};
+
 use futures::future::join_all;
+use hivemesh_net::{Net, NetConfig};
 use hivemesh_testbed::{Links, Testbed, run};
+use hivemesh_world::Socket;
 
 use crate::support::*;
 
@@ -52,8 +60,7 @@ fn callers_that_lose_most_of_their_replies_leave_the_uplink_to_others() {
 
 /// With no other traffic, nothing tells the caller's narrow link from the node's own.
 #[test]
-#[should_panic(expected = "takes its uplink for")]
-fn known_bug_a_lone_caller_that_loses_a_little_does_not_lower_an_idle_nodes_uplink() {
+fn a_lone_caller_that_loses_a_little_does_not_lower_an_idle_nodes_uplink() {
     for down_mbps in [0.4, 0.5, 0.7, 1.0] {
         run(7, |bed| async move {
             bed.set_links(Links::steady(20.0));
@@ -84,8 +91,7 @@ fn requests_that_never_come_leave_the_downlink_to_replies() {
 
 /// Without personal invites each key has a member's share, and a handler that has begun can't be dropped.
 #[test]
-#[should_panic(expected = "no memory is left for an honest call: Busy")]
-fn known_bug_many_keys_calls_that_wait_in_their_handlers_leave_memory_for_others() {
+fn many_keys_calls_that_wait_in_their_handlers_leave_memory_for_others() {
     run(9, |bed| async move {
         bed.set_links(Links::steady(20.0));
         let (caller, host) = pair(&bed);
@@ -101,5 +107,131 @@ fn known_bug_many_keys_calls_that_wait_in_their_handlers_leave_memory_for_others
         let _liars = pester::<BULK>(&bed, &host, (14, 1000), (0, 0, 60.0), |_| ()).await;
         bed.sleep(s(5.0)).await;
         caller.echo::<CALL>(&host, 68_000, 0, DEADLINE).await.expect("no memory is left for an honest call");
+    });
+}
+
+#[test]
+fn calls_that_wait_in_one_handler_leave_room_for_a_save_and_for_a_modest_caller_of_that_handler() {
+    run(10, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let (caller, host) = pair(&bed);
+        let world = host.net.world().clone();
+        host.net.serve(move |_, request: Echo<CONTROL>| {
+            let wait = world.sleep(s(if request.body.is_empty() { 20.0 } else { 0.0 }));
+            async move {
+                wait.await;
+                pattern(10)
+            }
+        });
+        let _liars = pester::<CONTROL>(&bed, &host, (16, 1000), (0, 0, 60.0), |_| ()).await;
+        bed.sleep(s(10.0)).await;
+        assert_eq!(caller.echo::<BULK>(&host, 8 << 20, 8 << 20, s(60.0)).await.err(), None);
+        assert_eq!(caller.echo::<CONTROL>(&host, 0, 10, s(30.0)).await.err(), None);
+    });
+}
+
+#[test]
+fn callers_that_lose_most_of_their_short_replies_leave_the_uplink_to_others() {
+    run(11, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let (reader, holder) = pair(&bed);
+        holder.machine.set_mbps(20.0, 50.0);
+        let narrow = |loser: &Node| loser.machine.set_mbps(10.0, 0.05);
+        let _losers = pester::<CALL>(&bed, &holder, (4, 50), (0, 19_000, 600.0), narrow).await;
+        for pause in [15.0, 30.0] {
+            bed.sleep(s(pause)).await;
+            let call = reader.echo::<CALL>(&holder, 0, 68_000, DEADLINE).await;
+            let download = reader.echo::<BULK>(&holder, 0, 3 << 20, s(10.0)).await;
+            assert!(call.is_ok() && download.is_ok(), "{call:?}, {download:?}");
+        }
+    });
+}
+
+/// That is all that a node sees of a caller who has turned its replies on somebody else.
+#[test]
+fn a_caller_that_goes_on_asking_and_acknowledges_nothing_is_soon_sent_no_more() {
+    for reply_bytes in [19_000, 1 << 20] {
+        run(12, |bed| async move {
+            bed.set_links(Links::steady(100.0));
+            let (caller, host) = pair(&bed);
+            host.machine.set_mbps(10.0, 50.0);
+            // These open the caller's window, and raise the number of calls that it may make.
+            caller.echo::<BULK>(&host, 0, 3 << 20, s(10.0)).await.unwrap();
+            join_all((0..400).map(|_| caller.echo::<CONTROL>(&host, 0, 0, s(10.0)))).await;
+            bed.block(&[&host.machine], &[&caller.machine]);
+            let before = host.machine.sent_bytes();
+            let ask = async |turn: u32| {
+                bed.sleep(s(0.04) * turn).await;
+                let request = Echo::<BULK> { body: pattern(0), reply_bytes };
+                let _ = caller.net.call(host.net.id(), &request, caller.net.world().now() + s(60.0)).await;
+            };
+            bed.within(s(15.0), join_all((0..200).map(ask))).await;
+            let sent = host.machine.sent_bytes() - before;
+            assert!(sent < 1_200_000, "it was sent {sent} bytes, in replies of {reply_bytes}");
+        });
+    }
+}
+
+/// Once it is told to, it takes no large packet. It still acknowledges the small ones, so it seems alive.
+struct Picky(Arc<dyn Socket>, AtomicBool);
+
+impl Socket for Picky {
+    fn send(&self, to: SocketAddr, packet: &[u8]) {
+        self.0.send(to, packet);
+    }
+
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        self.0.send_aside(to, packet);
+    }
+
+    fn poll_recv(&self, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<(usize, SocketAddr)>> {
+        loop {
+            let (length, from) = std::task::ready!(self.0.poll_recv(cx, buffer))?;
+            if length < 1000 || !self.1.load(Relaxed) {
+                return Poll::Ready(Ok((length, from)));
+            }
+        }
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.0.local_addr()
+    }
+}
+
+#[test]
+fn replies_that_are_never_acknowledged_are_not_kept_without_limit() {
+    run(13, |bed| async move {
+        // So long a round trip that all the replies have left before any is missed.
+        bed.set_links(Links::steady(1000.0));
+        let (honest, host) = pair(&bed);
+        host.machine.set_mbps(200.0, 200.0);
+        honest.echo::<BULK>(&host, 0, 8 << 20, s(30.0)).await.unwrap();
+        let hoard = async |turn: u32| {
+            bed.sleep(s(1.0) * turn).await;
+            let machine = bed.machine();
+            let (world, socket) = machine.boot();
+            let socket = Arc::new(Picky(socket, AtomicBool::new(false)));
+            let config = NetConfig::new(Node::identity_of(&machine), SECRET);
+            let net = Net::start(world.clone(), socket.clone(), config).unwrap();
+            net.dial(host.machine.address(), world.now() + s(10.0)).await.unwrap();
+            bed.sleep(s(2.0)).await;
+            socket.1.store(true, Relaxed);
+            // Its clock runs at a tenth, so it never gives up. The later calls are only to keep the connection open.
+            machine.set_clock(0.0, -9e5);
+            let later = (1..=12).map(|turn| (s(0.8) * turn, 0));
+            for (wait, reply_bytes) in std::iter::repeat_n((s(0.0), 20_000), 40).chain(later) {
+                let (net, host, deadline) = (net.clone(), host.net.id(), world.now() + s(600.0));
+                world.spawn(async move {
+                    net.world().sleep(wait).await;
+                    let _ = net.call(host, &Echo::<CALL> { body: pattern(0), reply_bytes }, deadline).await;
+                });
+            }
+            (machine, net)
+        };
+        let hoarders = join_all((0..56).map(hoard)).await;
+        bed.sleep(s(25.0)).await;
+        let kept = hoarders.iter().filter(|(_, net)| host.net.is_connected(net.id())).count();
+        assert!((36..=44).contains(&kept), "it keeps 800 KB for each of {kept} keys, and has room for 41");
+        assert_eq!(honest.echo::<CALL>(&host, 0, 68_000, s(5.0)).await.err(), None);
     });
 }

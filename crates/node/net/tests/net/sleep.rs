@@ -4,6 +4,7 @@ use futures::future::{join, join_all};
 use hivemesh_testbed::{Links, Testbed, run};
 use parking_lot::Mutex;
 
+use crate::access::{ORGANISER, certificate, key, node, policy};
 use crate::support::*;
 
 /// Has each of `callers` call `node` twice a second, for good.
@@ -131,4 +132,46 @@ fn a_sleep_is_still_noticed_after_a_liar_has_used_up_the_alarms() {
         bed.sleep(s(6.0)).await;
         assert_ne!(sleeper.net.online_since(), before);
     });
+}
+
+/// A liar uses up the alarms with one key. The clock of its other stands still for just as long as the sleeper's.
+fn no_sleep_is_hidden(invite_only: bool) {
+    run(5, |bed| async move {
+        let member = |seed| node(&bed, seed, invite_only.then(|| certificate(ORGANISER, seed)));
+        let (sleeper, honest, liar) = (member(10), [11, 12, 13].map(member), member(14));
+        let as_guest = certificate(ORGANISER, 14).for_guest(&key(14), key(15).id());
+        let witness = node(&bed, 15, invite_only.then_some(as_guest));
+        if invite_only {
+            sleeper.net.set_access_policy(policy());
+        }
+        let callers = [&honest[..], std::slice::from_ref(&witness)].concat();
+        join_all(callers.iter().chain([&liar]).map(|peer| peer.meet(std::slice::from_ref(&sleeper)))).await;
+        keep_calling(&bed, &callers, &sleeper);
+        liar.machine.set_clock(0.0, 9e6);
+        for _ in 0..60 {
+            let _ = join(liar.echo::<CONTROL>(&sleeper, 0, 0, s(60.0)), bed.sleep(s(1.0))).await;
+        }
+        liar.machine.kill();
+        bed.sleep(s(40.0)).await;
+        let before = sleeper.net.online_since();
+
+        [&sleeper, &witness].iter().for_each(|node| node.machine.pause(true));
+        bed.sleep(s(15.0)).await;
+        [&sleeper, &witness].iter().for_each(|node| node.machine.resume());
+        bed.sleep(s(8.0)).await;
+        assert!(before.is_some());
+        assert_ne!(sleeper.net.online_since(), before, "the sleep was hidden");
+    });
+}
+
+#[test]
+fn one_member_hides_no_sleep() {
+    no_sleep_is_hidden(true);
+}
+
+/// It looks just like three keys' false alarms, which one honest peer refutes.
+#[test]
+#[should_panic(expected = "the sleep was hidden")]
+fn known_bug_one_persons_keys_hide_no_sleep_in_an_open_run() {
+    no_sleep_is_hidden(false);
 }
