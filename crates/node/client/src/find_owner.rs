@@ -14,7 +14,7 @@ use crate::{CallError, Client};
 
 /// Between readings of a part's record while its host doesn't answer: just over the longest round trip, so
 /// that a handshake with a live one is over first.
-const REREAD_EVERY: Duration = Duration::from_millis(1200);
+pub(crate) const REREAD_EVERY: Duration = Duration::from_millis(1200);
 
 impl Client {
     pub(crate) async fn find_owner(
@@ -110,7 +110,7 @@ impl Client {
         (owners.likeliest(part, claims, now, is_silent), owners.proven_among(part, claims, now))
     }
 
-    fn cached_claims(&self, part: PartId) -> Vec<OwnershipClaim> {
+    pub(crate) fn cached_claims(&self, part: PartId) -> Vec<OwnershipClaim> {
         directory::leaf(self.spec(), part)
             .and_then(|(key, index)| directory::claims(&self.shared.dht.cached(key)).remove(&index))
             .unwrap_or_default()

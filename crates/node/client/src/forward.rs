@@ -164,7 +164,8 @@ impl Client {
         reply_bytes: usize,
         deadline: Instant,
     ) -> Result<(PeerId, bool, Vec<Result<ForwardOutput, Refusal>>), CallError> {
-        let mut claim = self.find_owner(part, deadline).await?;
+        let likeliest = self.find_owner(part, deadline).await?;
+        let mut claim = self.past_impostors(part, likeliest, deadline).await?;
         let (challenged, results) = loop {
             let challenged = !self.shared.owners.lock().is_proven(part, claim.host, claim.epoch);
             let request = Forward {

@@ -10,6 +10,7 @@ mod error;
 mod find_owner;
 mod forward;
 mod hedge;
+mod impostors;
 mod lookup;
 mod message;
 mod owner_cache;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Routes;
 use hivemesh_protocol::calls::Forward;
@@ -28,8 +29,40 @@ const LISTINGS_PER_TURN: usize = 8;
 const WARMING_MAX: Duration = Duration::from_millis(1200);
 
 impl Client {
-    /// The hosts whose records claim the part, newest epoch first.
+    /// The hosts that claim the part and answer now, newest epoch first.
+    ///
+    /// Records alone can't show that a host is alive. Any member can vouch for a dead one's, and they look young to a
+    /// client whose clocks stood still while it slept.
     pub async fn lookup(&self, part: PartId) -> Result<Vec<PeerId>, CallError> {
+        let (world, began) = (self.world(), self.world().now());
+        let deadline = began + GIVE_UP_AFTER;
+        let claims = self.claims(part, false, deadline).await?;
+        // `None` if it can't be told, as when the time runs out.
+        let is_alive = async |host| {
+            let falls_silent = async {
+                world.sleep(WARMING_MAX).await;
+                while !self.net().is_silent(host) {
+                    world.sleep(WARMING_MAX / 8).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                answers = self.shared.dht.answers(host, deadline) => answers.then_some(true),
+                () = falls_silent => Some(false),
+            }
+        };
+        let verdicts = join_all(claims.iter().map(|claim| is_alive(claim.host))).await;
+        let alive = claims.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Some(true));
+        let hosts: Vec<PeerId> = alive.map(|(claim, _)| claim.host).collect();
+        if hosts.is_empty() && verdicts.contains(&None) {
+            return Err(CallError::Timeout);
+        }
+        world.record(Event::Lookup { client: self.id(), took: world.since(began), hosts: &hosts });
+        Ok(hosts)
+    }
+
+    /// The hosts whose records claim the part, newest epoch first, on the DHT's word alone. Calls go by these.
+    pub async fn listed(&self, part: PartId) -> Result<Vec<PeerId>, CallError> {
         let began = self.world().now();
         let claims = self.claims(part, false, began + GIVE_UP_AFTER).await;
         let took = self.world().since(began);

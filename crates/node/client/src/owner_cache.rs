@@ -74,6 +74,8 @@ struct PartEntry {
     /// Hosts that last gave no reply, or no ownership certificate. They may only be slow, so they are still called
     /// when nobody else claims the part.
     unresponsive: ExpiringHosts,
+    /// Those of a crowd of claimants that have lately been asked for their certificates, and when.
+    challenged: BTreeMap<PeerId, Instant>,
     bias: f32,
     /// What its owner last reported. It is kept while the part has no owner.
     rows_learned: Option<f32>,
@@ -195,6 +197,27 @@ impl OwnerCache {
         let failed = |claim: &OwnershipClaim| entry.unresponsive.until(claim.host, now);
         let rivals = usable.filter(|rival| failed(rival) < failed(&newest) && !is_silent(rival.host));
         rivals.min_by_key(failed).or(Some(newest))
+    }
+
+    /// The claims that are newer than any that has been proven.
+    pub fn unproven<'a>(
+        &'a self,
+        part: PartId,
+        claims: &'a [OwnershipClaim],
+        now: Instant,
+    ) -> impl Iterator<Item = &'a OwnershipClaim> {
+        let entry = &self.parts[part.0 as usize];
+        claims.iter().filter(move |claim| entry.is_usable(claim, now) && entry.is_unproven(claim))
+    }
+
+    /// The hosts of those claims that are due to be asked for their certificates. They count as asked.
+    pub fn take_challenges(&mut self, part: PartId, claims: &[OwnershipClaim], now: Instant) -> Vec<PeerId> {
+        let mut due: Vec<_> = self.unproven(part, claims, now).map(|claim| claim.host).collect();
+        let challenged = &mut self.parts[part.0 as usize].challenged;
+        challenged.retain(|_, asked| now < *asked + KEEPALIVE_RETRY_INTERVAL);
+        due.retain(|host| !challenged.contains_key(host));
+        challenged.extend(due.iter().map(|&host| (host, now)));
+        due
     }
 
     /// The proven owner's claim, even if it has just refused the part: it may only have lacked a lease.

@@ -48,6 +48,10 @@ impl Throttle {
     /// Counts a message to `host` as in flight, unless it is one too many.
     pub fn admit(&self, host: PeerId, bytes: usize, now: Instant) -> Option<InFlight<'_>> {
         let mut hosts = self.0.lock();
+        if !hosts.contains_key(&host) && hosts.len().is_power_of_two() {
+            // A host that was overloaded at its last call may never be called again.
+            hosts.retain(|_, load| load.in_flight > 0 || now < load.overloaded_until + OVERLOADED_FOR);
+        }
         let idle = Load { in_flight: 0, accepted: 0.0, refused: 0.0, counted_at: now, overloaded_until: now };
         let load = hosts.entry(host).or_insert(idle);
         load.decay(now);
@@ -99,4 +103,15 @@ impl Drop for InFlight<'_> {
             hosts.remove(&self.host);
         }
     }
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+fn hosts_that_were_last_seen_overloaded_are_forgotten() {
+    let (throttle, began) = (Throttle::default(), Instant::now());
+    for number in 0..=u8::MAX {
+        let now = began + OVERLOADED_FOR * number.into();
+        throttle.admit(PeerId([number; 32]), 1, now).unwrap().ended(&Err(CallError::Timeout), now, || false);
+    }
+    assert!(throttle.0.lock().len() <= 2);
 }

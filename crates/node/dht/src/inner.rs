@@ -138,6 +138,11 @@ impl DhtInner {
         }
     }
 
+    /// A pure client is a guest whatever it says, or one member could fill the routing table.
+    pub fn role_of(&self, peer: PeerId, claimed: DhtRole) -> DhtRole {
+        if self.net.member_behind(peer) == peer { claimed } else { DhtRole::Guest }
+    }
+
     pub fn clock_ms(&self) -> u64 {
         self.clock_start_ms + self.world.since(self.started).as_millis() as u64
     }
@@ -174,7 +179,7 @@ impl DhtInner {
             referrals.into_iter().take(2 * SHORTLIST).filter(|contact| contact.id() != self.net.id());
         let mut named: Vec<_> = referrals
             .filter_map(|contact| Some(contact.id()).filter(|_| self.net.learn(contact)))
-            .filter(|peer| !self.net.is_banned(*peer))
+            .filter(|&peer| !self.net.is_banned(peer) && self.net.member_behind(peer) == peer)
             .collect();
         let now = self.world.now();
         let mut state = self.state();

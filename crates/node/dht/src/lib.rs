@@ -45,7 +45,7 @@ pub use limits::{LEASE, VALUE_BYTES_MAX};
 
 use inner::DhtInner;
 use limits::{REPLICAS, TIMEOUT_SLACK};
-use wire::DhtRole;
+use wire::{DhtRole, Revalidate};
 
 #[derive(Clone, Copy, Debug)]
 pub struct DhtConfig {
@@ -176,6 +176,11 @@ impl Dht {
     /// well before the read returns.
     pub fn next_update(&self, key: Key) -> impl Future<Output = ()> {
         self.inner.state().waiters.wait_for(key)
+    }
+
+    /// Whether the writer itself answers now. A lease is only the word of whoever passed it on.
+    pub async fn answers(&self, writer: PeerId, deadline: Instant) -> bool {
+        self.inner.net.call(writer, &Revalidate, deadline).await.is_ok()
     }
 
     /// Asks a member's neighbours for its newest contact. Returns whether `net` now has one.

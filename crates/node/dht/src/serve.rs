@@ -47,7 +47,7 @@ impl DhtInner {
     }
 
     async fn on_find(&self, from: PeerId, Find { role, watches, known_peers, want }: Find) -> FindReply {
-        let asked = self.world.now();
+        let (asked, role) = (self.world.now(), self.role_of(from, role));
         self.state().heard(from, role, asked);
         if watches && role != DhtRole::Guest {
             self.state().heard_watcher(from);
@@ -194,7 +194,7 @@ impl DhtInner {
     }
 
     fn on_renew(&self, from: PeerId, Renew { role, sent_ms, target, known_by_key }: Renew) -> RenewReply {
-        let now = self.world.now();
+        let (now, role) = (self.world.now(), self.role_of(from, role));
         self.state().heard(from, role, now);
         // Drift may put the writer's estimate a little ahead. Anything later dates from before a restart or a sleep.
         let sent = sent_ms.and_then(|ms| self.instant_at(ms)).filter(|sent| *sent < now + TICK);

@@ -52,7 +52,7 @@ pub async fn steady(client: Client, traffic: Probes, recorded: Vec<PartId>) {
         let anyone = PartId(rng.random_range(0..client.spec().experts()));
         let part = recorded.choose(rng).copied().filter(|_| rng.random()).unwrap_or(anyone);
         let looker = client.clone();
-        world.spawn(async move { drop(looker.lookup(part).await) });
+        world.spawn(async move { drop(looker.listed(part).await) });
         world.spawn(visit(client.clone(), traffic, part));
     }
 }

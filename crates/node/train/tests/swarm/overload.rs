@@ -193,13 +193,13 @@ fn calls_that_are_waiting_are_not_woken_by_lookups_of_other_parts() {
         let swarm = Swarm::start(&bed, ModelSpec { grid: vec![8, 8, 8], ..small_spec() }, 20, 0).await;
         let caller = &swarm.members[10];
         swarm.members[0].machine.kill();
-        caller.run(caller.client.lookup(EXPERT)).await.unwrap();
+        caller.run(caller.client.listed(EXPERT)).await.unwrap();
 
         let (before, outcomes) = (caller.machine.turns(), Outcomes::default());
         (0..CALLS).for_each(|_| outcomes.call(caller, 1));
         let look_up = async |listing: u32| {
             bed.sleep(seconds(1) / 64 * listing).await;
-            caller.client.lookup(PartId(8 * listing)).await.unwrap()
+            caller.client.listed(PartId(8 * listing)).await.unwrap()
         };
         caller.run(join_all((1..64).map(look_up))).await;
         bed.sleep(CALL_DEADLINE).await;

@@ -111,7 +111,7 @@ fn a_newcomer_wastes_no_call_on_an_earlier_owner() {
         swarm.until("an heir", 60, || swarm.owner(PART) != Some(dead)).await;
         let is_still_listed = async {
             swarm.wait(3).await;
-            assert!(swarm.client().lookup(PART).await.unwrap().contains(&swarm.id(dead)));
+            assert!(swarm.client().listed(PART).await.unwrap().contains(&swarm.id(dead)));
         };
         assert!(
             swarm.parts_that_a_newcomer_reaches(swarm.bystander(&[]), is_still_listed).await.contains(&PART)
