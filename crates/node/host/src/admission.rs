@@ -1,7 +1,8 @@
 //! Admission control: whether to take a message or refuse it at once. No clock and no I/O.
 //!
 //! A message is refused if it would queue too long or finish too late. As the queue grows, the forward calls of
-//! callers who take more than their share are shed first, then other forward calls, and gradients last.
+//! callers who take more than their share are shed first, then other forward calls, and gradients last. A caller is a
+//! member together with its pure clients.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -57,8 +57,10 @@ impl Host {
         #[cfg(feature = "hostile")]
         let (body, weights) = crate::attack::output(&self.world, &self.spec, caller, &input, body, weights);
 
-        let record = TicketRecord { caller, call, part: id, version, input, issued: self.world.now() };
-        let crowding = self.admission.lock().is_crowding(caller);
+        let member = self.net.member_behind(caller);
+        let record =
+            TicketRecord { caller, member, call, part: id, version, input, issued: self.world.now() };
+        let crowding = self.admission.lock().is_crowding(member);
         let ticket = self.tickets_for(id).lock().issue(record, crowding);
         self.note_answer(&part, cost);
         Ok(ForwardOutput { version, weights, ticket, body })

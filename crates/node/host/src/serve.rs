@@ -119,7 +119,8 @@ impl Host {
             reply_bytes,
         };
         let fits = reply_bytes <= MESSAGE_BYTES_MAX / 2;
-        (fits && self.admission.lock().admit(caller, op, estimate)).then(|| self.cpu.enqueue(queue, flops))
+        let member = self.net.member_behind(caller);
+        (fits && self.admission.lock().admit(member, op, estimate)).then(|| self.cpu.enqueue(queue, flops))
     }
 
     pub(crate) fn tickets_for(&self, part: PartId) -> &Mutex<TicketTable> {

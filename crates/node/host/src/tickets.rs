@@ -30,6 +30,8 @@ const CROWDING_DIVISOR: usize = 8;
 #[derive(Debug)]
 pub struct TicketRecord {
     pub caller: PeerId,
+    /// Whose share of the table it takes. A member can make any number of pure clients.
+    pub member: PeerId,
     pub call: CallId,
     pub part: PartId,
     pub version: Version,
@@ -102,7 +104,7 @@ impl TicketTable {
     /// evicts those of others who have too many, and then anyone's.
     pub fn issue(&mut self, record: TicketRecord, crowding: bool) -> u64 {
         let room = self.limits.bytes_per_caller / if crowding { CROWDING_DIVISOR } else { 1 };
-        let (caller, bytes) = (record.caller, record.bytes());
+        let (caller, bytes) = (record.member, record.bytes());
         while let Some(held) = self.callers.get(&caller)
             && held.bytes + bytes > room
             && (crowding || self.bytes + bytes > self.limits.bytes / SPARE_DIVISOR)
@@ -165,14 +167,14 @@ impl TicketTable {
     fn remove(&mut self, number: u64) -> Option<TicketRecord> {
         let record = self.live.remove(&number)?;
         self.bytes -= record.bytes();
-        let held = self.callers.get_mut(&record.caller)?;
+        let held = self.callers.get_mut(&record.member)?;
         held.numbers.remove(&number);
         held.bytes -= record.bytes();
         if held.bytes <= self.limits.bytes_per_caller {
-            self.borrowers.remove(&record.caller);
+            self.borrowers.remove(&record.member);
         }
         if held.numbers.is_empty() {
-            self.callers.remove(&record.caller);
+            self.callers.remove(&record.member);
         }
         Some(record)
     }
@@ -203,6 +205,7 @@ mod tests {
         let call = CallId { client: ClientId(0), number: 0 };
         TicketRecord {
             caller,
+            member: caller,
             call,
             part: PART,
             version: VERSION,

@@ -1,12 +1,28 @@
 //! A member can make any number of keys for its pure clients, so no quota may go by those.
 
-use hivemesh_ids::Version;
+use futures::future::join_all;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_net::{Certificate, Identity, Net, NetConfig};
-use hivemesh_testbed::run;
+use hivemesh_testbed::{Links, Machine, run};
 
 use super::claims::{forgery, offer};
 use super::swarm::{Swarm, seconds};
-use crate::wire::StoreCopies;
+use crate::limits::MEMBERS_MAX;
+use crate::wire::{Audit, Enrol, Enrolment, FindLeader, StoreCopies, Survey};
+
+/// A new pure client of `member`, which knows every node.
+fn pure_client(swarm: &Swarm, member: usize) -> (Machine, Net) {
+    let (machine, [issuer, guest]) =
+        (swarm.bed.machine(), [(); 2].map(|()| Identity::generate(&mut swarm.bed.rng())));
+    let member = swarm.life(member).net.identity();
+    let certificate =
+        Some(Certificate::issue(&swarm.organiser, &issuer, member.id()).for_guest(member, guest.id()));
+    let config = NetConfig { certificate, listens: false, ..NetConfig::new(guest, [7; 32]) };
+    let (world, socket) = machine.boot();
+    let net = Net::start(world, socket, config).unwrap();
+    swarm.up().into_iter().for_each(|node| assert!(net.learn(swarm.life(node).net.contact())));
+    (machine, net)
+}
 
 #[test]
 fn a_members_pure_clients_can_fill_no_disk() {
@@ -44,5 +60,88 @@ fn a_members_pure_clients_can_fill_no_disk() {
         }
         swarm.wait(60).await;
         swarm.save_all(120).await;
+    });
+}
+
+#[test]
+fn a_members_pure_clients_take_no_place_on_a_councils_list() {
+    run(72, async |bed| {
+        let mut swarm = Swarm::invited(bed, 5, 12).await;
+        let leader = swarm.life(swarm.voters()[0]).net.contact();
+        let liars: Vec<_> = (0..MEMBERS_MAX).map(|_| pure_client(&swarm, 4)).collect();
+        let enrol = async |(_, net): &(Machine, Net)| {
+            let deadline = net.world().now() + seconds(30);
+            net.call(leader.id(), &FindLeader { council: 0, enrol: true, known: None }, deadline)
+                .await
+                .unwrap();
+        };
+        for some in liars.chunks(128) {
+            join_all(some.iter().map(enrol)).await;
+        }
+        let asks = async |net: &Net, has_copies| {
+            net.learn(leader.clone());
+            net.call(leader.id(), &Enrol { council: 0, has_copies }, net.world().now() + seconds(10)).await
+        };
+        swarm.grow(1).await;
+        assert_eq!(asks(&swarm.life(5).net, false).await, Ok(Some(Enrolment::Enrolled)));
+        assert_eq!(asks(&pure_client(&swarm, 4).1, true).await, Ok(None));
+    });
+}
+
+#[test]
+fn a_crowd_of_readers_keeps_nobody_from_a_leader() {
+    run(75, async |bed| {
+        bed.set_links(Links::steady(100.0));
+        let swarm = Swarm::invited(bed, 5, 12).await;
+        let (leader, liars) =
+            (swarm.life(swarm.voters()[0]).net.id(), [(); 3].map(|()| pure_client(&swarm, 4)));
+        let (_machine, honest) = pure_client(&swarm, 3);
+        let survey = move |net: Net, part| async move {
+            let survey = Survey { council: 0, part: Some(PartId(part)) };
+            matches!(net.call(leader, &survey, net.world().now() + seconds(15)).await, Ok(Some(_)))
+        };
+        for (_, net) in liars.iter().cycle().take(3000) {
+            let liar = net.clone();
+            net.world().spawn(async move {
+                loop {
+                    // There is no such part, so the answer is short.
+                    survey(liar.clone(), 999).await;
+                }
+            });
+        }
+        swarm.wait(3).await;
+        let ask = async |turn| {
+            swarm.bed.sleep(seconds(turn) / 10).await;
+            survey(honest.clone(), 0).await
+        };
+        let answered = join_all((0..30).map(ask)).await.into_iter().filter(|&answered| answered).count();
+        assert_eq!(answered, 30);
+    });
+}
+
+#[test]
+fn a_pure_client_cannot_have_a_loss_reported_after_a_recovery() {
+    run(76, async |bed| {
+        let swarm = Swarm::invited(bed, 8, 12).await;
+        swarm.rest().await;
+        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+        swarm.train(true);
+        let is_saved_again = |swarm: &Swarm, part| swarm.saved(part).unwrap().generation == 1;
+        swarm.until("saved again", 120, |swarm| swarm.parts().all(|part| is_saved_again(swarm, part))).await;
+        let (losses, (_machine, net)) = (swarm.losses(), pure_client(&swarm, 4));
+        let made_up = Version { generation: 0, epoch: 1000, step: 1 };
+        let audit = Audit {
+            council: 0,
+            held: Vec::new(),
+            missing: Vec::new(),
+            signature: None,
+            remembered: swarm.parts().map(|part| (part, made_up)).collect(),
+            abandoned: Vec::new(),
+        };
+        for node in swarm.up() {
+            net.call(swarm.life(node).net.id(), &audit, net.world().now() + seconds(15)).await.unwrap();
+        }
+        swarm.save_all(60).await;
+        assert_eq!(swarm.losses(), losses);
     });
 }

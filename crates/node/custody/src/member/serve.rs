@@ -131,10 +131,10 @@ impl Member {
             member.replica(commit.council)?.commit(from, commit).await
         });
         self.on(|member, from, Enrol { council, has_copies }| async move {
-            member.replica(council)?.answer_enrol(from, has_copies)
+            member.replica_for_member(council, from)?.answer_enrol(from, has_copies)
         });
         self.on(|member, from, audit: Audit| async move {
-            member.replica(audit.council)?.audit(from, audit).await
+            member.replica_for_member(audit.council, from)?.audit(from, audit).await
         });
         self.on(
             |member, _, survey: Survey| async move { member.replica(survey.council)?.survey(survey).await },
@@ -174,6 +174,11 @@ impl Member {
         (replica.generation >= self.context.directory.generation(council)).then_some(replica)
     }
 
+    /// `None` for a pure client, which serves no council and holds nothing, and of which a member can make any number.
+    fn replica_for_member(&self, council: u16, caller: PeerId) -> Option<Arc<Replica>> {
+        self.replica(council).filter(|_| self.context.directory.net.member_behind(caller) == caller)
+    }
+
     fn replica_in(&self, council: u16, generation: u32) -> Option<Arc<Replica>> {
         self.replica(council).filter(|replica| replica.generation == generation)
     }
@@ -187,7 +192,7 @@ impl Member {
         from: PeerId,
         FindLeader { council, enrol, known }: FindLeader,
     ) -> Option<(LeaderCertificate, Contact)> {
-        if let Some(replica) = self.replica(council).filter(|_| enrol) {
+        if let Some(replica) = self.replica_for_member(council, from).filter(|_| enrol) {
             replica.enrol(from);
         }
         let certificate = self.context.directory.leader_certificate(council)?;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::channel::oneshot;
 use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_net::Identity;
+use hivemesh_net::{HANDLERS_MAX, Identity};
 use hivemesh_trust::{LeaderCertificate, Precedence, RESTART_SKIP};
 use hivemesh_world::history::Event;
 
@@ -28,8 +28,8 @@ const ENTRY_TICKS: u64 = 2;
 /// Room to resume all of a council's parts at once, twice over. More commands are refused, and their senders ask
 /// again.
 const ENTRY_BYTES_MAX: usize = 512 << 10;
-/// The calls that may wait for one council to commit.
-const WAITERS_MAX: usize = 2 * MEMBERS_MAX;
+/// The calls that may wait for one council to commit. It is more than the net lets in, or readers could keep out saves.
+const WAITERS_MAX: usize = HANDLERS_MAX + 2 * MEMBERS_MAX;
 /// How often a leader looks in the DHT for a generation that has replaced its own.
 const RIVAL_SOUGHT_EVERY: Duration = Duration::from_secs(15);
 
@@ -252,6 +252,9 @@ impl Replica {
         let net = &self.directory.net;
         leader_state.scheduler.note_contact(|peer| net.is_connected(peer) && !net.is_silent(peer));
         leader_state.scheduler.observe(configuration, council_state);
+        for peers in [&mut leader_state.shown, &mut leader_state.behind] {
+            peers.retain(|&peer| leader_state.scheduler.is_listed(peer));
+        }
         leader_state.scheduler.update_assignments(configuration, council_state);
         for due_poll in leader_state.scheduler.take_due_polls() {
             let leader_certificate = leader_state.leader_certificate_for(&due_poll);
@@ -283,6 +286,7 @@ impl Replica {
                 ));
             }
         }
+        leader_state.waiters.retain(|(_, waiter)| !waiter.is_canceled());
         if !leader_state.entry_waiters.is_empty() {
             leader_state.entry_bytes = 0;
             let (index, waiters) = (

@@ -123,6 +123,10 @@ impl Scheduler {
         self.members.on_report(peer, report);
     }
 
+    pub fn is_listed(&self, peer: PeerId) -> bool {
+        self.members.all.contains_key(&peer)
+    }
+
     pub fn has_heard_from(&self, peer: PeerId) -> bool {
         self.members.all.get(&peer).is_some_and(|member| member.report.is_some())
     }
