@@ -215,6 +215,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [One member's records](bug-one-members-records.md): a hidden host, a full store, and a dead host that stays listed.
 - [Late bans](bug-late-bans.md): a connected client never heard of them.
 - [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
+- [Waiting handlers](bug-waiting-handlers.md): they took the memory budget, and QUIC's buffers were outside it.
+- [Dead hosts in lookups](bug-dead-hosts-listed.md): on one member's word, or after a sleep.
+- [Pure clients](bug-pure-clients.md): seven things that were shared by key and not by member.
+- [Banned keys and relays](bug-banned-keys-and-relays.md): they could take a relay's share and its places.
+- [Routers that filter by address](bug-address-filters.md): their nodes passed for open.
 - [Unreachable hosts](bug-unreachable-hosts.md): false openness, deaf relays and new addresses.
 - [A partition that never merged](bug-partition-never-merges.md): both sides had given up on each other.
 - [Rows of odd widths were not rotated](bug-odd-widths.md)

@@ -12,4 +12,11 @@ marked too. When all the claimants are, they take turns.
 
 **Cost.** A client whose own link is full may try a former owner once before it tries the heir again.
 
-**What is left.** A client remembers eight such hosts for each part. In an open run one person can make more.
+## A crowd of them
+
+A client remembered eight such hosts for each part, and in an open run one person can make more. Forty left it 1 answer in 100 calls. Remembering more would not do, since
+each would still spoil a call a minute. Now, when over two claims are newer than any that is proven, all their hosts are asked for certificates at once, and calls go only to one
+that has shown its own (`client/src/impostors.rs`). `a_crowd_of_impostors_hides_no_expert_in_an_open_run` has impostors that answer nonsense and ones that never answer. It failed before.
+
+**Cost.** One more round trip for a newcomer to a part that has had three owners in 26 s, and a small call to each impostor every 3 s while the part is in use.
+Each needs a handshake, so by arithmetic a thousand would hold a newcomer up for about 4 s.

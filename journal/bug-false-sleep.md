@@ -12,5 +12,14 @@ so it doesn't rest on personal invites. Ignoring pure clients was no option: the
 **Tests.** `one_members_timestamps_put_no_host_to_sleep` is the original case, and passes.
 `a_sleep_is_still_noticed_after_a_liar_has_used_up_the_alarms` has the other side.
 
-**Cost.** After four alarms, a sleep in which every clock stood still is noticed up to 4 s late, and a liar can then hide
-one. A liar can still cause four short interruptions in five minutes.
+**Cost.** After four alarms, a sleep in which every clock stood still is noticed up to 4 s late. A liar can still cause four short interruptions in five minutes.
+
+## A liar could then hide a sleep
+
+One contradiction refuted an alarm, however many had raised it, and even a stranger's first message counted as one. Now a first message shows nothing, and with personal invites it takes as many members
+to refute an alarm as have raised one in the last 15 s. `one_member_hides_no_sleep` failed before. **Cost:** two lying members can interrupt a node that hears only one honest member in 3 s.
+
+**In an open run this can't be mended.** The node sees some keys whose clocks jumped and some whose clocks didn't. Either it slept and the second lot are one person's, or it didn't and the
+first lot are. We considered believing only keys that were known for longer, but a node forgets all clocks when it wakes, and the liar would be the first to be known again. Believing the alarm lets
+one person stop every host, and doubting it only lets records and leases run up to 26 s too long, on which no safety rests. So one contradiction is still enough there.
+`known_bug_one_persons_keys_hide_no_sleep_in_an_open_run` shows it. [`lookup` is not misled](bug-dead-hosts-listed.md).

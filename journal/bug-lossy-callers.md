@@ -23,5 +23,16 @@ Choking any peer, and not only callers, kept a node whose link had fallen to 1 M
 
 **Cost.** An honest peer whose path collapses is sent less for six seconds. An uplink of under 5 Mbps is learned only when light traffic suffers too.
 
-**What is left.** The first seconds, before the choke. A holder that loses the saves that it is sent is not choked; that was not tried. And a node that sends to nobody else can't tell a caller's narrow link from its own, if that
-caller loses too little to be choked. That has a `known_bug_` test.
+**What is left.** The first seconds, before the choke. A holder that loses the saves that it is sent is not choked; that was not tried.
+
+## Three more ways, mended later
+
+- **A lone caller that loses too little to be choked** had an idle node take its uplink for 48 KB/s. Nothing tells that caller's link from the node's own, so the
+  node no longer draws the conclusion: if only one member's packets are late or lost, and it has had long replies, the estimate stays at 5 Mbps or more. The connection's own ceiling slows that caller.
+  The test is `a_lone_caller_that_loses_a_little_does_not_lower_an_idle_nodes_uplink`. Two members that both do it are still believed, as two honest ones must be.
+- **Replies of under 20 KB never led to a choke.** Four keys that lost theirs made another peer's call and download time out. Now 20 KB of any replies that wait for
+  acknowledgement count as a long one. The test is `callers_that_lose_most_of_their_short_replies_leave_the_uplink_to_others`.
+- **A second without news counted as a good one.** At round trips of 1 s, peers that took only small packets were freed again and again, and a dozen filled the uplink with retransmissions.
+  Such a second now changes nothing while an acknowledgement is due. `replies_that_are_never_acknowledged_are_not_kept_without_limit` found it.
+
+The first two tests failed before. **Cost:** a node whose uplink is under 5 Mbps, and that talks to one member alone, goes on overrating it.

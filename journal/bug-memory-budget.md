@@ -33,8 +33,7 @@ took a node from 94 to 119 MB. The stalled uploads left all ten calls, the save 
 Each byte of a long reply is copied once more.
 
 **What is left.** A handler that is running can't be dropped. So in an open run, some thousands of calls a second that
-each wait for a council can still take the total. That has a `known_bug_` test. What QUIC keeps until it is
-acknowledged is not charged either.
+each waited for a council could still take the total, and what QUIC keeps was not charged. [Both are mended](bug-waiting-handlers.md).
 
 **Tried against it.** Two ways to take a node's link for next to nothing worked, and are mended:
 [callers that lose their replies](bug-lossy-callers.md), and requests that never come, which are in the same entry.

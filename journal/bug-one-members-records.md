@@ -15,15 +15,4 @@ the store or a key is full, everything that came from the greediest sender is dr
 
 **Cost.** When a store is full, true records that came from the greediest sender are missing until the next read.
 
-## Still open: a dead host stays listed
-
-A liar that keeps vouching for a crashed host's announcement keeps it in newcomers' lookups, for 600 s in
-`known_bug_a_crashed_host_is_gone_from_lookups_in_thirty_seconds_whatever_one_member_says`. Calls pass over a silent host.
-We built none of these:
-
-| option | why it isn't enough |
-| --- | --- |
-| The writer signs an expiry. | Clocks may be wrong by minutes, and the promise is 30 s. |
-| The writer reveals a hash chain. | It would keep honest caches clean. A newcomer can't tell how old a link is. |
-| Cap what hearsay adds to a lease. | Trainers' caches live on hearsay alone. |
-| Two servers must vouch at first hand. | This could work. Every read would then need two answers, and no cache could give one. |
+A liar could also keep a dead host listed, which has [its own entry](bug-dead-hosts-listed.md).

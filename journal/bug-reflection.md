@@ -22,5 +22,15 @@ On real processes again, on loopback, 1,665 bytes made a node send 312, and its 
 **Cost.** A peer with a limit on flows loses its first packet to a node that hasn't yet probed its relay, which is about a
 second. In a swarm on one LAN, such a peer can't dial through its relay to those who have never sent through it.
 
-**What is left.** A member can still turn replies on another node of the run, or on anyone if it can forge IP addresses.
-It can name any address in its contact, which peers then dial. A relay passes its bytes on to public addresses, one for one.
+## Replies turned on another member
+
+Any node of the run answered the probe, so 897 bytes still made a node send 420,572 to one. Now the probe goes through the named relay to the sender, who must be that relay's client to answer it.
+Whatever the route, a caller that has acknowledged nothing for two round trips is sent no reply of over a packet until it does. One that went on asking had been sent 4.3 MB, and is now sent under 1.2.
+
+The tests are `replies_cannot_be_turned_on_another_node_of_the_run` and `a_caller_that_goes_on_asking_and_acknowledges_nothing_is_soon_sent_no_more`, and both failed before.
+**The first test of this entry had stopped testing anything:** its copy of the request no longer decoded, so there was no reply to turn. It now checks first that the reply is large.
+
+**Cost.** A peer with a limit on flows loses its first packet to each node that it reaches through two relays, and not only to those that are new to its relay.
+
+**What is left.** A relay's own client can draw replies onto it, which is what a relay is for, and someone who can forge IP addresses can turn two round trips' worth on anyone.
+A member can name any address in its contact, which peers then dial. A relay passes its bytes on to public addresses, one for one.

@@ -5,7 +5,7 @@ Each showed as joins or calls that failed although the host was running. Here ar
 **A node behind a router took itself for open,** after one stray packet, or for good if the router filters by address
 alone. It dropped its relays, and 0 of 5 joins reached it. Now a dial to an open node that goes unanswered is also sent
 through other members, as one to a node behind a router always was. A node that is reached in that way keeps relays for
-six hours. It still counts as open, because any member could fake the sign, and so leave the DHT without servers. A first
+six hours. One such sign doesn't close it, because any member could fake that, and so leave the DHT without servers. [Three do](bug-address-filters.md). A first
 form of this hid the sign by which a node tells that its own router's table is full, so it isn't done while more than 16
 dials are late. It needs one of the dialler's open peers to be connected to the host.
 
@@ -16,7 +16,10 @@ nothing without it. When it is overdue, it now goes through other members too.
 
 **The only open member moved.** No packet can mend that. A running node now looks its invite's host names up every
 minute, and dials any new address. Without a name there is still no way, as
-`known_bug_volunteers_behind_routers_follow_the_only_open_member_without_a_host_name` shows.
+`known_bug_volunteers_behind_routers_follow_the_only_open_member_without_a_host_name` shows. The member that moved does call
+everyone whom it knew, and is found again by those whose routers let that in
+(`volunteers_whose_routers_let_it_in_are_found_by_the_only_open_member_when_it_moves`). An ordinary router lets in only what comes from an address
+that its volunteer has written to. The volunteer can't learn the new address, since everyone whom it can reach is behind such a router too. So it takes a name, or a second open member.
 
 **Tests.** Four in `node/tests/peers/joins.rs`, of which the first three failed before; the fourth gives the nodes a
 stand-in for the name. `a_peer_that_was_last_heard_at_a_new_address_is_dialled_there` is in `net`.

@@ -107,6 +107,8 @@ a node that doesn't train.
 
 ## What is not defended
 
+`lookup` has since come to [ask the hosts themselves](bug-dead-hosts-listed.md), so neither of these puts a dead one in its answer.
+
 - A *reader* whose monotonic and wall clocks both froze serves its old cache until it first hears a peer. Nothing local
   can tell it that it slept. The test allows 3 s for this.
 - A member can keep a dead writer's genuine record alive by lying about its lease, hide records that it keeps, or, with

@@ -1,0 +1,16 @@
+# A router that filters by address alone passed for open
+
+**How it showed.** A node behind one counted as open for good. [It had come to keep relays](bug-unreachable-hosts.md), so joins reached it, but it was still a DHT server and a relay that no stranger could dial directly.
+
+**Cause.** The dial-back comes from a peer's IP address, which the node has written to.
+
+**Fix.** Strangers' dials are the test (`net/src/nat/strangers.rs`). A node remembers which IP addresses it has written to in the last quarter of an hour. If three members' dials from other public addresses have
+reached it only through some third member, and none ever directly, it counts as behind a router. One stranger's direct dial makes it open again, until it moves or restarts, whatever anyone says.
+
+**Tests.** `a_host_whose_router_filters_by_address_alone_stops_counting_as_open_until_that_changes` failed before. `one_member_that_dials_only_through_others_closes_no_open_node` guards the other side.
+
+**Not built.** A dial-back from a third peer that the node has never written to. A trainer writes to every host, so it would often have nobody to ask.
+
+**Cost.** 16 KB of memory. An open node that no stranger has yet dialled directly can be closed, until one does, by three members with limits on flows, or by three keys in an open run.
+
+**Its limit.** Just after a restart the router may still let in an address that the last process wrote to. If that one dials first, the node counts as open, and keeps relays as before.

@@ -1,0 +1,25 @@
+# Calls that waited in their handlers, and what QUIC kept
+
+Both were left open by [the memory budget's fix](bug-memory-budget.md).
+
+**How it showed.** Fourteen keys with a thousand waiting calls each had every call of over 48 KB refused. And 56 keys that
+acknowledged no large packet had a node keep 800 KB for each, outside any budget. So did 47 that left a gap at the start of a stream.
+
+**Causes.** A handler is charged 16 KB that its caller never sent, and can't be dropped. A message was released from the budget when
+QUIC was given it, and nothing was charged until its header had been read.
+
+**Fix.**
+
+- What handlers take beyond their requests' bytes has half of the budget (`net/src/calls/handlers.rs`). One kind of call may hold only as much of that as is
+  still free, so there is always room for the other kinds. For a member that holds under 1 MB it may hold four times as much.
+- What QUIC has kept for over 10 s is counted, in both directions (`hoards.rs`). Beyond 32 MB in all, the connections that have kept it longest are closed.
+
+**Tests.** These failed before, or with the limit lifted, and pass now: `many_keys_calls_that_wait_in_their_handlers_leave_memory_for_others`, which is the original case,
+`calls_that_wait_in_one_handler_leave_room_for_a_save_and_for_a_modest_caller_of_that_handler`,
+`replies_that_are_never_acknowledged_are_not_kept_without_limit` and `what_follows_a_gap_at_the_start_of_a_stream_is_not_kept_without_limit`.
+
+**Cost.** A node handles 3,000 to 4,900 calls of one kind at once, where it handled 12,000. An honest connection that stalls for 10 s may be closed, if others are hoarding.
+
+**Not built.** Dropping a handler that waits. Many are written to run to their end, and one that stopped between a write and its record could lose a save.
+
+**Its limit.** In an open run, some eighty keys can still have the one kind of call that they flood refused to others. No rule can tell them from eighty members.
