@@ -16,6 +16,7 @@ const FIVE: Bounds = Bounds {
     forgetful: FORGETFUL_MAX,
     blackout: false,
     coarse: false,
+    firmly: false,
 };
 /// With fewer than seven voters, an unsure one counts only if all agree.
 const BLACKOUT: Bounds = Bounds { voters: 9, elections: 1, restarts: 3, blackout: true, ..FIVE };
@@ -27,27 +28,33 @@ fn check(bounds: Bounds, without: Option<Safeguard>) -> impl Checker<Forgetting>
     checker
 }
 
+fn assert_safe(bounds: Bounds) {
+    for firmly in [false, true] {
+        check(Bounds { firmly, ..bounds }, None).assert_properties();
+    }
+}
+
 #[test]
 fn five_voters_are_safe_through_two_elections_and_a_restart() {
-    check(FIVE, None).assert_properties();
+    assert_safe(FIVE);
 }
 
 #[test]
 fn four_voters_are_safe_through_two_elections_and_two_restarts() {
-    check(Bounds { voters: 4, restarts: 2, ..FIVE }, None).assert_properties();
+    assert_safe(Bounds { voters: 4, restarts: 2, ..FIVE });
 }
 
 #[test]
 fn five_voters_are_safe_when_a_third_forgets_after_the_first_has_caught_up() {
-    check(Bounds { elections: 1, entries: 2, restarts: 3, coarse: true, ..FIVE }, None).assert_properties();
+    assert_safe(Bounds { elections: 1, entries: 2, restarts: 3, coarse: true, ..FIVE });
 }
 
 /// A leader needs a second entry to end its followers' probation.
 #[test]
 fn a_council_is_safe_after_a_blackout() {
-    check(Bounds { voters: 4, entries: 2, blackout: true, ..FIVE }, None).assert_properties();
+    assert_safe(Bounds { voters: 4, entries: 2, blackout: true, ..FIVE });
     for voters in [7, 9, 13] {
-        check(Bounds { voters, ..BLACKOUT }, None).assert_properties();
+        assert_safe(Bounds { voters, ..BLACKOUT });
     }
 }
 

@@ -32,6 +32,8 @@ pub struct Bounds {
     /// Whether each append is of the whole log and is answered, and each restart loses every entry. That leaves out
     /// many runs, and makes room for more restarts.
     pub coarse: bool,
+    /// Whether a leader that is sure ends probations only with a firm quorum, as a council's does.
+    pub firmly: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -301,7 +303,8 @@ impl Forgetting {
             probation.on_response(replica, 0, log_trust, heard.barrier.unwrap_or(0).into());
             probation.acknowledge(replica, heard.acknowledged.into());
         }
-        while probation.review(&self.configuration, false) {}
+        let is_sure = state.runner(campaign).is_some_and(|it| state.voters[it].log_trust == LogTrust::Sure);
+        while probation.review(&self.configuration, self.bounds.firmly && is_sure) {}
         for (replica, _) in probation.trusted() {
             state.voters[replica as usize - 1].heard[campaign].as_mut().unwrap().barrier = None;
         }
