@@ -15,7 +15,8 @@ pub struct PartHistory {
     stored: BTreeSet<(Version, PeerId)>,
     /// For each epoch: its first version, and the one that it was restored from.
     pub epochs: BTreeMap<Version, Option<Version>>,
-    pub owners: BTreeSet<PeerId>,
+    /// In order.
+    pub owners: Vec<PeerId>,
     saves: BTreeSet<Version>,
     pub saved: Option<Version>,
     /// What was saved when each heir last said that it had loaded the part.
@@ -107,7 +108,7 @@ impl Recorder for EventChecker {
                 }
                 parent.into_iter().chain([version]).for_each(|version| history.name(version, weights));
                 history.epochs.insert(version, parent);
-                history.owners.insert(self.1);
+                history.owners.push(self.1);
             }
             Event::Stored { part, version, weights } => {
                 let history = parts.entry(part).or_default();

@@ -14,6 +14,7 @@ use hivemesh_net::{AccessPolicy, Certificate, Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Nat, Testbed};
 use hivemesh_trust::FoundingKey;
 use hivemesh_world::Disk;
+use parking_lot::Mutex;
 
 use super::checker::{EventChecker, Histories, PartHistory};
 use super::fake_host::FakeHost;
@@ -34,6 +35,15 @@ pub struct Swarm {
     /// `settle` is content when each council's experts are on different nodes.
     pub councils_may_overlap: bool,
     training: Arc<AtomicBool>,
+    tenure: Mutex<Tenure>,
+}
+
+/// How many owners each part had had when the leaders were last noted, and when that last found other leaders.
+#[derive(Default)]
+struct Tenure {
+    leaders: Vec<usize>,
+    last_noted: BTreeMap<PartId, usize>,
+    before: BTreeMap<PartId, usize>,
 }
 
 pub struct Node {
@@ -85,6 +95,7 @@ impl Swarm {
             organiser_folder: None,
             councils_may_overlap: false,
             training: Arc::default(),
+            tenure: Mutex::default(),
         }
     }
 
@@ -342,10 +353,34 @@ impl Swarm {
         self.settle_with(limit_s, false).await
     }
 
+    /// A story whose voters may idle calls this whenever it has waited.
+    pub fn note_leaders(&self) {
+        let leaders = Vec::from_iter(self.leaders().into_iter().map(|(node, _)| node));
+        let owners = self.histories.lock().iter().map(|(&part, one)| (part, one.owners.len())).collect();
+        let tenure = &mut *self.tenure.lock();
+        let last_noted = std::mem::replace(&mut tenure.last_noted, owners);
+        if std::mem::replace(&mut tenure.leaders, leaders) != tenure.leaders {
+            tenure.before = last_noted;
+        }
+    }
+
+    /// A leader counts only those that a node has had since it took office.
+    fn recent_experts(&self, node: usize) -> usize {
+        let (id, tenure) = (self.nodes[node].identity.id(), self.tenure.lock());
+        let has_had = |(part, history): &(&PartId, &PartHistory)| {
+            let earlier = tenure.before.get(part).map_or(0, |owners| owners.saturating_sub(1));
+            history.owners[earlier..].contains(&id)
+        };
+        self.histories.lock().range(..PartId(self.config.shards_from)).filter(has_had).count()
+    }
+
     /// A leader has a quota of parts, and a member that has had four experts lately may be given no new ones. So after
     /// many changes such a node may own none. If `voters_may_idle`, it is enough that it votes.
     pub async fn settle_with(&self, limit_s: u64, voters_may_idle: bool) -> Duration {
         let settled = |swarm: &Self| {
+            if voters_may_idle {
+                swarm.note_leaders();
+            }
             let (up, leaders, served) = (swarm.up(), swarm.leaders(), swarm.served());
             let is_whole = |replica: &ReplicaStatus| {
                 let runs = |peer: PeerId| up.contains(&swarm.index(peer));
@@ -359,9 +394,7 @@ impl Swarm {
             };
             let mut owners: std::collections::BTreeSet<_> = served.values().map(|&(_, node)| node).collect();
             let may_idle = |&&node: &&usize| {
-                let (id, histories) = (swarm.nodes[node].identity.id(), swarm.histories.lock().clone());
-                let experts = histories.range(..PartId(swarm.config.shards_from));
-                let had = experts.filter(|(_, history)| history.owners.contains(&id)).count();
+                let had = swarm.recent_experts(node);
                 let replicas = swarm.life(node).custody.status().replicas;
                 replicas.iter().any(|replica| replica.leads || (replica.votes && had >= 4))
             };

@@ -26,6 +26,7 @@ impl Swarm {
 
     async fn wait_one_of(&self, rng: &mut Rng, choices_ms: &[u64]) {
         self.bed.sleep(Duration::from_millis(*choices_ms.choose(rng).unwrap())).await;
+        self.note_leaders();
     }
 
     fn down(&self) -> Vec<usize> {
@@ -157,6 +158,7 @@ async fn recovery_race(bed: Testbed) {
         swarm.kill(&away);
     }
     swarm.wait(rng.random_range(20..60)).await;
+    swarm.note_leaders();
     let here: Vec<_> = swarm.up().into_iter().filter(|node| !away.contains(node)).collect();
     let (node, lead_s) = (*here.choose(&mut rng).unwrap(), rng.random_range(-12..45i64));
     swarm.tell(format_args!("{away:?} return {lead_s} s after the order on {node}; cut off: {is_cut_off}"));
