@@ -80,9 +80,11 @@ impl PartOwner {
     /// The parts that are long unsaved, short of copies, or gone without their last steps, in words for a person.
     pub fn part_troubles(&self) -> Vec<String> {
         let (world, mut unsaved, mut short, mut dropped) = (self.world(), Vec::new(), Vec::new(), Vec::new());
+        let (obeyed, mut unordered) = (self.context.orders.lock().rollback_number(), Vec::new());
         for council in &self.councils {
             let CouncilParts { parts, given_back_unsaved, .. } = &*council.lock();
             for (&part, owned) in parts {
+                unordered.extend((owned.rollback > obeyed && !owned.has_loaded()).then_some(part));
                 let limit = if owned.setback.is_some() { FAILING_NAMED_AFTER } else { WAITING_NAMED_AFTER };
                 let age = owned.unsaved_since.map(|since| world.since(since)).filter(|&age| age >= limit);
                 unsaved.extend(age.map(|age| (part, age, owned.hindrance())));
@@ -125,7 +127,13 @@ impl PartOwner {
         let dropped = self.names(dropped).map(|names| {
             format!("{names} could not be saved for a handover, so the steps since the last save were lost")
         });
-        reasons.into_iter().filter_map(of_reason).chain(short).chain(dropped).collect()
+        let unordered = self.names(unordered).map(|names| {
+            format!(
+                "{names} can't start until this node has the organiser's order to roll back; if that lasts for minutes, \
+                 the order is lost, and the organiser must give `hivemesh order rollback` again"
+            )
+        });
+        reasons.into_iter().filter_map(of_reason).chain(short).chain(dropped).chain(unordered).collect()
     }
 
     /// The part goes on from its last save, as it would after a crash.

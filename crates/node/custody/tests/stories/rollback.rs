@@ -237,3 +237,43 @@ fn a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again()
         swarm.save_all(30).await;
     });
 }
+
+/// The councils' logs have the rollback, but after a blackout no node has the order.
+async fn without_the_order(bed: Testbed) -> Swarm {
+    let (mut swarm, snapshot) = ruined(bed, 10).await;
+    swarm.sign_rollback(&snapshot, false);
+    swarm.spread_orders();
+    swarm.all_go_back(1, 20).await;
+    let (everyone, orders) = (swarm.up(), std::mem::take(&mut swarm.orders));
+    swarm.kill(&everyone);
+    for node in everyone {
+        swarm.restart(node).await;
+    }
+    swarm.orders = orders;
+    swarm.wait(120).await;
+    swarm
+}
+
+#[test]
+fn owners_that_lack_the_order_of_a_rollback_say_so_and_go_on_when_it_is_given_again() {
+    run(168, async |bed| {
+        let mut swarm = without_the_order(bed).await;
+        let is_told = |swarm: &Swarm, node| swarm.has_trouble(node, "hivemesh order rollback");
+        assert!(swarm.up().into_iter().filter(|&node| is_told(&swarm, node)).count() >= 5);
+        let id = swarm.orders.rollback.unwrap().snapshot;
+        let snapshot = (id, swarm.read_snapshot(id).await);
+        swarm.sign_rollback(&snapshot, false);
+        swarm.spread_orders();
+        swarm.all_go_back(2, 60).await;
+        assert!(swarm.up().into_iter().all(|node| !is_told(&swarm, node)));
+    });
+}
+
+/// Only the order has the rate at which those weights may be trained.
+#[test]
+#[should_panic(expected = "the owners wait for the order")]
+fn known_bug_owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost() {
+    run(168, async |bed| {
+        assert!(!without_the_order(bed).await.served().is_empty(), "the owners wait for the order");
+    });
+}
