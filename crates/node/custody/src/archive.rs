@@ -132,8 +132,8 @@ impl Archive {
 
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.
     ///
-    /// After a recovery it may be a salvaged one, so that a swarm too small to save can still be exported.
-    /// After a rollback or a loss it waits for the part's next save, so that its version never falls.
+    /// After a rollback, a loss or a recovery, or if a review has found a later checkpoint, it waits for the part's next
+    /// save, so that its version never falls. [`Self::fetch_restored`] serves a swarm that can't save.
     /// Any number may be asked for at once: they take turns by their `bytes_max`.
     pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<PartState>, ArchiveError> {
         self.fetch_avoiding(part, bytes_max, None).await

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Rpc, Signature};
+use hivemesh_trust::Chain;
 use hivemesh_world::World;
 use parking_lot::Mutex;
 use rand::Rng as _;
@@ -31,6 +32,8 @@ pub struct Context {
     /// The organiser's latest orders, which come from outside custody.
     pub orders: Mutex<SnapshotOrders>,
     pub past_rates: Mutex<PastRates>,
+    /// If this node founded the run on an import, and had some of that when it started.
+    pub founding_chain: Mutex<Option<Chain>>,
     /// It is updated with each report to a leader.
     pub link: Mutex<LinkRating>,
     /// A random number that is drawn at each start. Parts are given to a life, so no epoch outlasts a restart.
@@ -53,6 +56,7 @@ impl Context {
             link: Mutex::new(LinkRating::new()),
             orders: Mutex::default(),
             past_rates: Mutex::default(),
+            founding_chain: Mutex::default(),
             config,
             directory,
             host,

@@ -101,6 +101,7 @@ impl Custody {
                 membership.found(founding_key, &context.imports()).await;
             }
         }
+        context.keep_founding_chain(memberships.iter().find_map(|one| one.first_chain())).await;
         member.run();
         Ok(Self(member))
     }

@@ -101,6 +101,12 @@ impl Directory {
         self.known.lock().trust.learn(chain).is_some()
     }
 
+    /// Whom the organiser chose, if this is a genuine chain of the first generation.
+    pub fn founder_of_the_run(&self, chain: &Chain) -> Option<PeerId> {
+        let genuine = TrustStore::new(self.organiser.clone()).learn(chain)?;
+        genuine.founder().filter(|_| genuine.scope.generation == 0)
+    }
+
     pub fn is_genuine(&self, leader_certificate: LeaderCertificate) -> bool {
         leader_certificate.check(&mut self.known.lock().trust).is_some()
     }

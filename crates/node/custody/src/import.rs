@@ -10,6 +10,8 @@ use std::{fmt, io};
 use async_trait::async_trait;
 use bytes::Bytes;
 use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
+use hivemesh_trust::Chain;
+use hivemesh_world::format::Format;
 
 use crate::checkpoint::{Checkpoint, Label, hashing};
 use crate::checkpoint_store::Bundle;
@@ -21,6 +23,9 @@ use crate::{PartState, StartError};
 
 /// The version of every imported part. No owner has epoch 0, and step 0 would mean the seed's weights.
 pub const IMPORTED: Version = Version { generation: 0, epoch: 0, step: 1 };
+
+const FOUNDING_FILE: &str = "import-founder";
+const FOUNDING: Format<Chain> = Format::new("import founder", 1);
 
 #[async_trait]
 pub trait Import: fmt::Debug + Send + Sync + 'static {
@@ -65,6 +70,22 @@ impl Context {
         Err(StartError::NoRoomForImport { megabytes: bytes.sum::<u64>().div_ceil(1_000_000) })
     }
 
+    /// Keeps a chain that names this node as the run's founder, for as long as it has imports. An import has no voucher,
+    /// and after a recovery nobody else may remember the first chain. `first` is one of the first generation, if any is known.
+    pub async fn keep_founding_chain(&self, first: Option<Chain>) {
+        if self.imports().is_empty() {
+            return;
+        }
+        let (disk, first) = (self.world().disk(), first.filter(|chain| chain.founder() == Some(self.id())));
+        let kept = disk.load(FOUNDING_FILE, &FOUNDING).await.ok().flatten();
+        if let Some(chain) = first.as_ref().filter(|_| kept.is_none())
+            && let Err(error) = disk.replace(FOUNDING_FILE, FOUNDING.encode(chain).into()).await
+        {
+            tracing::warn!(%error, "can't write down that this node founded the run");
+        }
+        *self.founding_chain.lock() = kept.or(first);
+    }
+
     /// Those that this node still keeps. It drops each once its council has a later save on three live peers.
     pub fn imports(&self) -> BTreeMap<PartId, Label> {
         self.store.labels().into_iter().filter(|(_, label)| label.version == IMPORTED).collect()
@@ -87,4 +108,9 @@ impl PartRecord {
     pub fn is_imported(&self) -> bool {
         self.saved.as_ref().is_some_and(|saved| saved.label.version == IMPORTED)
     }
+}
+
+#[test]
+fn golden() {
+    hivemesh_testbed::golden::file(&FOUNDING);
 }

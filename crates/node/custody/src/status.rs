@@ -74,7 +74,8 @@ pub struct PartSurvey {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WaitingPart {
     pub part: PartId,
-    /// `None` if the council was re-founded and has found no trace of the part.
+    /// What the council has on record. `None` if it was re-founded and has found no trace of the part. In a review the
+    /// part may be waiting for a later save.
     pub saved: Option<Version>,
     /// Any one of them will do. Empty if the council doesn't know who has a copy.
     pub holders: Vec<PeerId>,

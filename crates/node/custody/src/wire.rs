@@ -434,6 +434,8 @@ pub enum FirstCouncil {
     Other,
     /// It began from an import, which this founder held.
     ImportedBy(PeerId),
+    /// The same, from the founder itself, with a chain that shows it.
+    ImportedByMe(Box<Chain>),
 }
 
 /// Leader to member, in a review: do you know of anything later than these?
@@ -474,9 +476,9 @@ pub struct PartLocation {
     pub copies: Option<Copies>,
     /// The copies are what the part goes on from, but it must be saved again before it is called saved.
     pub salvaged: bool,
-    /// They are older than a save that readers may have seen.
+    /// They may be older than a save that readers have seen, or of an epoch that a later one has gone on without.
     pub rewound: bool,
-    /// The part's epoch, if it has gone back to these copies and has not been saved since.
+    /// The part's epoch, if it goes on from such copies and has not been saved since.
     pub restored_in: Option<u32>,
     /// The part's [`Lineage::since`].
     pub since: Version,

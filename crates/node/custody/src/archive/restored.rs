@@ -1,4 +1,4 @@
-//! Reading a part that has gone back, in a swarm that has no room to save it again.
+//! Reading a part that has gone back or was salvaged, in a swarm that has no room to save it again.
 
 use hivemesh_ids::{PartId, Version};
 

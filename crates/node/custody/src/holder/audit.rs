@@ -12,7 +12,7 @@ use parking_lot::MutexGuard;
 use super::CopyHolder;
 use crate::checkpoint::Label;
 use crate::checkpoint_store::{ObsoleteCopy, StoreMark};
-use crate::limits::{AUDIT_EVERY, LEADER_MISSED};
+use crate::limits::{AUDIT_EVERY, HOLDERS_MAX, LEADER_MISSED};
 use crate::state_machine::{Command, Copies};
 use crate::wire::{AskSaveStatus, Audit, SaveStatus};
 
@@ -24,7 +24,7 @@ pub struct AuditState {
     /// The copies here of versions that their parts went on without, as of the last audit.
     abandoned: Vec<(PartId, Version)>,
     /// The last saves of the parts of which there are only older copies here, as of their last audits.
-    later_saves: BTreeMap<PartId, Label>,
+    later_saves: BTreeMap<PartId, Copies>,
 }
 
 impl CopyHolder {
@@ -60,9 +60,13 @@ impl CopyHolder {
     /// Saves of an earlier generation that show copies here to be out of date. A holder keeps such a copy just when the
     /// later save's holders are away, and a census must not take it for the last.
     pub(super) fn saves_heard_of(&self, council: u16) -> Vec<(PartId, Copies)> {
-        let (generation, state) = (self.context.directory.generation(council), self.audit_state(council));
-        let earlier = state.later_saves.iter().filter(|(_, label)| label.version.generation < generation);
-        earlier.map(|(&part, &label)| (part, Copies { label, holders: Vec::new() })).collect()
+        let (generation, saves) = (self.context.directory.generation(council), self.later_saves(council));
+        let earlier = saves.into_iter().filter(|(_, copies)| copies.label.version.generation < generation);
+        earlier.map(|(part, copies)| (part, Copies { holders: Vec::new(), ..copies })).collect()
+    }
+
+    pub fn later_saves(&self, council: u16) -> BTreeMap<PartId, Copies> {
+        self.audit_state(council).later_saves.clone()
     }
 
     fn note_later_saves(self: &Arc<Self>, council: u16, statuses: &[SaveStatus]) {
@@ -70,10 +74,14 @@ impl CopyHolder {
         held.sort();
         let (newest, state) = (BTreeMap::from_iter(held), &mut *self.audit_state(council));
         let mut news = BTreeMap::new();
-        for &SaveStatus { part, saved, .. } in statuses {
+        for &SaveStatus { part, saved, ref holders, .. } in statuses {
+            let known = state.later_saves.get(&part);
             match saved.zip(newest.get(&part)).filter(|(saved, held)| held.version < saved.version) {
-                Some((saved, _)) if state.later_saves.get(&part) == Some(&saved) => {}
-                Some((saved, held)) => _ = news.insert(part, (saved, held.version)),
+                Some((saved, _)) if known.is_some_and(|known| known.label == saved) => {}
+                Some((label, held)) => {
+                    let holders = holders.iter().copied().take(HOLDERS_MAX).collect();
+                    news.insert(part, (Copies { label, holders }, held.version));
+                }
                 None => _ = state.later_saves.remove(&part),
             }
         }
@@ -84,11 +92,11 @@ impl CopyHolder {
 
     /// A census waits for such a save, so a leader's word is not enough: it could make one up for every part. `news` has
     /// what the leader said of each part, and the version that is held here.
-    async fn confirm_later_saves(self: Arc<Self>, council: u16, news: BTreeMap<PartId, (Label, Version)>) {
+    async fn confirm_later_saves(self: Arc<Self>, council: u16, news: BTreeMap<PartId, (Copies, Version)>) {
         let directory = &self.context.directory;
         let Some(leader) = directory.leader(council) else { return };
         let seconded: BTreeMap<PartId, Label> = if directory.signs_alone(council, leader) {
-            news.iter().map(|(&part, &(saved, _))| (part, saved)).collect()
+            news.iter().map(|(&part, (saved, _))| (part, saved.label)).collect()
         } else {
             let (generation, parts) = (directory.generation(council), news.keys().copied().collect());
             let (question, replicas) =
@@ -97,8 +105,8 @@ impl CopyHolder {
             answer.into_iter().flatten().filter_map(|one: SaveStatus| Some((one.part, one.saved?))).collect()
         };
         let confirmed = news.into_iter().filter_map(|(part, (saved, held))| {
-            let earlier = std::cmp::min_by_key(saved, *seconded.get(&part)?, |label| label.version);
-            (earlier.version > held).then_some((part, earlier))
+            let label = std::cmp::min_by_key(saved.label, *seconded.get(&part)?, |label| label.version);
+            (label.version > held).then_some((part, Copies { label, ..saved }))
         });
         self.audit_state(council).later_saves.extend(confirmed);
     }

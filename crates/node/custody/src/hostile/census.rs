@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use hivemesh_ids::{PartId, Version};
-use hivemesh_testbed::run;
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_testbed::{Testbed, run};
 
 use super::claims::{forgery, villain};
 use super::holders::made_up_voucher;
@@ -94,5 +94,69 @@ fn a_census_waits_for_no_save_that_the_last_leader_made_up() {
         swarm
             .until("all are saved again", 90, |swarm| swarm.parts().all(|part| is_saved_again(swarm, part)))
             .await;
+    });
+}
+
+/// The liar remembers a later save of the first part, on the holders that `name` gives. It has that copy if it `shows_it`.
+async fn census_with_a_false_memory(
+    bed: Testbed,
+    shows_it: bool,
+    name: fn(&Swarm) -> Vec<PeerId>,
+) -> (Swarm, Version) {
+    let swarm = Swarm::invited(bed, 20, 24).await;
+    swarm.rest().await;
+    let (part, holders) = (PartId(0), swarm.holders(PartId(0)));
+    let (saved, voters) = (swarm.saved(part).unwrap(), swarm.voters());
+    let liar = swarm.up().into_iter().find(|node| !voters.contains(node) && !holders.contains(node)).unwrap();
+    let forged = forgery(part, Version { step: 1 << 40, ..saved });
+    let inventory = DiskInventory {
+        held: Vec::from_iter(shows_it.then_some((part, forged.label))),
+        remembered: vec![(part, Copies { label: forged.label, holders: name(&swarm) })],
+        ..DiskInventory::default()
+    };
+    let net = &swarm.life(liar).net;
+    net.serve(move |_, _: Search| std::future::ready(Some(inventory.clone())));
+    if shows_it {
+        net.serve(move |_, _: FetchCheckpoint| std::future::ready(Some(forged.bytes.clone())));
+    }
+    swarm.kill(&Vec::from_iter(voters.into_iter().filter(|voter| !holders.contains(voter)).take(5)));
+    let organiser = swarm.up().into_iter().find(|&node| node != liar).unwrap();
+    swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+    swarm.wait(240).await;
+    (swarm, saved)
+}
+
+fn its_holders(swarm: &Swarm) -> Vec<PeerId> {
+    swarm.history(PartId(0)).holders
+}
+
+#[test]
+fn a_census_waits_for_no_save_that_one_member_remembers_and_all_its_holders_lack() {
+    run(75, async |bed| {
+        let (swarm, saved) = census_with_a_false_memory(bed, false, its_holders).await;
+        assert!(swarm.served().contains_key(&PartId(0)));
+        assert!(swarm.history(PartId(0)).descends(swarm.saved(PartId(0)), saved));
+    });
+}
+
+/// While the part waits, the holders of its true save are told of the false one in their audits.
+#[test]
+fn a_false_memory_gains_no_witnesses_by_being_waited_for() {
+    run(75, async |bed| {
+        let (swarm, _) = census_with_a_false_memory(bed, true, its_holders).await;
+        let (machine, archive) = (swarm.machine(swarm.up()[0]), &swarm.life(swarm.up()[0]).archive);
+        let waiting = machine.run(archive.waiting()).await.unwrap().unwrap();
+        assert!(waiting.iter().any(|one| one.part == PartId(0) && one.holders.is_empty()), "{waiting:?}");
+    });
+}
+
+/// An honest voter that alone remembers the last save, whose holders are away, says just the same.
+#[test]
+#[should_panic(expected = "the part waits for the organiser")]
+fn known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census() {
+    run(75, async |bed| {
+        let absent = |_: &Swarm| (1..4).map(|number| PeerId([number; 32])).collect();
+        let (swarm, _) = census_with_a_false_memory(bed, false, absent).await;
+        assert!(swarm.served().contains_key(&PartId(0)), "the part waits for the organiser");
     });
 }

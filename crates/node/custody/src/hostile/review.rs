@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_ids::{PartId, Version};
-use hivemesh_testbed::run;
+use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_testbed::{Testbed, run};
 
 use super::claims::{forgery, villain};
 use super::holders::made_up_voucher;
@@ -109,4 +109,44 @@ fn a_leader_that_declares_a_doubt_can_neither_choose_the_weights_nor_use_up_the_
         swarm.save_all(90).await;
         assert!(swarm.parts().all(|part| swarm.saved(part).unwrap().epoch < EPOCH_LEAP_MAX));
     });
+}
+
+/// After a blackout a learner remembers a later save of every part. It names made-up holders, and if `is_one_away`, a
+/// member that has not returned.
+async fn review_with_false_memories(bed: Testbed, is_one_away: bool) {
+    let mut swarm = Swarm::invited(bed, 14, 16).await;
+    swarm.rest().await;
+    let (voters, everyone) = (swarm.voters(), swarm.up());
+    let is_learner =
+        |node: &usize| !voters.contains(node) && !swarm.life(*node).custody.status().replicas.is_empty();
+    let liar = everyone.iter().copied().find(is_learner).unwrap();
+    let mut holders = Vec::from_iter((1..3).map(|number| PeerId([number; 32])));
+    holders.push(swarm.life(voters[1]).net.id());
+    swarm.kill(&everyone);
+    for node in everyone.into_iter().filter(|&node| node != voters[1] || !is_one_away) {
+        swarm.restart(node).await;
+    }
+    let net = &swarm.life(liar).net;
+    let testimony = |part| {
+        let label = forgery(part, Version { step: 1 << 40, ..swarm.saved(part).unwrap() }).label;
+        let (copies, own) =
+            (Copies { label, holders: holders.clone() }, Voucher::sign(net, entries(part, label)));
+        Testimony { part, copies, since: Version::default(), vouchers: vec![own] }
+    };
+    let lies: Vec<_> = swarm.parts().map(testimony).collect();
+    net.serve(move |_, _: AskLaterSaves| std::future::ready(Some(lies.clone())));
+    swarm.wait(120).await;
+    assert_eq!(swarm.served().len(), 16, "parts wait for the organiser");
+}
+
+#[test]
+fn a_review_waits_for_no_holder_that_a_learner_makes_up() {
+    run(212, async |bed| review_with_false_memories(bed, false).await);
+}
+
+/// An honest learner that alone remembers the last saves says just the same.
+#[test]
+#[should_panic(expected = "parts wait for the organiser")]
+fn known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review() {
+    run(212, async |bed| review_with_false_memories(bed, true).await);
 }

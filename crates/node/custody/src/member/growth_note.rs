@@ -24,11 +24,27 @@ impl Member {
     /// Returns once the note has been read.
     pub async fn keep_growth_note(self: &Arc<Self>, disk: Arc<dyn Disk>) {
         let name = format!("grown-{:.16}", self.context.id());
-        let note = disk.load(&name, &NOTE).await.unwrap_or_else(|error| {
+        let loaded = disk.load(&name, &NOTE).await;
+        if let Ok(note) = &loaded {
+            let has_grown = |council| note.as_ref().is_some_and(|note| note.contains_key(&council));
+            for membership in self.memberships.iter().filter(|one| !has_grown(one.council)) {
+                self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council));
+            }
+        }
+        let note = loaded.unwrap_or_else(|error| {
             tracing::warn!(name, %error, "can't read the note in the organiser's folder");
             None
         });
         self.world().spawn(self.clone().keep_noting(disk, name, note.unwrap_or_default()));
+    }
+
+    /// Only the note makes that safe. The members that this node meets may all be out of date.
+    async fn make_up_for_a_lost_log(self: Arc<Self>, council: u16) {
+        let membership = &self.memberships[usize::from(council)];
+        while membership.replica().is_none() && membership.last_poll().is_none() {
+            membership.begin_again_if_only_voter().await;
+            self.world().sleep(MEMBER_TICK).await;
+        }
     }
 
     async fn keep_noting(self: Arc<Self>, disk: Arc<dyn Disk>, name: String, mut note: Note) {

@@ -16,7 +16,7 @@ use crate::limits::{COPIES_PER_SENDER_AND_PART_MAX, MEMBER_TICK, SLOW_CALL_TIME}
 use crate::membership::CouncilMembership;
 use crate::receipt::{ReceiptEntry, Voucher};
 use crate::replica::{OpenReview, Replica};
-use crate::scheduler::{Review, STRANGERS_AWAITED, Verdict};
+use crate::scheduler::{KnownMembers, Review, STRANGERS_AWAITED, Verdict};
 use crate::state_machine::{Command, Copies};
 use crate::wire::{AskLaterSaves, PartCopy, Testimony};
 
@@ -42,7 +42,9 @@ impl Member {
     /// Returns when no part is in review, or the lead is lost, or another review has begun.
     async fn review(self: &Arc<Self>, replica: &Arc<Replica>) -> Option<()> {
         let (net, began, first) = (&self.context.directory.net, self.world().now(), replica.open_review()?);
-        let (review, mut asking) = (Arc::new(Mutex::new(Review::new(first.voters.clone()))), BTreeMap::new());
+        let review = Review::new(first.voters.clone(), KnownMembers::of(&replica.council_state()?));
+        let (review, mut asking) = (Arc::new(Mutex::new(review)), BTreeMap::new());
+        replica.set_awaited(BTreeMap::new());
         loop {
             let open = replica.open_review().filter(|open| open.id() == first.id())?;
             let saves = open.records.iter().map(|(part, record)| (*part, record.saved_version())).collect();
@@ -95,21 +97,28 @@ impl Member {
         waited: Duration,
     ) {
         let has_heard_all = review.lock().unheard(open.members.iter().copied()).is_empty();
-        let (mut commands, mut to_copy) = (Vec::new(), Vec::new());
+        let (mut commands, mut to_copy, mut awaited) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &(part, ref record) in &open.records {
             let is_moot =
                 open.ordered_back.get(&part).is_some_and(|&number| review.lock().is_moot(number, waited));
+            let lost = review.lock().lost_save(part, record);
             match review.lock().verdict((part, record), (has_heard_all, waited), self.context.id()) {
-                Verdict::Wait if is_moot => {
-                    commands.push(Command::Reviewed { part, epoch: record.epoch, later: None })
+                Verdict::Wait | Verdict::Await(_) if is_moot => {
+                    commands.push(vec![Command::Reviewed { part, epoch: record.epoch, later: None }])
                 }
                 Verdict::Wait => {}
-                Verdict::GoOn(later) => commands.push(Command::Reviewed { part, epoch: record.epoch, later }),
+                Verdict::Await(holders) => _ = awaited.insert(part, holders),
+                Verdict::GoOn(later) => {
+                    let report = lost.map(|lost| Command::ReportMissedSaves { saves: vec![(part, lost)] });
+                    let go_on = Command::Reviewed { part, epoch: record.epoch, later };
+                    commands.push([go_on].into_iter().chain(report).collect());
+                }
                 Verdict::Copy(holder, label) => to_copy.push((holder, part, label)),
             }
         }
+        replica.set_awaited(awaited);
         for batch in commands.chunks(VERDICTS_AT_ONCE) {
-            replica.propose(batch.to_vec()).await;
+            replica.propose(batch.concat()).await;
         }
         to_copy.truncate(4 * COPIES_AT_ONCE);
         let copy = |(holder, part, label)| async move {
@@ -146,7 +155,7 @@ impl Member {
             .unwrap_or(0)
     }
 
-    /// What this node holds, or remembers as a replica, that is later than the `saves`.
+    /// What this node holds, or remembers as a replica or from an audit, that is later than the `saves`.
     pub(super) fn testify(
         &self,
         membership: &CouncilMembership,
@@ -159,7 +168,8 @@ impl Member {
         let records = state.into_iter().flat_map(|state| state.records);
         let logged = records.filter_map(|(part, record)| Some((part, record.saved?)));
         let mut known = BTreeMap::new();
-        for (part, Copies { label, holders }) in membership.remembered_saves().into_iter().chain(logged) {
+        let heard = self.holder.later_saves(membership.council).into_iter();
+        for (part, Copies { label, holders }) in heard.chain(membership.remembered_saves()).chain(logged) {
             known.insert((part, label), holders);
         }
         known.extend(context.store.labels().into_iter().map(|copy| (copy, vec![context.id()])));

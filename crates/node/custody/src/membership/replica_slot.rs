@@ -9,12 +9,13 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate, Signers};
 use hivemesh_world::Task;
 use hivemesh_world::format::Format;
+use rand::Rng as _;
 use tokio::sync::OwnedMutexGuard;
 
 use super::CouncilMembership;
 use crate::checkpoint::Label;
 use crate::consensus::{PersistentState, ReplicaId};
-use crate::limits::SEEK_EVERY_MIN;
+use crate::limits::{LEADER_MISSED, SEEK_EVERY_MIN};
 use crate::replica::{self, Replica, RunningReplica};
 use crate::state_machine::{Copies, CouncilState};
 use crate::wire::{CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
@@ -115,7 +116,18 @@ impl CouncilMembership {
     }
 
     pub fn first_council(&self) -> FirstCouncil {
-        self.slot.lock().first_council.clone()
+        let own = self.context.founding_chain.lock().clone();
+        own.map_or_else(
+            || self.slot.lock().first_council.clone(),
+            |own| FirstCouncil::ImportedByMe(own.into()),
+        )
+    }
+
+    /// The council's chain, if it is still in its first generation.
+    pub fn first_chain(&self) -> Option<Chain> {
+        let own = self.replica().and_then(|replica| replica.council_state()).map(|one| one.authority.chain);
+        let chain = own.or_else(|| self.context.directory.with_chain(self.council, Chain::clone));
+        chain.filter(|chain| chain.scope.generation == 0)
     }
 
     /// The directory forgets a chain as soon as it has one of a later generation.
@@ -181,6 +193,21 @@ impl CouncilMembership {
         while !replica.has_written() && !replica.has_stopped() {
             self.world().sleep(Duration::from_millis(5)).await;
         }
+    }
+
+    /// If this node has no log, and the members know of no other voter than itself, it begins again as it would from its
+    /// first disk: it asks the swarm for a later configuration, and then reviews its record. An import would be forgotten.
+    pub async fn begin_again_if_only_voter(&self) {
+        let (context, me) = (&self.context, self.context.id());
+        if self.slot.lock().id.is_some() || context.config.is_imported || self.silence() < LEADER_MISSED {
+            return;
+        }
+        let is_alone = |chain: &Chain| chain.founder() == Some(me) && chain.has_only_its_founder();
+        let Some(chain) = self.first_chain().filter(is_alone) else { return };
+        let salt = self.world().rng().random();
+        let mut state = CouncilState::new(chain, salt, context.layout.parts_of(self.council));
+        state.catalog.require_seconding();
+        self.start_replica(PersistentState::founding(0, me, state)).await;
     }
 
     async fn start_replica(&self, state: PersistentState<CouncilState>) {

@@ -21,7 +21,7 @@ use crate::limits::{CALL_TIME, COPIES_MIN, MEMBERS_MAX, POLL_EVERY, SEARCH_EVERY
 use crate::receipt::{ReceiptCheck, Voucher};
 use crate::scheduler::{Assignment, DuePoll, Scheduler, SearchResults, TaskKind};
 use crate::state_machine::{Command, Copies, CouncilState, Effect, PartRecord, SignedCommand};
-use crate::wire::{Poll, PollReply, Search};
+use crate::wire::{FirstCouncil, Poll, PollReply, Search};
 
 /// Commands gather for this long, so that a voter syncs its disk at most twice a second.
 const ENTRY_TICKS: u64 = 2;
@@ -366,9 +366,14 @@ impl Replica {
         let mut results = SearchResults::default();
         for (reply, &member) in join_all(members.iter().map(ask)).await.into_iter().zip(&members) {
             // Pure clients are not heard, or a member could make its own witnesses.
-            if self.directory.net.member_behind(member) == member {
-                results.add(member, reply.ok().flatten().unwrap_or_default());
+            let is_member = self.directory.net.member_behind(member) == member;
+            let Some(mut inventory) = reply.ok().flatten().filter(|_| is_member) else { continue };
+            if let FirstCouncil::ImportedByMe(chain) = &inventory.first_council
+                && self.directory.founder_of_the_run(chain) != Some(member)
+            {
+                inventory.first_council = FirstCouncil::Unknown;
             }
+            results.add(member, inventory);
         }
         self.with(|state| {
             let (leader_state, (_, council_state)) = (state.leader_state.as_mut()?, state.raft.state()?);

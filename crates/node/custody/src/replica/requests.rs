@@ -132,19 +132,24 @@ impl Replica {
                 .map(|(&part, record)| {
                     let owner = record.owner.map(|owner| owner.peer);
                     let copies = record.saved.clone().map(|saved| scheduler.likeliest_first(saved));
-                    let restored_in = (record.rewound && !record.in_census).then_some(record.epoch);
+                    // What a search or a review has found may never have been confirmed, and a later epoch may have
+                    // served without it. So it is not shown under its own version.
+                    let is_restored = record.rewound || (record.salvaged && !record.is_imported());
+                    let restored_in = (is_restored && !record.in_census).then_some(record.epoch);
                     let (salvaged, rewound) =
-                        (record.salvaged || record.in_census, record.rewound || record.in_census);
+                        (record.salvaged || record.in_census, is_restored || record.in_census);
                     let (since, rollback) = (record.lineage.since, record.rollback);
                     (part, PartLocation { owner, copies, restored_in, salvaged, rewound, since, rollback })
                 })
                 .collect();
             // "Nothing is saved" would be a wrong answer while a census or a review lasts. But a part whose review waits
             // for all its holders must not hide the others, and its flags keep readers from taking it.
-            let is_known = |record: &PartRecord| {
-                !record.in_census || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
+            let is_known = |(&part, record): (&PartId, &PartRecord)| {
+                !record.in_census
+                    || record.saved.as_ref().is_some_and(|saved| scheduler.are_all_away(saved))
+                    || scheduler.awaited_in_review(part, record).is_some()
             };
-            asked().all(|(_, record)| is_known(record)).then_some(records)
+            asked().all(is_known).then_some(records)
         };
         let records = self.propose_and_answer(|_, _| Vec::new(), answer).await??;
         let holders: BTreeSet<_> = records

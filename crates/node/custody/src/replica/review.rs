@@ -65,6 +65,12 @@ impl Replica {
         })
     }
 
+    pub fn set_awaited(&self, holders: BTreeMap<PartId, Vec<PeerId>>) {
+        if let Some(leader_state) = &mut self.state.lock().leader_state {
+            leader_state.scheduler.set_awaited(holders);
+        }
+    }
+
     /// Returns once the commands have been applied, or the lead is lost.
     pub async fn propose(self: &Arc<Self>, commands: Vec<Command>) {
         self.propose_and_answer(|_, _| commands, |_, _| ()).await;

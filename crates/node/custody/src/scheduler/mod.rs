@@ -28,7 +28,7 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
-pub use review::{Review, STRANGERS_AWAITED, Verdict};
+pub use review::{KnownMembers, Review, STRANGERS_AWAITED, Verdict};
 pub use salvage::SearchResults;
 pub use voter_planner::VoterPlan;
 
@@ -66,6 +66,8 @@ pub struct Scheduler {
     revisions: u64,
     /// Members that want to leave, and that no snapshot needs.
     dispensable: BTreeSet<PeerId>,
+    /// The holders of the later saves that a review waits for.
+    awaited: BTreeMap<PartId, Vec<PeerId>>,
 }
 
 /// A poll that is due.
@@ -92,6 +94,7 @@ impl Scheduler {
             councils_each: None,
             revisions: 0,
             dispensable: BTreeSet::new(),
+            awaited: BTreeMap::new(),
         }
     }
 
@@ -279,6 +282,14 @@ impl Scheduler {
             .collect()
     }
 
+    pub fn set_awaited(&mut self, holders: BTreeMap<PartId, Vec<PeerId>>) {
+        self.awaited = holders;
+    }
+
+    pub fn awaited_in_review(&self, part: PartId, record: &PartRecord) -> Option<&Vec<PeerId>> {
+        self.awaited.get(&part).filter(|_| record.is_in_review() && !record.given_up)
+    }
+
     /// Parts that can't go on until a peer returns with a copy, or the organiser gives them up.
     pub fn waiting<'a>(&'a self, council_state: &'a CouncilState) -> impl Iterator<Item = WaitingPart> + 'a {
         let waits = |part, record: &PartRecord| {
@@ -294,13 +305,12 @@ impl Scheduler {
                 && !self.owners.is_running(part)
                 && !record.may_resume(None, council_state.generation())
         };
-        council_state.records.iter().filter(move |&(&part, record)| waits(part, record)).map(
-            |(&part, record)| WaitingPart {
-                part,
-                saved: record.saved_version(),
-                holders: record.saved.as_ref().map(|saved| saved.holders.clone()).unwrap_or_default(),
-            },
-        )
+        council_state.records.iter().filter_map(move |(&part, record)| {
+            let recorded = || record.saved.as_ref().map(|saved| saved.holders.clone()).unwrap_or_default();
+            let awaited = self.awaited_in_review(part, record).cloned();
+            let holders = awaited.or_else(|| waits(part, record).then(recorded))?;
+            Some(WaitingPart { part, saved: record.saved_version(), holders })
+        })
     }
 
     /// Notes the copies that `holder` keeps of versions that their parts went on without.

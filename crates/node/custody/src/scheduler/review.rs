@@ -11,7 +11,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use crate::checkpoint::Label;
 use crate::limits::PARTNERS;
 use crate::receipt::Voucher;
-use crate::state_machine::{Copies, LaterSave, PartRecord};
+use crate::state_machine::{Copies, CouncilState, LaterSave, PartRecord};
 use crate::wire::Testimony;
 
 /// Members that the record doesn't name must find the leader, and each looks for one at least every 6 s.
@@ -22,8 +22,18 @@ const ABSENT_AWAITED: Duration = Duration::from_secs(60);
 /// After this many failures to send a copy, a member's word counts only beside another's.
 const FAILED_FETCHES_MAX: u32 = 3;
 
+/// The members that the record names when the review begins. Anybody else may be made up, or of a second council.
+#[derive(Clone, Default)]
+pub struct KnownMembers {
+    replicas: BTreeSet<PeerId>,
+    /// With the owners and the holders.
+    all: BTreeSet<PeerId>,
+    founder: Option<PeerId>,
+}
+
 #[derive(Default)]
 pub struct Review {
+    known: KnownMembers,
     /// Those whom every part waits for.
     awaited: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
@@ -37,6 +47,7 @@ struct Evidence {
     witnesses: BTreeSet<PeerId>,
     /// Those who hold it come first.
     holders: Vec<PeerId>,
+    is_held: bool,
     /// Of two different members at most.
     vouchers: Vec<Voucher>,
     since: Version,
@@ -48,11 +59,28 @@ pub enum Verdict {
     GoOn(Option<Box<LaterSave>>),
     /// Only this member has it. It may be lying or about to go, so the part must not rest on it until it has a copy.
     Copy(PeerId, Label),
+    /// One member remembers a later save on these holders, who are away. One word can't make it the part's save, but
+    /// neither can it be ruled out.
+    Await(Vec<PeerId>),
+}
+
+impl KnownMembers {
+    pub fn of(council_state: &CouncilState) -> Self {
+        let (chain, records) = (&council_state.authority.chain, || council_state.records.values());
+        let replicas: BTreeSet<_> = chain.signers().peers.iter().copied().collect();
+        let holders = records().flat_map(|record| &record.saved).flat_map(|saved| saved.holders.clone());
+        let owners = records().filter_map(|record| Some(record.owner?.peer));
+        Self {
+            all: holders.chain(owners).chain(replicas.clone()).collect(),
+            replicas,
+            founder: chain.founder(),
+        }
+    }
 }
 
 impl Review {
-    pub fn new(voters: impl IntoIterator<Item = PeerId>) -> Self {
-        Self { awaited: voters.into_iter().collect(), ..Self::default() }
+    pub fn new(voters: impl IntoIterator<Item = PeerId>, known: KnownMembers) -> Self {
+        Self { known, awaited: voters.into_iter().collect(), ..Self::default() }
     }
 
     /// Those who have yet to answer, of the voters and of `members`.
@@ -70,6 +98,7 @@ impl Review {
             evidence.since = evidence.since.max(since);
             if holders == [member] {
                 evidence.holders.insert(0, member);
+                evidence.is_held = true;
             } else {
                 evidence.holders.extend(holders.into_iter().take(PARTNERS));
             }
@@ -112,13 +141,29 @@ impl Review {
     ) -> Verdict {
         let holders = record.saved.as_ref().map_or(&[][..], |saved| &saved.holders);
         let has_answered = |member: &PeerId| self.answered.contains(member);
-        let mut named = holders.iter().chain(record.owner.iter().map(|owner| &owner.peer));
-        if waited < ABSENT_AWAITED && !(has_heard_all && named.all(has_answered)) {
+        let named = || holders.iter().chain(record.owner.iter().map(|owner| &owner.peer));
+        if waited < ABSENT_AWAITED && !(has_heard_all && named().all(has_answered)) {
             return Verdict::Wait;
         }
         let newest_first = self.evidence.get(&part).into_iter().flatten().rev();
         for (&label, evidence) in newest_first.filter(|&(&label, _)| record.may_be_followed_by(label)) {
-            let Ok(vouchers) = <[Voucher; 2]>::try_from(evidence.vouchers.clone()) else { continue };
+            // Such a save follows a loss that the council has forgotten, unless it is of a founder's second council.
+            // Only the founder and its newcomers would sign for that.
+            if record.has_more_steps_than(label) && self.old_signers(evidence) < evidence.vouchers.len() {
+                continue;
+            }
+            let Ok(vouchers) = <[Voucher; 2]>::try_from(evidence.vouchers.clone()) else {
+                let could_know = |one| self.known.replicas.contains(one) || named().any(|peer| peer == one);
+                let is_away = |one: &&PeerId| self.known.all.contains(one) && !has_answered(one);
+                let away: BTreeSet<_> = evidence.holders.iter().filter(is_away).copied().collect();
+                if away.is_empty() || record.given_up || !evidence.witnesses.iter().any(could_know) {
+                    continue;
+                }
+                return Verdict::Await(away.into_iter().take(PARTNERS).collect());
+            };
+            if self.is_lost(record, label, evidence) {
+                continue;
+            }
             match evidence.witnesses.first().filter(|&&only| evidence.witnesses.len() == 1 && only != leader)
             {
                 Some(&only) if self.withholds(only) => continue,
@@ -136,5 +181,93 @@ impl Review {
         } else {
             Verdict::Wait
         }
+    }
+
+    /// The newest save that the part can't go on from, because it is [lost](Self::is_lost).
+    pub fn lost_save(&self, part: PartId, record: &PartRecord) -> Option<Version> {
+        let mut newest_first = self.evidence.get(&part)?.iter().rev();
+        let lost = newest_first.find(|&(&label, evidence)| self.is_lost(record, label, evidence));
+        lost.map(|(label, _)| label.version)
+    }
+
+    /// Whether two members remember it, and every holder has answered without it. If it were adopted, the part could fall
+    /// back only to the recorded save, and would wait for the organiser if there is a checkpoint between the two.
+    fn is_lost(&self, record: &PartRecord, label: Label, evidence: &Evidence) -> bool {
+        evidence.witnesses.len() >= 2
+            && !evidence.is_held
+            && evidence.holders.iter().all(|holder| self.answered.contains(holder))
+            && record.may_be_followed_by(label)
+            // Adopting one from a later epoch also moves the part beyond that.
+            && label.version.epoch < record.epoch
+    }
+
+    /// How many of those who bear it out are known members other than the founder.
+    fn old_signers(&self, evidence: &Evidence) -> usize {
+        let signers = evidence.vouchers.iter().map(|voucher| &voucher.receipt.holder);
+        let all: BTreeSet<_> = signers.chain(&evidence.witnesses).collect();
+        all.into_iter()
+            .filter(|&&one| self.known.all.contains(&one) && Some(one) != self.known.founder)
+            .count()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_net::Identity;
+
+    use super::*;
+    use crate::PartState;
+    use crate::checkpoint::Checkpoint;
+    use crate::receipt::{ReceiptEntry, StorageReceipt};
+
+    const PART: PartId = PartId(0);
+
+    fn member(number: u8) -> Identity {
+        Identity::from_seed([number; 32])
+    }
+
+    fn copies(epoch: u32, step: u64, holders: &[u8]) -> Copies {
+        let version = Version { generation: 0, epoch, step };
+        let state = PartState { version, weights: Default::default(), bytes: "".into() };
+        let holders = holders.iter().map(|&number| member(number).id()).collect();
+        Copies { label: Checkpoint::new(PART, state, 0).label, holders }
+    }
+
+    /// The record names 1 to 9. Of those, 1 is the founder, 1 to 3 are replicas, 4 and 5 hold the part, and 9 is away.
+    fn verdict_on(claims: &[(u8, Copies)]) -> Verdict {
+        let ids = |last| (1..=last).map(|number| member(number).id()).collect();
+        let known = KnownMembers { replicas: ids(3), all: ids(9), founder: Some(member(1).id()) };
+        let mut review = Review::new([], known);
+        (1..9).for_each(|number| review.add(member(number).id(), Vec::new()));
+        for (number, copies) in claims.iter().cloned() {
+            let (digest, holder) = (copies.label.hash(PART), member(number).id());
+            let entries = vec![ReceiptEntry { digest, serial: 0, base: None, elapsed_s: None }];
+            let signature = StorageReceipt::sign(&member(number), &entries);
+            let voucher =
+                Voucher { receipt: StorageReceipt { holder, entries, signature }, certificate: None };
+            let since = Version::default();
+            review.add(holder, vec![Testimony { part: PART, copies, since, vouchers: vec![voucher] }]);
+        }
+        let record = PartRecord { epoch: 1 << 21, saved: Some(copies(1, 50, &[4, 5])), ..Default::default() };
+        review.verdict((PART, &record), (true, ABSENT_AWAITED), member(2).id())
+    }
+
+    #[test]
+    fn one_members_memory_holds_a_part_up_only_if_it_could_know_and_names_a_member_that_is_away() {
+        let remembers = |number, holders| verdict_on(&[(number, copies(1, 60, holders))]);
+        for witness in [3, 4] {
+            assert_eq!(remembers(witness, &[5, 9, 20]), Verdict::Await(vec![member(9).id()]));
+        }
+        assert_eq!(remembers(6, &[5, 9, 20]), Verdict::GoOn(None));
+        assert_eq!(remembers(3, &[5, 20, 21]), Verdict::GoOn(None));
+    }
+
+    #[test]
+    fn a_save_with_fewer_steps_is_not_taken_from_the_founder_and_its_newcomers() {
+        let held_by = |holders: &[u8]| {
+            verdict_on(&Vec::from_iter(holders.iter().map(|&one| (one, copies(1 << 17, 5, &[one])))))
+        };
+        assert_eq!(held_by(&[1, 20, 21, 6]), Verdict::GoOn(None));
+        assert!(matches!(held_by(&[20, 21, 6, 7]), Verdict::GoOn(Some(_))));
     }
 }

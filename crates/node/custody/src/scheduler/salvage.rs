@@ -11,7 +11,7 @@ use hivemesh_ids::{PartId, PeerId};
 
 use crate::checkpoint::{Digest, Label};
 use crate::import::IMPORTED;
-use crate::limits::COPIES_OF_SHARD;
+use crate::limits::{COPIES_OF_SHARD, HOLDERS_MAX};
 use crate::receipt::Voucher;
 use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
 use crate::wire::{DiskInventory, FirstCouncil};
@@ -38,6 +38,7 @@ struct CopyEvidence {
 }
 
 impl SearchResults {
+    /// Only for a member that has answered. A chain in its answer must have been verified.
     pub fn add(
         &mut self,
         member: PeerId,
@@ -59,7 +60,7 @@ impl SearchResults {
             self.evidence(part, label).snapshot_holders.insert(member);
         }
         for (part, Copies { label, mut holders }) in remembered {
-            holders.truncate(COPIES_OF_SHARD);
+            holders.truncate(HOLDERS_MAX);
             self.evidence(part, label).remembered_by.insert(member, holders);
         }
     }
@@ -92,14 +93,29 @@ impl SearchResults {
         let is_met = |told: &FirstCouncil| match told {
             FirstCouncil::Unknown => true,
             FirstCouncil::FounderAlone(others) => others.iter().all(has_answered),
-            FirstCouncil::Other | FirstCouncil::ImportedBy(_) => false,
+            FirstCouncil::Other | FirstCouncil::ImportedBy(_) | FirstCouncil::ImportedByMe(_) => false,
         };
         has_answered(&leader) && self.first_council.values().all(is_met)
     }
 
-    /// Whether two members say that this one founded the run on an import.
+    /// Whether this member has shown that it founded the run on an import, or two say so.
     fn has_imported(&self, member: PeerId) -> bool {
-        self.first_council.values().filter(|&told| *told == FirstCouncil::ImportedBy(member)).count() >= 2
+        matches!(self.first_council.get(&member), Some(FirstCouncil::ImportedByMe(_)))
+            || self.first_council.values().filter(|&told| *told == FirstCouncil::ImportedBy(member)).count()
+                >= 2
+    }
+
+    /// Whether one member alone remembers this save, and every holder that it names has answered without it. Two of them
+    /// must still have older copies, which shows that they haven't dropped it for a later save that is away.
+    fn is_refuted(&self, part: PartId, label: Label, evidence: &CopyEvidence) -> bool {
+        let [named] = Vec::from_iter(evidence.remembered_by.values())[..] else { return false };
+        let older =
+            self.parts.get(&part).into_iter().flatten().filter(|(one, _)| one.version < label.version);
+        let have_older: BTreeSet<_> = older.flat_map(|(_, one)| &one.holders).collect();
+        evidence.holders.is_empty()
+            && evidence.snapshot_holders.is_empty()
+            && named.iter().all(|holder| self.first_council.contains_key(holder))
+            && have_older.into_iter().filter(|holder| named.contains(holder)).count() >= 2
     }
 
     /// How a part should go on, or `None` if it is to wait. `record` is from before the search began, and
@@ -114,8 +130,10 @@ impl SearchResults {
         let (part, generation) = (*part, council_state.generation());
         let is_believed = |label: &Label, evidence: &CopyEvidence| {
             let CopyEvidence { holders, snapshot_holders, remembered_by, voucher } = evidence;
-            let members: BTreeSet<_> =
-                holders.iter().chain(snapshot_holders).chain(remembered_by.keys()).collect();
+            // A save that waits on one member's word is on record with no holders. Those who have it from there would
+            // only repeat that word.
+            let first_hand = remembered_by.iter().filter(|(_, named)| !named.is_empty()).map(|(one, _)| one);
+            let members: BTreeSet<_> = holders.iter().chain(snapshot_holders).chain(first_hand).collect();
             // An import has no voucher, but the organiser chose the nodes on which to found the run and to recover it.
             let founder = council_state.authority.chain.founder();
             let is_chosen = |&holder: &PeerId| Some(holder) == founder || self.has_imported(holder);
@@ -147,7 +165,7 @@ impl SearchResults {
             // which nothing is known, since a voter that remembers no save may only be out of date.
             let remembered =
                 evidence.remembered_by.values().max_by_key(|holders| holders.len()).filter(|_| is_census);
-            if holders.is_empty() && remembered.is_none() {
+            if holders.is_empty() && (remembered.is_none() || self.is_refuted(part, label, evidence)) {
                 return None;
             }
             if !is_believed(&label, evidence) {

@@ -101,7 +101,8 @@ pub enum Command {
         holder: PeerId,
         copies: Vec<(PartId, Digest)>,
     },
-    /// Saves that an earlier generation made where the census couldn't see them. They are reported as lost.
+    /// Saves that an earlier generation made where the census couldn't see them, or that a review has just found
+    /// on no disk. They are reported as lost.
     ReportMissedSaves {
         saves: Vec<(PartId, Version)>,
     },
@@ -533,6 +534,8 @@ impl CouncilState {
                     {
                         (*newest, *has_lost) = (Some(lost), true);
                         effects.push(Effect::Lost { part, lost, resumed: *resumed });
+                    } else if let Some(record) = self.records.get_mut(&part) {
+                        effects.extend(record.note_forgotten(part, lost));
                     }
                 }
             }
@@ -542,6 +545,8 @@ impl CouncilState {
                         self.records.get_mut(&part).filter(|record| record.saved_version() == saved)
                     {
                         record.given_up = true;
+                        // What a review waits for may be a later save than this, of which the record knows nothing.
+                        record.has_lost |= record.is_in_review();
                     }
                 }
             }

@@ -64,18 +64,32 @@ impl PartRecord {
             && self.previous == from.map(|copies| copies.label.digest)
     }
 
+    /// The part has just left a review without this save, which was later than what it goes on from.
+    pub(super) fn note_forgotten(&mut self, part: PartId, lost: Version) -> Option<Effect> {
+        let resumed = self.saved_version();
+        let is_lost = !self.in_census
+            && lost.generation == self.lineage.since.generation
+            && lost < self.lineage.since
+            && Some(lost) > resumed;
+        self.has_lost |= is_lost;
+        is_lost.then_some(Effect::Lost { part, lost, resumed })
+    }
+
+    /// Whether a later checkpoint can't descend from the recorded save, though no rollback lies between them.
+    pub fn has_more_steps_than(&self, label: Label) -> bool {
+        self.saved.as_ref().is_some_and(|saved| {
+            label.version.step < saved.label.version.step && label.rollback <= saved.label.rollback
+        })
+    }
+
     /// Whether this checkpoint could have been saved after the recorded one. Those that the organiser has rolled back
-    /// or given up could not, and nor could one with fewer steps, which is of another history.
+    /// or given up could not.
     pub fn may_be_followed_by(&self, label: Label) -> bool {
-        let follows = |saved: &Copies| {
-            label.version > saved.label.version
-                && (label.version.step >= saved.label.version.step || label.rollback > saved.label.rollback)
-        };
         label.version.generation == self.lineage.since.generation
             && label.version >= self.lineage.since
             && label.version.epoch < self.epoch.max(LEAPS_END + EPOCH_LEAP_MAX)
             && (!self.rewound || label.rollback >= self.rollback)
-            && self.saved.as_ref().is_none_or(follows)
+            && self.saved_version() < Some(label.version)
     }
 }
 
@@ -115,7 +129,13 @@ impl CouncilState {
             if !(later.is_sound(part) && record.may_be_followed_by(label)) {
                 return;
             }
-            if later.since > record.lineage.since {
+            if record.has_more_steps_than(label) {
+                // The forgotten history went on without the recorded save, whose copies must be kept.
+                let epoch_start = Version { step: 0, ..label.version };
+                let is_told = Some(later.since) > record.saved_version();
+                let since = if is_told { later.since.min(epoch_start) } else { epoch_start };
+                (record.lineage, record.has_lost) = (record.lineage.branch(None, since), true);
+            } else if later.since > record.lineage.since {
                 record.lineage =
                     record.lineage.branch(record.saved_version(), later.since.min(label.version));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use hivemesh_custody::{ArchiveError, RecoverError, WaitingPart, read_checkpoint};
+use hivemesh_custody::{ArchiveError, PartSurvey, RecoverError, WaitingPart, read_checkpoint};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Identity;
 use hivemesh_testbed::{Testbed, run};
@@ -353,6 +353,27 @@ fn a_council_that_was_only_cut_off_gives_way_to_its_successor() {
         assert!(
             swarm.losses() > 0 && swarm.parts().all(|part| swarm.history(part).accounts_for_every_save())
         );
+    });
+}
+
+/// No message can reach it, and it has a majority and three holders of its own.
+#[test]
+#[should_panic(expected = "the old council has confirmed saves")]
+fn known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered() {
+    run(54, async |bed| {
+        let swarm = Swarm::training(bed, 20, 40).await;
+        let cut_off = swarm.voters()[..5].to_vec();
+        let organiser = swarm.up().into_iter().find(|node| !swarm.voters().contains(node)).unwrap();
+        swarm.isolate(&cut_off);
+        swarm.wait(40).await;
+        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        let (machine, archive) = (swarm.machine(cut_off[0]), &swarm.life(cut_off[0]).archive);
+        let before = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
+        swarm.wait(60).await;
+        let after = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
+        let versions = |one: &PartSurvey| one.saved.as_ref().map(|saved| saved.version);
+        let has_risen = before.iter().zip(&after).any(|(before, after)| versions(after) > versions(before));
+        assert!(!has_risen, "the old council has confirmed saves");
     });
 }
 

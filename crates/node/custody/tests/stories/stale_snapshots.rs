@@ -3,7 +3,7 @@
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 
-use crate::stale::{copy_disks, forget_all_since, go_back};
+use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
 use crate::swarm::Swarm;
 
 /// Tells the checker to forget the saves that are on the voters' disks alone.
@@ -77,45 +77,56 @@ fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() 
 
 /// The saves since the order have fewer steps than the recorded one, as those of a founder's second council have.
 #[test]
-#[should_panic(expected = "the give-up is undone")]
-fn known_bug_a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return() {
-    run(232, async |bed| {
-        let mut swarm = Swarm::training(bed, 26, 26).await;
-        swarm.wait(300).await;
-        swarm.rest().await;
-        let voters = swarm.voters();
-        let voting = |&part: &PartId| swarm.holders(part).iter().filter(|one| voters.contains(one)).count();
-        let part = swarm.parts().take(24).min_by_key(voting).unwrap();
-        let mut away = swarm.holders(part);
-        away.push(swarm.owner(part));
-        away.sort_unstable();
-        away.dedup();
-        swarm.kill(&away);
-        swarm.wait(60).await;
-        let voters = swarm.voters();
-        let disks = copy_disks(&swarm, &voters);
-        let (archive, parts) = (&swarm.life(voters[0]).archive, Vec::from_iter(swarm.parts()));
-        let given_up =
-            swarm.machine(voters[0]).run(archive.give_up(&swarm.organiser, &parts)).await.unwrap().unwrap();
-        swarm.serve_all(60).await;
-        swarm.train(true);
-        swarm.save_all(40).await;
-        swarm.save_all(40).await;
-        forget_the_voters_saves(&swarm, &voters);
-        let saved = swarm.saved(part).unwrap();
-        // The checker would stop the story in words that fit any lost save. It still watches the other parts.
-        for part in &given_up {
-            swarm.histories.lock().get_mut(part).unwrap().is_split = true;
-        }
-        go_back(&mut swarm, &disks).await;
-        for node in away {
-            swarm.restart(node).await;
-        }
-        swarm.serve_all(150).await;
-        let served = swarm.served()[&part].0;
-        assert!(
-            swarm.history(part).descends(Some(served), saved),
-            "the give-up is undone: {served} doesn't come from {saved}"
-        );
-    });
+fn a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return() {
+    for has_blackout in [false, true] {
+        run(232, async |bed| {
+            let mut swarm = Swarm::training(bed, 26, 26).await;
+            swarm.wait(300).await;
+            swarm.rest().await;
+            let voters = swarm.voters();
+            let voting =
+                |&part: &PartId| swarm.holders(part).iter().filter(|one| voters.contains(one)).count();
+            let part = swarm.parts().take(24).min_by_key(voting).unwrap();
+            let mut away = swarm.holders(part);
+            away.push(swarm.owner(part));
+            away.sort_unstable();
+            away.dedup();
+            swarm.kill(&away);
+            swarm.wait(60).await;
+            let (voters, before) = (swarm.voters(), last_saves(&swarm));
+            let disks = copy_disks(&swarm, &voters);
+            let (archive, parts) = (&swarm.life(voters[0]).archive, Vec::from_iter(swarm.parts()));
+            let given_up = swarm.machine(voters[0]).run(archive.give_up(&swarm.organiser, &parts));
+            let given_up = given_up.await.unwrap().unwrap();
+            swarm.serve_all(60).await;
+            swarm.train(true);
+            swarm.save_all(40).await;
+            if has_blackout {
+                let all_as_they_are = copy_disks(&swarm, &swarm.up());
+                go_back(&mut swarm, &all_as_they_are).await;
+                swarm.serve_all(120).await;
+            }
+            swarm.save_all(40).await;
+            forget_the_voters_saves(&swarm, &voters);
+            let saves = last_saves(&swarm);
+            go_back(&mut swarm, &disks).await;
+            for &node in &away {
+                swarm.restart(node).await;
+            }
+            swarm.serve_all(150).await;
+            swarm.wait(90).await;
+            assert!(given_up.contains(&part));
+            for part in given_up {
+                let (served, place) = (swarm.served()[&part].0, part.0 as usize);
+                let saved = saves[place].expect("a save since the order has outlived the voters' disks");
+                assert!(swarm.history(part).descends(Some(served), saved), "{served} is not from {saved}");
+                let keeps_the_old = |&node: &usize| {
+                    let status = swarm.life(node).custody.status();
+                    let mut kept = status.abandoned.iter().map(|copy| (copy.part, Some(copy.version)));
+                    status.lost.contains(&part) && kept.any(|copy| copy == (part, before[place]))
+                };
+                assert!(away.iter().any(keeps_the_old), "{part:?}");
+            }
+        });
+    }
 }

@@ -1,5 +1,6 @@
 //! Where an export's parts come from.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -52,6 +53,8 @@ pub struct SwarmSource<'a> {
     invite: &'a Invite,
     /// As it was before any part was fetched.
     rollback: RollbackState,
+    /// One part's wait in vain is enough. Every batch of a large model would otherwise wait as long.
+    has_waited_for_a_save: AtomicBool,
     /// A council that is recovered may go on from a copy that a rollback threw away, until it goes back again.
     generation: u32,
     partial: bool,
@@ -67,7 +70,14 @@ impl<'a> SwarmSource<'a> {
                 rollback = guest.rollback_state().await;
             }
         }
-        let swarm = Self { guest, invite, rollback, generation: guest.archive.generation(), partial };
+        let swarm = Self {
+            guest,
+            invite,
+            rollback,
+            has_waited_for_a_save: AtomicBool::new(false),
+            generation: guest.archive.generation(),
+            partial,
+        };
         swarm.check(&swarm.rollback)?;
         Ok(swarm)
     }
@@ -119,12 +129,16 @@ impl ExportSource for SwarmSource<'_> {
     }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
-        let mut fetched = self.guest.fetch(part).await;
+        let mut fetched = match self.has_waited_for_a_save.load(Ordering::Relaxed) {
+            true => Err(ArchiveError::NotYetSaved(part)),
+            false => self.guest.fetch(part).await,
+        };
         for _ in 1..EXPORT_TRIES {
             fetched = match fetched {
                 Ok(_) => break,
-                // The members' disks may be too full for that save ever to come.
+                // The members may be too few, or their disks too full, for that save ever to come.
                 Err(ArchiveError::NotYetSaved(_)) => {
+                    self.has_waited_for_a_save.store(true, Ordering::Relaxed);
                     self.guest.archive.fetch_restored(part, self.run().model.checkpoint_bytes(part)).await
                 }
                 Err(_) => self.guest.fetch(part).await,

@@ -1,0 +1,156 @@
+//! What a review makes of thin evidence: a checkpoint that was never confirmed, and a save that one member remembers.
+
+use hivemesh_custody::ArchiveError;
+use hivemesh_ids::{PartId, Version};
+use hivemesh_testbed::{Testbed, run};
+
+use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
+use crate::swarm::Swarm;
+
+/// An owner's last checkpoint reaches its holders but not its leader. Its heir serves the save before, and the power fails.
+#[test]
+fn no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_served() {
+    for is_census in [false, true] {
+        run(240, async |bed| {
+            let mut swarm = Swarm::training(bed, 12, 24).await;
+            let ((part, owner), leader) = (swarm.ordinary_part(), swarm.voters()[0]);
+            swarm.shun(&[leader], &[owner]);
+            swarm.wait(6).await;
+            swarm.train(false);
+            let has_heir = |swarm: &Swarm| swarm.served().get(&part).is_some_and(|&(_, node)| node != owner);
+            swarm.until("an heir serves it", 60, has_heir).await;
+            let (served, mut returning) = (swarm.served()[&part].0, swarm.up());
+            if is_census {
+                let dead = swarm.voters()[..5].to_vec();
+                returning.retain(|node| !dead.contains(node));
+            }
+            swarm.kill(&swarm.up());
+            // Nobody has room for it yet, so it is not saved again at once.
+            swarm.config.parts_max = Some(0);
+            for &node in &returning {
+                swarm.restart(node).await;
+            }
+            if is_census {
+                swarm.recover(returning[0], &swarm.organiser, 1).await.unwrap();
+            }
+            swarm.wait(40).await;
+
+            let (machine, archive) = (swarm.machine(returning[0]), &swarm.life(returning[0]).archive);
+            let early = machine.run(archive.fetch(part, 2000)).await.unwrap();
+            let early = early.map(|state| state.unwrap().version);
+            assert_eq!(early, Err(ArchiveError::NotYetSaved(part)), "{served} has served");
+            let exported = machine.run(archive.fetch_restored(part, 2000)).await.unwrap().unwrap().unwrap();
+            assert!(exported.version > served && exported.version.step > served.step);
+
+            returning.iter().for_each(|&node| swarm.life(node).custody.set_parts_max(None));
+            let downloaded = machine.run(archive.fetch(part, 2000)).await.unwrap().unwrap().unwrap();
+            assert!(downloaded.version >= exported.version && downloaded.bytes == exported.bytes);
+        });
+    }
+}
+
+/// Every replica but one goes back. That one remembers a part's last save, whose other holders are away. Returns the part,
+/// the save and those holders.
+async fn remembered_by_one(bed: Testbed, is_late_voter: bool) -> (Swarm, PartId, Version, Vec<usize>) {
+    let mut swarm = Swarm::training(bed, 24, 26).await;
+    swarm.wait(60).await;
+    let (voters, mut stale) = (swarm.voters(), swarm.up());
+    stale.retain(|&node| !swarm.life(node).custody.status().replicas.is_empty());
+    let witness = *stale.iter().find(|node| voters.contains(node) == is_late_voter).unwrap();
+    stale.retain(|&node| node != witness);
+    let disks = copy_disks(&swarm, &stale);
+    swarm.save_all(40).await;
+    swarm.save_all(40).await;
+    swarm.rest().await;
+
+    let outside = |part| Vec::from_iter(swarm.holders(part).into_iter().filter(|node| !stale.contains(node)));
+    // The review waits anyway for a part whose holders are all away.
+    let fits = |&part: &PartId| {
+        (1..swarm.holders(part).len()).contains(&outside(part).len()) && !outside(part).contains(&witness)
+    };
+    let part = swarm.parts().find(fits).unwrap();
+    let (saved, away) = (swarm.saved(part).unwrap(), outside(part));
+    let surviving = swarm.parts().map(|part| swarm.saved(part).filter(|_| !outside(part).is_empty()));
+    forget_all_since(&swarm, &Vec::from_iter(surviving));
+    swarm.kill(&away);
+    if is_late_voter {
+        swarm.kill(&[witness]);
+    }
+    go_back(&mut swarm, &disks).await;
+    if is_late_voter {
+        swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.restart(witness).await;
+    }
+    swarm.wait(240).await;
+    assert!(!swarm.served().contains_key(&part));
+    for node in swarm.up() {
+        let waiting = swarm.life(node).custody.status().waiting;
+        let listed = waiting.iter().find(|waiting| waiting.part == part).unwrap();
+        assert!(listed.holders.iter().all(|&holder| away.contains(&swarm.index(holder))), "{listed:?}");
+    }
+    let surveyed = swarm.machine(witness).run(swarm.life(witness).archive.survey()).await.unwrap().unwrap();
+    assert!(surveyed.iter().all(|one| one.part != part || one.saved.is_none()));
+    (swarm, part, saved, away)
+}
+
+#[test]
+fn a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers() {
+    for is_late_voter in [false, true] {
+        run(241, async |bed| {
+            let (mut swarm, part, saved, away) = remembered_by_one(bed, is_late_voter).await;
+            swarm.restart(away[0]).await;
+            swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+            assert_eq!(swarm.history(part).restored(), Some(saved));
+        });
+    }
+}
+
+#[test]
+fn the_organiser_can_give_up_a_save_that_only_a_learner_remembers_and_it_is_kept_when_it_turns_up() {
+    run(241, async |bed| {
+        let (mut swarm, part, saved, away) = remembered_by_one(bed, false).await;
+        swarm.histories.lock().get_mut(&part).unwrap().saved = None;
+        let (node, parts) = (swarm.up()[0], [part]);
+        let given_up = swarm.machine(node).run(swarm.life(node).archive.give_up(&swarm.organiser, &parts));
+        assert_eq!(given_up.await, Some(Ok(vec![part])));
+        swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+        assert!(swarm.history(part).restored().is_some());
+
+        swarm.restart(away[0]).await;
+        swarm.wait(90).await;
+        let status = swarm.life(away[0]).custody.status();
+        assert!(status.lost.contains(&part));
+        assert!(status.abandoned.iter().any(|copy| (copy.part, copy.version) == (part, saved)));
+    });
+}
+
+/// The voters go back to one save, and the members without a replica to a later one. Only the learners know of the last.
+#[test]
+fn a_part_whose_last_save_is_only_remembered_reports_the_loss_and_goes_on_from_the_newest_that_exists() {
+    run(242, async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 26).await;
+        swarm.wait(60).await;
+        let (voters, mut others) = (swarm.voters(), swarm.up());
+        others.retain(|&node| swarm.life(node).custody.status().replicas.is_empty());
+        let mut disks = copy_disks(&swarm, &voters);
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let between = last_saves(&swarm);
+        disks.extend(copy_disks(&swarm, &others));
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let fits = |&part: &PartId| {
+            let holders = swarm.holders(part);
+            holders.iter().all(|node| voters.contains(node) || others.contains(node))
+                && holders.iter().any(|node| others.contains(node))
+        };
+        let part = swarm.parts().find(fits).unwrap();
+        let (last, between) = (swarm.saved(part).unwrap(), between[part.0 as usize]);
+        go_back(&mut swarm, &disks).await;
+        swarm.serve_all(120).await;
+        assert_eq!(swarm.history(part).restored(), between);
+        assert_eq!(swarm.history(part).lost, [(last, between)].into());
+        assert!(swarm.life(voters[0]).custody.status().lost_count > 0);
+    });
+}
