@@ -225,4 +225,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Rows of odd widths were not rotated](bug-odd-widths.md)
 - [A reader stayed with a deposed liar](bug-reader-stays-with-a-liar.md)
 - [Nine stories that failed on other seeds](bug-stories-on-other-seeds.md)
+- [A download that was never confirmed](bug-unconfirmed-downloads.md): it didn't wait for what a review had adopted to be saved.
+- [A save that one member remembers](bug-one-members-memory.md): a review didn't wait for it, and a census came to believe a false one.
+- [A forgotten give-up](bug-forgotten-give-up.md): its saves looked like a second council's.
+- [Councils that need an order](bug-councils-that-need-an-order.md): a founder's empty disk is mended, and a smaller quorum is not safe.
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.

@@ -14,7 +14,8 @@ requires a census to believe. So it stays, as a known issue: the later save is k
 
 **Saves across a partition.** A council that is only cut off goes on confirming saves after the order. It has a majority
 and three holders, and no message can reach it, so it could be stopped only by making every save wait for the organiser.
-Those saves are kept and reported as lost when the two meet, as before.
+Those saves are kept and reported as lost when the two meet, as before. Nor can the new council wait until the old one has stopped, since
+the order is for voters that will never answer. `known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered` shows it.
 
 **Earlier losses.** The new council forgot the warnings. Members now tell the census of them, and it takes two members'
 word. Test: `a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses`.
@@ -43,4 +44,4 @@ The seed then showed another bug. An heir had the liar's signature for a start f
 second when the council was founded anew on the liar. It took the new chain, in which that signer counts alone, and began the
 epoch, though with no lease to serve it. A chain must now be of the epoch's own generation. Only the seed showed this.
 
-The seed still fails: after the recovery one of its parts is not saved again, and that was not traced.
+Its last failure was [a save that only the liar remembered](bug-one-members-memory.md).

@@ -16,5 +16,6 @@ certificate names that node.
 census now also believes the member whom two members name as the run's founder:
 `a_council_that_is_recovered_on_another_node_believes_the_founders_import`.
 
-**What is left.** A member knows that name only if it saw the first council's chain and hasn't restarted since the
-recovery. Without two such members the parts wait. Recovering the council again on the founder mends that.
+A member knows that name only if it saw the first council's chain and hasn't restarted since the recovery, so after a blackout the parts waited again.
+The founder now keeps that chain in the file `import-founder`, and shows it. The organiser's signature is at its root, so it needs no witness.
+`a_founder_shows_by_itself_that_its_import_is_the_runs` failed before.

@@ -45,6 +45,5 @@ run now go on answering while every part is in review, and `saved` has one limit
 part is decided, so a part that then waits for an absent holder is not served meanwhile. The story with seven stale voters
 then broke no promise on real processes.
 
-**What is left.** A forgotten `give-up` is undone if the old holders are back, since the saves after it have fewer steps, as
-those of another history do. They are kept and reported. A later save that only one
-replica remembers is not waited for, unless that replica is a voter in time for the election.
+**Since then,** [a forgotten give-up](bug-forgotten-give-up.md), [a save that one member remembers](bug-one-members-memory.md) and
+[downloads of what a review adopts](bug-unconfirmed-downloads.md) have been mended.

@@ -17,14 +17,16 @@ Each of these was run, and passes or fails as expected. None found a new bug. No
 | The unequal layers' mean biases are bounded at 0.25. | They stay within 0.09. |
 | `honest_experts_never_grow_past_the_trainers_filter` has its 3,000 turnarounds again. | It takes 138 s on a busy machine. |
 | `Swarm::settle` is lenient with several councils only if `councils_may_overlap` is set. That is a field, since `trained_by` settles too. | Only `a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one` sets it. Without it, that story ends with four of eleven nodes idle. |
+| The model check explores each safe case with and without `firmly`. | All hold. |
+| `wandering.rs` counts only the experts that a voter has had under the present leader. | The stories pass. |
 | The two stories clear `is_split`, and save again. | They pass. |
 | `many_can_leave_*` excuse no loss in a census. Without a fault, somebody must be let go if three stay. | The calm story's seed leaves one node, so `many_can_leave_and_delete_their_folders_if_three_stay` is new. All of its eight leavers are let go. In the census and the partition nobody is. |
 | The four expected failures have words that fit only their own bug. | In `stale_snapshots.rs`, the checker excuses only the parts that were given up. |
 | The only open member's move without a host name is an expected failure, and a known issue. | None of the four is in touch after 30 minutes. |
 | What the penalty adds to the gradient is checked by finite differences, in one round. | It matches when an offset makes the reply large. When a gain did, the gradient was a third of the measured one, presumably because large input gradients are clipped. |
 
-**Not applied:** seeds without the organiser's folder, the drill of peak memory, the model check with `firmly`, counting
-only recent experts in `wandering.rs`, and the first form of the corpus of eight caches.
+**Not applied:** seeds without the organiser's folder, the drill of peak memory,
+and the first form of the corpus of eight caches.
 
 ## Not as strict
 

@@ -1,0 +1,50 @@
+# A save that one member remembers
+
+One member's word can't make a checkpoint a part's save, and can't be ruled out either. A review erred one way, and a census the other.
+
+## A review didn't wait for it
+
+**How it showed.** Every replica but a learner went back, and the other holders of a part's last save were away. After a minute the
+part went on from an older save. A voter that came back just after the election was ignored in the same way.
+
+**Cause.** A review dropped whatever had only one signature.
+
+**Fix.** The part waits until the holders that the member names have answered, `status` names them, and `order give-up` ends the wait.
+A holder also tells a review of the later saves that it has heard of in audits. To keep a liar from using this, the member must be
+a replica, or the part's owner or holder, and the absent holder must be one that the record names for some part.
+
+**Tests.** `a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers` and
+`the_organiser_can_give_up_a_save_that_only_a_learner_remembers_and_it_is_kept_when_it_turns_up` failed before.
+`a_review_waits_for_no_holder_that_a_learner_makes_up` has the liar.
+
+**Cost.** A replica that lies, and names a member that really is away, makes parts wait for that member or for `order give-up`. They then
+go on from their true saves. That is `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, and is the
+lesser harm. A save is still passed over, to be kept and reported, if its one witness or all its absent holders are newer than the record.
+
+## A review adopted a save that no disk had
+
+**How it showed.** With two of eight other seeds, `voters_that_return_with_the_forgotten_entries_catch_up_and_vote` ended with parts that waited.
+
+**Cause.** Two replicas remembered a save, and all its holders had gone back. Such a part may fall back only to the recorded save, but the search found a newer checkpoint.
+
+**Fix.** If every holder has answered without it, the review reports the loss, and goes on from the newest that exists. Test:
+`a_part_whose_last_save_is_only_remembered_reports_the_loss_and_goes_on_from_the_newest_that_exists`, which fails without that. The eight seeds pass.
+
+## A census waited for a false one, and then believed it
+
+**How it showed.** In the simulator's seed 992355, a lying leader forged a save of a part that it owned, in its own log alone. After `order recover` it
+remembered that, and the part waited for good.
+
+**Fix.** A census passes over a save that only one member remembers, if every holder that it names has answered without it, and two of those still have
+older copies. They can't have dropped it for a later save, or those would have gone too. The seed passes now. Test:
+`a_census_waits_for_no_save_that_one_member_remembers_and_all_its_holders_lack`.
+
+The trace showed a worse bug. While a part waits, the false save is on record, so the true holders hear of it in their audits, and told the next search.
+That made three witnesses, so the false save was believed, with the liar as its holder. A memory that names no holder now makes a part wait,
+but bears nothing out. Test: `a_false_memory_gains_no_witnesses_by_being_waited_for`. Both tests fail without their fixes.
+
+## What is left
+
+A liar that names absent holders says just what an honest voter would that alone had the last commit. Only a second member's signature could tell
+them apart, and neither a Raft snapshot nor an audit carries one. To ignore memories that lack it would lose saves with honest members only.
+So the part waits: `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census`.
