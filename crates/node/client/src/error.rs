@@ -79,6 +79,7 @@ impl From<hivemesh_net::CallError> for CallError {
         match error {
             hivemesh_net::CallError::Timeout => Self::Timeout,
             hivemesh_net::CallError::Busy => Self::Congested,
+            hivemesh_net::CallError::Flooded => Self::Busy,
             _ => Self::Unavailable,
         }
     }

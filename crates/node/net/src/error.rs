@@ -9,6 +9,9 @@ pub enum CallError {
     /// Worth another try later.
     #[error("this node's link or the peer is too busy to carry the call in time")]
     Busy,
+    /// Worth another try later, or now with less.
+    #[error("the peer's link has lately lost most of what it was sent")]
+    Flooded,
     /// Worth another try once the peer's contact has been refreshed.
     #[error("the peer can't be reached at any address known here")]
     Unreachable,

@@ -9,17 +9,18 @@ use bytes::Bytes;
 use futures::channel::oneshot;
 use hivemesh_ids::PeerId;
 use quinn_proto::Dir;
+use rand::Rng as _;
 
 use super::CallLayer;
 use super::exchange::{CallSide, StreamExchange, Unsent};
 use super::write::QueueEntry;
 use crate::handles::{CallNumber, ConnectionNumber, StreamKey};
 use crate::limits::DEADLINE_MARGIN;
-use crate::pace::{QueuePosition, reply_on_wire, unscheduled_bytes};
+use crate::pace::{Delivery, LONG_REQUEST_BYTES, QueuePosition, reply_on_wire, unscheduled_bytes};
 use crate::rpc::Method;
 use crate::transport::{CloseReason, Transport};
 use crate::wire::message::CloseCode;
-use crate::{CallError, Class};
+use crate::{CallError, Class, Purpose};
 
 /// Enough for eight rounds to 4,000 hosts.
 const CALLS_MAX: usize = 32_768;
@@ -38,6 +39,8 @@ pub struct OutgoingCall {
     unreserved_bytes: usize,
     state: CallState,
     is_retry: bool,
+    /// For a long push: what its connection had delivered when it got its stream.
+    admitted: Option<Delivery>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,7 +70,24 @@ impl OutgoingCall {
             class => reply_bytes.min(unscheduled_bytes(class, false)),
         };
         let state = CallState::Waiting;
-        Self { peer, method, version, body, deadline, caller, unreserved_bytes, state, is_retry: false }
+        Self {
+            peer,
+            method,
+            version,
+            body,
+            deadline,
+            caller,
+            unreserved_bytes,
+            state,
+            is_retry: false,
+            admitted: None,
+        }
+    }
+
+    /// Of what can flood a link, only pushes have no other brake. The client throttles forward calls, an expert's
+    /// gradients follow those, and saves keep to grants.
+    fn is_long_push(&self) -> bool {
+        self.body.len() > LONG_REQUEST_BYTES && self.method.purpose == Purpose::Trunk
     }
 }
 
@@ -134,6 +154,14 @@ impl CallLayer {
             self.finish(number, Err(CallError::Unserved));
             return None;
         }
+        if call.is_long_push() {
+            call.admitted =
+                connection.transfers.request_limit.admit(now, call.body.len(), transport.rng.random());
+            if call.admitted.is_none() {
+                self.finish(number, Err(CallError::Flooded));
+                return None;
+            }
+        }
         let rtt = connection.rtt().min();
         let spare = (call.deadline - now).checked_sub(rtt + transport.link.up.delay(now, call.body.len()));
         let delay = match std::mem::take(&mut call.unreserved_bytes) {
@@ -172,6 +200,22 @@ impl CallLayer {
         }
     }
 
+    /// Tells the limit on pushes how a call has fared on its stream, before it is finished or cancelled.
+    pub(super) fn note_delivery(&self, transport: &mut Transport, number: CallNumber, is_answered: bool) {
+        if let Some(call) = self.outgoing.get(&number)
+            && let (Some(admitted), CallState::OnStream((chosen, _))) = (call.admitted, call.state)
+            && let Some(connection) = transport.connections.get_mut(chosen)
+        {
+            match is_answered {
+                true => connection.transfers.request_limit.answered(admitted),
+                false if call.deadline <= transport.now + DEADLINE_MARGIN => {
+                    connection.transfers.request_limit.timed_out(call.body.len(), admitted)
+                }
+                false => {}
+            }
+        }
+    }
+
     /// Gives the caller its outcome. The call must not be in the queue.
     pub(super) fn finish(&mut self, number: CallNumber, outcome: Result<Bytes, CallError>) {
         if let Some(call) = self.outgoing.remove(&number) {
@@ -205,6 +249,7 @@ impl CallLayer {
 
     /// The caller has stopped waiting.
     pub fn cancel(&mut self, transport: &mut Transport, number: CallNumber) {
+        self.note_delivery(transport, number, false);
         let Some(call) = self.outgoing.remove(&number) else { return };
         match call.state {
             CallState::Waiting => {

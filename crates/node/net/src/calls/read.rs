@@ -89,6 +89,7 @@ impl CallLayer {
             self.remove_exchange(transport, key)
         };
         if let Some(call) = exchange.and_then(|exchange| exchange.call()) {
+            self.note_delivery(transport, call, outcome != Err(CallError::Timeout));
             self.finish(call, outcome);
         }
     }

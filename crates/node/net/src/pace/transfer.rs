@@ -2,6 +2,7 @@ use std::time::{Duration, Instant};
 
 use super::LeakyBucket;
 use super::choke::Choke;
+use super::request_limit::RequestLimit;
 use crate::limits::{INITIAL_RATE, PACING_GAIN, QUANTUM_BYTES, RATE_MIN};
 
 /// Loss above this share means that a queue is overflowing. Random loss is only a few in a hundred.
@@ -13,6 +14,7 @@ const RECOVERY: f64 = 1.04;
 /// something between us, such as a relay, has shown that it carries less.
 pub struct TransferPacer {
     pub choke: Choke,
+    pub request_limit: RequestLimit,
     grant: f64,
     ceiling: f64,
     bucket: LeakyBucket,
@@ -26,6 +28,7 @@ impl TransferPacer {
         let grant = INITIAL_RATE * PACING_GAIN;
         Self {
             choke: Choke::new(now),
+            request_limit: RequestLimit::default(),
             grant,
             ceiling: f64::INFINITY,
             bucket: LeakyBucket::new(now),
@@ -56,6 +59,7 @@ impl TransferPacer {
     }
 
     pub fn count(&mut self, acked: usize, lost: usize) {
+        self.request_limit.count(acked, lost);
         self.acked += acked;
         self.lost += lost;
     }

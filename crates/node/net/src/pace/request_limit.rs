@@ -1,0 +1,91 @@
+//! A limit on the pushes to a peer that loses most of them. What is over it is refused at the caller.
+//!
+//! The first bytes of a request keep to no grant. So many trainers together can send a shard's owner several times its
+//! downlink, and it can't refuse what never reaches it. No push then arrives whole, and a newcomer's handshake is lost
+//! among them. Each caller sees that loss for itself, and sends less until its requests get through.
+
+use std::time::{Duration, Instant};
+
+use super::time_for;
+use crate::limits::{INITIAL_RATE, QUIC_PACKET_BYTES, RATE_MIN};
+
+/// Shorter requests are never refused, so pulls go on.
+pub const LONG_REQUEST_BYTES: usize = 3 * QUIC_PACKET_BYTES;
+/// The limit in bytes a second after one lost request. Each further one halves it.
+const LIMIT_AT_FIRST: f64 = 2.0 * RATE_MIN;
+/// At this, 300 callers fit 10 Mbps.
+const LIMIT_MIN: f64 = RATE_MIN / 4.0;
+/// However long a request was, the next may go about this long after it.
+const GAP_MAX: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct RequestLimit {
+    limit: Option<f64>,
+    /// All that the peer has acknowledged, and all that was found lost.
+    delivery: Delivery,
+    /// When the last long request was admitted, its size, and the random factor on the gap that follows it.
+    last: Option<(Instant, usize, f64)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Delivery {
+    acked: u64,
+    lost: u64,
+}
+
+impl RequestLimit {
+    pub fn count(&mut self, acked: usize, lost: usize) {
+        self.delivery.acked += acked as u64;
+        self.delivery.lost += lost as u64;
+    }
+
+    /// `None` if a long request may not go now. `draw` is uniform from 0 to 1, so that callers don't return in waves.
+    pub fn admit(&mut self, now: Instant, bytes: usize, draw: f64) -> Option<Delivery> {
+        if let Some(((last, bytes, factor), limit)) = self.last.zip(self.limit)
+            && now < last + time_for(bytes, limit).min(GAP_MAX).mul_f64(factor)
+        {
+            return None;
+        }
+        self.last = Some((now, bytes, 0.5 + draw));
+        Some(self.delivery)
+    }
+
+    /// A request's time has run out. If it did arrive, then it was the peer's processor or uplink that was slow.
+    pub fn timed_out(&mut self, bytes: usize, admitted: Delivery) {
+        let (acked, lost) = self.since(admitted);
+        if acked < lost.max(bytes as u64 / 2) {
+            self.limit = Some(self.limit.map_or(LIMIT_AT_FIRST, |limit| limit / 2.0).max(LIMIT_MIN));
+        }
+    }
+
+    /// One that needed few retransmissions shows that there is room.
+    pub fn answered(&mut self, admitted: Delivery) {
+        let (acked, lost) = self.since(admitted);
+        if acked > 8 * lost {
+            self.limit = self.limit.map(|limit| 4.0 * limit).filter(|&limit| limit < INITIAL_RATE / 4.0);
+        }
+    }
+
+    fn since(&self, earlier: Delivery) -> (u64, u64) {
+        (self.delivery.acked - earlier.acked, self.delivery.lost - earlier.lost)
+    }
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+fn lost_requests_are_spaced_out_until_some_get_through_and_slow_answers_change_nothing() {
+    let (mut limit, start, bytes) = (RequestLimit::default(), Instant::now(), 64_000);
+    let admit = |limit: &mut RequestLimit, at_s| limit.admit(start + Duration::from_secs(at_s), bytes, 0.5);
+    let arrived = admit(&mut limit, 0).unwrap();
+    limit.count(bytes, 0);
+    limit.timed_out(bytes, arrived);
+    let lost = [(); 2].map(|()| admit(&mut limit, 0).unwrap());
+    lost.into_iter().for_each(|admitted| limit.timed_out(bytes, admitted));
+    assert!(admit(&mut limit, 3).is_none());
+    for at_s in [4, 5, 6] {
+        let admitted = admit(&mut limit, at_s).unwrap();
+        limit.count(bytes, 0);
+        limit.answered(admitted);
+    }
+    assert!(admit(&mut limit, 6).is_some());
+}
