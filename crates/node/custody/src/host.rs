@@ -44,6 +44,11 @@ pub trait PartHost: Send + Sync + 'static {
     /// callers. It comes before any lease. The host records `Event::Own`.
     fn entitle(&self, part: PartId, ownership_certificate: OwnershipCertificate);
 
+    /// Whether any caller has said, since the last `entitle`, that it refuses that certificate. It may be lying.
+    fn is_certificate_refused(&self, _: PartId) -> bool {
+        false
+    }
+
     /// What people call the part.
     fn name(&self, part: PartId) -> String {
         part.0.to_string()

@@ -97,6 +97,8 @@ struct OwnedPart {
     part: Arc<Part>,
     /// What to record once the council has confirmed that the part is this node's.
     unconfirmed: Option<hivemesh_world::history::Event<'static>>,
+    /// A caller has refused the certificate that it has now.
+    is_refused: bool,
     _stepping: Task,
 }
 

@@ -55,16 +55,21 @@ impl PartHost for Host {
         self.evict(id);
         let unconfirmed = Some(Event::Own { part: id, parent, version, weights });
         let _stepping = self.world.spawn_owned(host.keep_stepping(part.clone()));
-        self.parts.lock().insert(id, OwnedPart { part, unconfirmed, _stepping });
+        self.parts.lock().insert(id, OwnedPart { part, unconfirmed, is_refused: false, _stepping });
         Ok(())
     }
 
     fn entitle(&self, id: PartId, certificate: OwnershipCertificate) {
         self.draining.lock().remove(&id);
-        if let Some(OwnedPart { part, unconfirmed, .. }) = self.parts.lock().get_mut(&id) {
+        if let Some(OwnedPart { part, unconfirmed, is_refused, .. }) = self.parts.lock().get_mut(&id) {
+            *is_refused = false;
             unconfirmed.take().into_iter().for_each(|own| self.world.record(own));
             part.summary.lock().certificate = Some(certificate);
         }
+    }
+
+    fn is_certificate_refused(&self, id: PartId) -> bool {
+        self.parts.lock().get(&id).is_some_and(|owned| owned.is_refused)
     }
 
     fn name(&self, part: PartId) -> String {
@@ -154,6 +159,13 @@ impl PartHost for Host {
 }
 
 impl Host {
+    pub(crate) fn note_refusals(&self, refused: &[PartId]) {
+        let mut parts = self.parts.lock();
+        for id in refused {
+            parts.entry(*id).and_modify(|owned| owned.is_refused = true);
+        }
+    }
+
     /// How many of a large shard's weights may move in a second. `None` for a part that has no such limit.
     fn updates_per_s(&self, id: PartId) -> Option<f64> {
         let share = self.shard_shares.get(id.0.checked_sub(self.spec.experts())? as usize)?;

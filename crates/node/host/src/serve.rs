@@ -7,7 +7,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
 use hivemesh_protocol::calls::{
-    Backward, Forward, ForwardInput, ForwardItem, MESSAGE_BYTES_MAX, Pull, Push, Refusal,
+    Backward, CertificatesRefused, Forward, ForwardInput, ForwardItem, MESSAGE_BYTES_MAX, Pull, Push, Refusal,
 };
 use hivemesh_world::history::{Event, Op};
 use parking_lot::Mutex;
@@ -50,6 +50,7 @@ impl Host {
         serve!(Pull, |host, from, message| host.forward(from, message.0));
         serve!(Backward, |host, from, message| host.backward(from, message));
         serve!(Push, |host, from, message| host.backward(from, message.0));
+        serve!(CertificatesRefused, |host, _from, message| async { host.note_refusals(&message.0) });
     }
 
     /// The least time between two of the part's batches, and how much of one a call fills. A shard's calls share

@@ -224,6 +224,21 @@ pub struct Pull(pub Forward);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Push(pub Backward);
 
+/// Tells a host that the certificates which it showed for these parts proved nothing, so that it fetches others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CertificatesRefused(
+    #[serde(deserialize_with = "at_most::<CERTIFICATES_MAX, _, _>")] pub Vec<PartId>,
+);
+
+impl Rpc for CertificatesRefused {
+    type Reply = ();
+    const METHOD: u8 = 200;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Custody;
+    const BYTES_MAX: usize = 8 * CERTIFICATES_MAX;
+    const REPLY_BYTES_MAX: usize = 0;
+}
+
 macro_rules! rpc {
     ($request:ty => $reply:ty, $method:literal, $purpose:ident) => {
         impl Rpc for $request {
@@ -248,6 +263,7 @@ fn golden() {
     hivemesh_testbed::golden::call::<Backward>();
     hivemesh_testbed::golden::call::<Pull>();
     hivemesh_testbed::golden::call::<Push>();
+    hivemesh_testbed::golden::call::<CertificatesRefused>();
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! An heir collects the two signatures of its own ownership certificate: the leader's, and another replica's.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_trust::{Endorsement, OwnershipCertificate, Signers, Statement};
@@ -14,7 +15,17 @@ use crate::wire::{ConfirmOwner, Confirmed, Countersign};
 /// A replica's signature that an epoch is this node's, and where it says that the part's present branch begins.
 type Confirmation = (Endorsement, Version);
 
+/// Anyone can say that it refuses a certificate, and that costs the council two signatures this often at most.
+const REPLACE_EVERY: Duration = Duration::from_secs(30);
+
 impl OwnershipProof {
+    /// Whether a caller's refusal may have the certificate replaced now. If so, the next must wait.
+    pub fn begin_replacing(&mut self, now: Instant) -> bool {
+        let may = self.replaced_at.is_none_or(|then| now >= then + REPLACE_EVERY);
+        self.replaced_at = if may { Some(now) } else { self.replaced_at };
+        may
+    }
+
     /// What one voter signed alone is void once the signers have changed. And a certificate that is still to be shown
     /// with a save must be from signers whom the council still knows.
     pub fn needs_renewal(&self, signers: &Signers) -> bool {
@@ -88,9 +99,11 @@ impl PartOwner {
         }
     }
 
-    pub(super) async fn renew_certificate(self: Arc<Self>, part: PartId, epoch: Version) {
+    /// If a caller has refused the last one, none of its signatures is kept, since we don't know which was at fault.
+    pub(super) async fn renew_certificate(self: Arc<Self>, part: PartId, epoch: Version, is_refused: bool) {
         let Some((question, confirmations)) = self.with_part(part, epoch, |owned| {
-            let confirmations = owned.proof.endorsements.iter().map(|&one| (one, owned.branch_start));
+            let kept = owned.proof.endorsements.iter().filter(|_| !is_refused);
+            let confirmations = kept.map(|&one| (one, owned.branch_start));
             (self.ownership_question(part, owned), confirmations.collect())
         }) else {
             return;

@@ -51,7 +51,7 @@ impl PartOwner {
         !parts.is_empty() && lease.awaits_renewal(online_since)
     }
 
-    /// Tells the host until when it may serve each part, and renews the certificates that have become void.
+    /// Tells the host until when it may serve each part, and renews the certificates that are void or refused.
     pub(super) fn update_leases(self: &Arc<Self>, council: u16) {
         let is_idle = |state: &CouncilParts| state.parts.is_empty() && state.lingering.is_empty();
         if is_idle(&self.council(council)) {
@@ -77,13 +77,18 @@ impl PartOwner {
             if until != std::mem::replace(&mut owned.leased_until, until) {
                 self.context.host.lease(part, until.unwrap_or(now));
             }
+            if owned.proof.renewal.is_some() {
+                continue;
+            }
+            let is_refused =
+                self.context.host.is_certificate_refused(part) && owned.proof.begin_replacing(now);
             let needs_renewal = |chain: &Chain| {
                 chain.scope.generation == owned.epoch_start.generation
                     && owned.proof.needs_renewal(chain.signers())
             };
-            if owned.proof.renewal.is_none() && directory.with_chain(council, needs_renewal) == Some(true) {
-                owned.proof.renewal =
-                    Some(self.world().spawn_owned(self.clone().renew_certificate(part, owned.epoch_start)));
+            if is_refused || directory.with_chain(council, needs_renewal) == Some(true) {
+                let renewal = self.clone().renew_certificate(part, owned.epoch_start, is_refused);
+                owned.proof.renewal = Some(self.world().spawn_owned(renewal));
             }
         }
     }

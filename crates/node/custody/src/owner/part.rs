@@ -89,6 +89,8 @@ pub struct OwnershipProof {
     /// The number of the council's list of signers, if that list lets one voter sign alone.
     pub sole_signers_number: Option<u64>,
     pub renewal: Option<Task>,
+    /// When it last asked for new signatures because a caller refused these.
+    pub replaced_at: Option<Instant>,
 }
 
 impl OwnedPart {
