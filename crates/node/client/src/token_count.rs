@@ -78,13 +78,6 @@ mod tests {
         assert_eq!(total(40, Reported(11.0), Reported(1.0), 400.0), Some(500.0), "the count stands still");
     }
 
-    /// A Python client has no curve, and doesn't ask the councils.
-    #[test]
-    #[should_panic(expected = "they count as average")]
-    fn known_bug_a_python_trainer_leaves_waiting_experts_out_of_its_count() {
-        assert_eq!(total(70, Reported(10.0), Unowned, 0.0), Some(700.0), "they count as average");
-    }
-
     #[test]
     fn the_count_falls_only_once_every_expert_has_been_heard_of() {
         let totals = [Unheard, Unowned, Reported(9.0)].map(|rest| total(60, Reported(9.0), rest, 1000.0));

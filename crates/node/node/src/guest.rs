@@ -1,6 +1,6 @@
 //! A pure client: it hosts nothing, keeps nothing and needs no disk.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hivemesh_client::Client;
@@ -13,7 +13,7 @@ use hivemesh_run::{Invite, OrderSet, RunFile, Schedule};
 use hivemesh_world::{Socket, Task, World};
 
 use crate::order_gossip::OrderGossip;
-use crate::progress::{Progress, ScoreGossip};
+use crate::progress::{Progress, ScoreGossip, count};
 use crate::{JoinError, bootstrap};
 
 /// A pure client gives up after two attempts at each address. A node never does.
@@ -30,6 +30,7 @@ pub struct Guest {
     pub(crate) orders: Arc<OrderGossip>,
     curve: Option<Arc<ScoreGossip>>,
     _following_orders: Arc<Task>,
+    finding_untrained: Arc<OnceLock<Task>>,
 }
 
 /// Takes a handshake and one more round trip. Gives up after 16 s.
@@ -61,7 +62,17 @@ pub async fn connect(
             .sharing(seen_saves(&client));
     let curve = run.validation().map(|validation| ScoreGossip::new(net.clone(), dht.clone(), validation));
     let _following_orders = Arc::new(net.world().spawn_owned(orders.clone().keep_fetching()));
-    Ok(Guest { _following_orders, run, net, dht, client, archive, orders, curve })
+    Ok(Guest {
+        _following_orders,
+        finding_untrained: Arc::default(),
+        run,
+        net,
+        dht,
+        client,
+        archive,
+        orders,
+        curve,
+    })
 }
 
 /// A save that `client`'s user has been shown counts as seen, so no later call is answered below it.
@@ -71,6 +82,13 @@ pub(crate) fn seen_saves(client: &Client) -> SeenSaves {
 }
 
 impl Guest {
+    /// From now on, follows all that a trainer must: every part's owner, and which experts have yet to get room.
+    pub fn follow_experts(&self) {
+        self.client.watch_all();
+        let find = || count::find_untrained(self.client.clone(), self.archive.clone());
+        self.finding_untrained.get_or_init(|| self.net.world().spawn_owned(find()));
+    }
+
     /// The part's last save. `None` if it is still at its initial weights.
     pub async fn fetch(&self, part: PartId) -> Result<Option<PartState>, ArchiveError> {
         self.archive.fetch(part, self.run.model.checkpoint_bytes(part)).await

@@ -128,6 +128,15 @@ fn experts_that_wait_for_room_are_not_in_the_count_of_tokens() {
                     && counted.is_some_and(|counted| trained / 2 < counted && counted <= trained),
                 "{running} experts run, and {counted:?} of {trained} tokens are counted"
             );
+
+            // As a Python trainer does, which has no curve.
+            guest.follow_experts();
+            swarm.watch(30).await;
+            let counted = guest.client.swarm_tokens();
+            assert!(
+                counted.is_some_and(|counted| trained / 2 < counted && counted <= trained),
+                "a guest counts {counted:?} of {trained} tokens"
+            );
         });
     }
 }
