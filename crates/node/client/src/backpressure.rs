@@ -1,5 +1,5 @@
-//! Backpressure for a caller with many batches in flight. Without it, their calls would spend their deadline queueing
-//! for the caller's own link.
+//! Backpressure for a caller with many batches in flight. It waits here before it asks for the next, whose calls
+//! would otherwise spend their deadline queueing for the caller's own link.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -28,7 +28,7 @@ impl Backpressure {
         Self { last_passed: Arc::new(Mutex::new(client.world().now())), client }
     }
 
-    /// Returns when the link has room for one batch, which must then be sent at once.
+    /// Returns when the link has room for one batch, which must then be asked for at once.
     pub async fn wait_for_room(&self) {
         let world = self.client.world();
         let turn = async {

@@ -1,12 +1,10 @@
 //! Backward calls: gradients to experts, and pushes to shards.
 
-use std::time::Instant;
-
 use hivemesh_protocol::calls::{Accepted, Backward, BackwardItem, InputGradient, Push, Refusal};
 use hivemesh_world::Work;
-use hivemesh_world::history::{Event, Op};
+use hivemesh_world::history::Op;
 
-use crate::message::{Destination, GIVE_UP_AFTER, Message};
+use crate::message::{Destination, Message, Timing, ended};
 use crate::{Arrival, CallError, CallPacer, Client, Gradient, GradientAck, Replies, Ticket};
 
 impl Client {
@@ -15,36 +13,35 @@ impl Client {
         self.backward_paced(None, calls)
     }
 
-    /// The same, but each host's calls are made only when `pacer` lets them through.
+    /// The same, but each host's message leaves when `pacer` lets it through, or is refused if that is too late.
     pub fn backward_paced(
         &self,
         pacer: Option<&CallPacer>,
         calls: Vec<Gradient>,
     ) -> Replies<GradientAck<InputGradient>> {
-        let count = calls.len();
+        let (count, asked) = (calls.len(), self.asked());
         let address = |call: Gradient| {
             (self.destination(call.ticket.part, call.ticket.host), call.payload.wire_bytes(), call)
         };
-        self.send_all(pacer, count, self.messages(calls.into_iter().map(address)), Self::ask_backward)
+        self.send_all(pacer, asked, count, self.messages(calls.into_iter().map(address)), Self::ask_backward)
     }
 
     fn ask_backward(
         self,
         message: Message<Gradient>,
+        timing: Timing,
     ) -> impl Future<Output = Arrival<GradientAck<InputGradient>>> {
-        let asked = self.world().now();
-        for (_, Gradient { ticket: Ticket { part, id, .. }, .. }) in &message.calls {
-            self.world().record(Event::Ask { part: *part, op: Op::Backward, id: *id });
-        }
-        async move { self.send_backward(message, asked).await }
+        let ids = message.calls.iter().map(|(_, call)| (call.ticket.part, call.ticket.id));
+        self.record_asks(Op::Backward, ids, timing);
+        async move { self.send_backward(message, timing).await }
     }
 
     async fn send_backward(
         &self,
         Message { to, calls, .. }: Message<Gradient>,
-        asked: Instant,
+        timing: Timing,
     ) -> Arrival<GradientAck<InputGradient>> {
-        let (host, deadline) = (calls[0].1.ticket.host, asked + GIVE_UP_AFTER);
+        let (host, deadline) = (calls[0].1.ticket.host, timing.deadline());
         let reply_bytes =
             calls.iter().flat_map(|(_, call)| call.payload.rows()).map(|rows| self.reply_bytes(rows)).sum();
         // A deposed owner that hasn't heard yet would take these, and nothing that it learns is ever saved.
@@ -52,7 +49,10 @@ impl Client {
             self.shared.owners.lock().is_deposed(ticket.part, ticket.version)
         });
         let refuse = |(position, Gradient { ticket, .. })| {
-            self.record_call(ticket.part, Op::Backward, ticket.id, Some(&CallError::Moved), None, asked);
+            self.record_ends(
+                &[ended(ticket.part, Op::Backward, ticket.id, Some(&CallError::Moved), None)],
+                timing,
+            );
             (position, Err(CallError::Moved))
         };
         let refused: Arrival<_> = void.into_iter().map(refuse).collect();
@@ -67,15 +67,15 @@ impl Client {
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let request = Backward { reply_bits: self.bits.replies, items };
         let reply = async {
-            match to {
-                Destination::Shards(_) => self.net().call(host, &Push(request), deadline).await,
-                _ => self.net().call_expecting(host, &request, reply_bytes, deadline).await,
-            }
+            Ok(match to {
+                Destination::Shards(_) => self.net().call(host, &Push(request), deadline).await?,
+                _ => self.net().call_expecting(host, &request, reply_bytes, deadline).await?,
+            })
         };
-        let reply = self.world().unless_starved(deadline, reply).await;
-        let reply = reply.map_or(Err(CallError::Starved), |reply| Ok(reply?));
+        let reply = self.in_time(timing, reply).await;
 
         let mut reply = reply.map(|reply| reply.results.into_iter());
+        let mut ends = Vec::with_capacity(calls.len());
         let finish = |(position, part, id, rows)| {
             let result = reply.as_mut().map_err(|error| error.clone()).and_then(|results| {
                 let Accepted { staleness, input_gradient } =
@@ -83,9 +83,11 @@ impl Client {
                 self.world().saw_work(Work::Hosting, host, rows as u64);
                 Ok(GradientAck { input_gradient, staleness })
             });
-            self.record_call(part, Op::Backward, id, result.as_ref().err(), None, asked);
+            ends.push(ended(part, Op::Backward, id, result.as_ref().err(), None));
             (position, result)
         };
-        calls.into_iter().map(finish).chain(refused).collect()
+        let arrival = calls.into_iter().map(finish).chain(refused).collect();
+        self.record_ends(&ends, timing);
+        arrival
     }
 }

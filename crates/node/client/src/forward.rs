@@ -7,12 +7,13 @@ use std::time::Instant;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Quantized;
 use hivemesh_protocol::calls::{
-    BOOKMARKS_MAX, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply, OutputBody, Pull, Refusal,
+    BOOKMARKS_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply,
+    OutputBody, Pull, Refusal,
 };
 use hivemesh_trust::Rivalry;
-use hivemesh_world::history::{Event, Op};
+use hivemesh_world::history::Op;
 
-use crate::message::{Destination, GIVE_UP_AFTER, Message};
+use crate::message::{Destination, GIVE_UP_AFTER, Message, Timing, ended};
 use crate::owner_cache::{BLOCK_FOR, BLOCK_IMPOSTOR_FOR};
 use crate::pull::weights_of;
 use crate::{Answer, Arrival, CallError, CallPacer, Client, Replies, Ticket};
@@ -49,8 +50,9 @@ impl Client {
         })
     }
 
-    /// For trainers, whose steps overlap. Each host's calls are made only when `pacer` lets them through, and each call
-    /// ends as its answer arrives. Versions rise in that order, however late the answers are collected.
+    /// For trainers, whose steps overlap. Each host's message leaves when `pacer` lets it through, or is refused if
+    /// that is too late. Each call ends as its answer arrives. Versions rise in that order, however late the answers
+    /// are collected.
     pub fn forward_paced(
         &self,
         pacer: Option<&CallPacer>,
@@ -69,7 +71,7 @@ impl Client {
         pacer: Option<&CallPacer>,
         calls: impl ExactSizeIterator<Item = ForwardCall>,
     ) -> Replies<Answer<Quantized>> {
-        let (count, now) = (calls.len(), self.world().now());
+        let (count, asked, now) = (calls.len(), self.asked(), self.world().now());
         let addressed = calls.map(|call| {
             let part = call.item.part;
             let owner = self.shared.owners.lock().owner(part, now);
@@ -80,24 +82,28 @@ impl Client {
         if pacer.is_some() {
             self.delay_near_hosts(&mut messages);
         }
-        self.send_all(pacer, count, messages, Self::ask_forward)
+        self.send_all(pacer, asked, count, messages, Self::ask_forward)
     }
 
-    fn ask_forward(self, message: Message<ForwardCall>) -> impl Future<Output = Arrival<Answer<Quantized>>> {
-        let (first, asked) = (self.take_numbers(message.calls.len()), self.world().now());
-        for (number, (_, ForwardCall { item, .. })) in (first..).zip(&message.calls) {
-            self.world().record(Event::Ask { part: item.part, op: Op::Forward, id: self.call_id(number) });
-        }
-        async move { self.send_forward(message, first, asked).await }
+    fn ask_forward(
+        self,
+        message: Message<ForwardCall>,
+        timing: Timing,
+    ) -> impl Future<Output = Arrival<Answer<Quantized>>> {
+        let first = self.take_numbers(message.calls.len());
+        let ids =
+            (first..).zip(&message.calls).map(|(number, (_, call))| (call.item.part, self.call_id(number)));
+        self.record_asks(Op::Forward, ids, timing);
+        async move { self.send_forward(message, first, timing).await }
     }
 
     async fn send_forward(
         &self,
         Message { to, calls, bytes, .. }: Message<ForwardCall>,
         first_number: u64,
-        asked: Instant,
+        timing: Timing,
     ) -> Arrival<Answer<Quantized>> {
-        let deadline = asked + GIVE_UP_AFTER;
+        let deadline = timing.deadline();
         let rows = calls.iter().map(|(_, call)| call.item.input.rows().map(|rows| self.reply_bytes(rows)));
         let bytes = rows.sum::<Option<usize>>().unwrap_or(bytes);
         let describe = |(position, ForwardCall { item, base, .. })| {
@@ -117,12 +123,12 @@ impl Client {
                 }
             }
         };
-        let reply = self.world().unless_starved(deadline, reply).await.unwrap_or(Err(CallError::Starved));
+        let reply = self.in_time(timing, reply).await;
         let mut reply = reply.map(|(host, challenged, results)| (host, challenged, results.into_iter()));
 
         // One lock covers checking and recording, so the history's order is the order of the checks.
         let mut owners = self.shared.owners.lock();
-        let now = self.world().now();
+        let (now, mut ends) = (self.world().now(), Vec::with_capacity(calls.len()));
         let finish = |(number, (position, part, len, base)): (_, (_, _, _, Option<Arc<Quantized>>))| {
             let id = self.call_id(number);
             let result =
@@ -149,10 +155,12 @@ impl Client {
                 sampled.finish(answer);
             }
             let shown = result.as_ref().ok().map(|answer| (answer.version, answer.weights));
-            self.record_call(part, Op::Forward, id, result.as_ref().err(), shown, asked);
+            ends.push(ended(part, Op::Forward, id, result.as_ref().err(), shown));
             (position, result)
         };
-        (first_number..).zip(calls).map(finish).collect()
+        let arrival = (first_number..).zip(calls).map(finish).collect();
+        self.record_ends(&ends, timing);
+        arrival
     }
 
     /// Looks the part up and calls its likeliest owner. Returns that host, whether it was asked for
@@ -237,10 +245,11 @@ impl Client {
         let reply = reply.map_err(CallError::from);
         sent.ended(&reply, self.world().now(), || self.net().is_silent(host));
         let ForwardReply { results, notice } = reply.inspect_err(|error| {
-            if *error != CallError::Congested {
+            if !matches!(error, CallError::Congested | CallError::Busy) {
                 self.shared.owners.lock().note_no_reply(host);
             }
         })?;
+        let mut refused = Vec::new();
         for (part, version, certificate) in notice.certificates.iter().take(certificates_wanted) {
             let grants = || certificate.grants(&mut self.shared.trust.lock(), *part, host, *version);
             // This client may first have met a council that began again from an old disk.
@@ -250,7 +259,16 @@ impl Client {
             };
             if grants() || (has_given_way() && grants()) {
                 self.shared.owners.lock().prove(*part, host, *version);
+            } else {
+                refused.push(*part);
             }
+        }
+        if !refused.is_empty() {
+            let (net, deadline) = (self.net().clone(), self.world().now() + GIVE_UP_AFTER);
+            self.world().spawn(async move {
+                let _the_next_caller_says_it_too =
+                    net.call(host, &CertificatesRefused(refused), deadline).await;
+            });
         }
         self.shared.owners.lock().note_notice(host, &notice);
         Ok(results)

@@ -25,6 +25,7 @@ mod token_count;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use hivemesh_dht::Dht;
 use hivemesh_ids::{CallId, ClientId, PartId, PeerId, Version};
@@ -41,7 +42,7 @@ pub use error::CallError;
 pub use hivemesh_protocol::calls::{InputGradient, Payload};
 pub use pacer::CallPacer;
 pub use pull::{CachedShard, ShardPull};
-pub use replies::{Arrival, Replies};
+pub use replies::{Arrival, Replies, ReplyRelay};
 pub use sampler::CallSample;
 pub use ticket::{Answer, Gradient, GradientAck, Ticket};
 
@@ -56,6 +57,7 @@ pub struct Client {
     shared: Arc<Shared>,
     bits: CallBits,
     is_probe: bool,
+    asked: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -103,6 +105,7 @@ impl Client {
             shared: Arc::new(shared),
             bits: CallBits { sent: Bits::Eight, replies: Bits::Full },
             is_probe: false,
+            asked: None,
         }
     }
 
@@ -119,6 +122,15 @@ impl Client {
     /// The same client, for calls that only look at the model. Hosts don't balance their experts' biases by them.
     pub fn probing(&self) -> Self {
         Self { is_probe: true, ..self.clone() }
+    }
+
+    /// The same client, for calls that its user asked for at this earlier time. Their deadline runs from then.
+    pub fn asked_at(&self, asked: Instant) -> Self {
+        Self { asked: Some(asked), ..self.clone() }
+    }
+
+    fn asked(&self) -> Instant {
+        self.asked.unwrap_or_else(|| self.world().now())
     }
 
     fn reply_bytes(&self, rows: &Quantized) -> usize {

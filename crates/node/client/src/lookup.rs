@@ -97,7 +97,8 @@ impl Client {
             let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
             self.world().spawn_owned(async move {
                 let mut last = None;
-                while let Some(client) = shared.upgrade().map(|shared| Self { shared, bits, is_probe: false })
+                while let Some(client) =
+                    shared.upgrade().map(|shared| Self { shared, bits, is_probe: false, asked: None })
                 {
                     let revision = client.shared.dht.revision();
                     let affordable = interval.mul_f32(UPKEEP_CORES / world.cpu_share());

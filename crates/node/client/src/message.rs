@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use futures::future::Either;
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
 use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_protocol::calls::ITEMS_MAX;
 use hivemesh_world::history::{Event, Op};
 
-use crate::{Arrival, CallError, CallPacer, Client, Replies, pacer};
+use crate::{Arrival, CallError, CallPacer, Client, Replies};
 
 /// When a call gives up. It leaves room for a lost packet at a 1 s round trip, and the rest of the
 /// promised deadline for a busy machine to notice.
@@ -48,8 +49,22 @@ pub struct Message<T> {
     /// Each with its position among the calls that were asked for. Never empty.
     pub calls: Vec<(usize, T)>,
     pub bytes: usize,
-    /// How long to wait before sending it. Its deadline begins after that.
+    /// The least time to wait before sending it.
     pub delay: Duration,
+}
+
+/// When a message's calls were asked for, and when it may leave.
+#[derive(Clone, Copy)]
+pub struct Timing {
+    pub asked: Instant,
+    /// `None` if the link has no room for it in time.
+    leaves: Option<Instant>,
+}
+
+impl Timing {
+    pub fn deadline(self) -> Instant {
+        self.asked + GIVE_UP_AFTER
+    }
 }
 
 impl Client {
@@ -100,38 +115,77 @@ impl Client {
         }
     }
 
-    /// Gives each message to `ask` when its turn comes. They hold `count` calls in all.
+    /// Gives each message to `ask`, which records its calls and returns the work of making them. They are `count` in
+    /// all, and the deadline of each runs from `asked`, however long it waits.
     pub(crate) fn send_all<T: Send + 'static, R: Send + 'static, F>(
         &self,
         pacer: Option<&CallPacer>,
+        asked: Instant,
         count: usize,
         messages: Vec<Message<T>>,
-        ask: fn(Self, Message<T>) -> F,
+        ask: fn(Self, Message<T>, Timing) -> F,
     ) -> Replies<R>
     where
         F: Future<Output = Arrival<R>> + Send + 'static,
     {
+        let (now, bytes_per_s) = (self.world().now(), CallPacer::bytes_per_s(self));
         let send = |message: Message<T>| {
-            let (client, wait) = (self.clone(), pacer.map(|pacer| pacer.book(self, message.bytes)));
-            pacer::after(self.world().clone(), wait.map(|wait| wait.max(message.delay)), move || {
-                ask(client, message)
+            let Some(pacer) = pacer else {
+                return Either::Left(ask(self.clone(), message, Timing { asked, leaves: Some(now) }));
+            };
+            let leaves =
+                pacer.book(now, message.bytes, bytes_per_s).map(|wait| now + wait.max(message.delay));
+            // Recording a whole round in one turn would make the calls of other rounds late on a starved thread.
+            let client = self.clone();
+            Either::Right(async move {
+                client.world().after_overdue().await;
+                ask(client, message, Timing { asked, leaves }).await
             })
         };
         Replies::spawn(self.world(), count, messages.into_iter().map(send))
     }
 
-    pub(crate) fn record_call(
+    /// Runs a message's `exchange` when its turn has come. That must end by the deadline itself.
+    pub(crate) async fn in_time<T>(
         &self,
-        part: PartId,
-        op: Op,
-        id: CallId,
-        error: Option<&CallError>,
-        shown: Option<(Version, Fingerprint)>,
-        asked: Instant,
-    ) {
-        let outcome = error.map_or("ok", CallError::name);
-        self.world().record(Event::Call { part, op, id, outcome, shown });
-        self.world().meter().count("calls", outcome, 1);
-        self.world().meter().observe("call_s", self.world().since(asked).as_secs_f64());
+        timing: Timing,
+        exchange: impl Future<Output = Result<T, CallError>>,
+    ) -> Result<T, CallError> {
+        let (world, leaves) = (self.world(), timing.leaves.ok_or(CallError::Congested)?);
+        let work = async {
+            if leaves > world.now() {
+                world.sleep_until(leaves).await;
+                world.after_overdue().await;
+            }
+            if world.now() >= timing.deadline() { Err(CallError::Starved) } else { exchange.await }
+        };
+        world.unless_starved(timing.deadline(), work).await.unwrap_or(Err(CallError::Starved))
     }
+
+    pub(crate) fn record_asks(&self, op: Op, calls: impl Iterator<Item = (PartId, CallId)>, timing: Timing) {
+        let ago = self.world().since(timing.asked);
+        self.world().record_all(&Vec::from_iter(calls.map(|(part, id)| Event::Ask { part, op, id, ago })));
+    }
+
+    /// Takes the events of [`ended`], for one message's calls.
+    pub(crate) fn record_ends(&self, ends: &[Event<'static>], timing: Timing) {
+        self.world().record_all(ends);
+        let (meter, took_s) = (self.world().meter(), self.world().since(timing.asked).as_secs_f64());
+        for end in ends {
+            if let Event::Call { outcome, .. } = *end {
+                meter.count("calls", outcome, 1);
+                meter.observe("call_s", took_s);
+            }
+        }
+    }
+}
+
+pub fn ended(
+    part: PartId,
+    op: Op,
+    id: CallId,
+    error: Option<&CallError>,
+    shown: Option<(Version, Fingerprint)>,
+) -> Event<'static> {
+    Event::Call { part, op, id, outcome: error.map_or("ok", CallError::name), shown }
 }

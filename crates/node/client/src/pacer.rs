@@ -1,11 +1,10 @@
-//! Paces a caller's messages, for when it has more at once than its link carries within their deadline.
+//! Paces a caller's messages within their deadline.
 //!
-//! Sent together, they would fill the link for a second or more. The last of them would time out, and so would the
-//! calls that others make to this node meanwhile. When they are paced, each has its whole deadline.
+//! Sent together, they would fill the link for a second or more, and the calls that others make to this node meanwhile
+//! would time out. A caller with more than fits in one deadline must hold the rest back until there is room.
 
 use std::time::{Duration, Instant};
 
-use hivemesh_world::World;
 use parking_lot::Mutex;
 
 use crate::Client;
@@ -14,6 +13,8 @@ use crate::Client;
 const PACED_LINK_SHARE: f64 = 0.75;
 /// The bucket's size. A round of `tiny` is sized to take less of the link than this, so it never waits.
 const PACED_BURST: Duration = Duration::from_millis(300);
+/// A message whose turn is further off is refused, since it would have no time left for a round trip of a second.
+const PACED_WAIT_MAX: Duration = Duration::from_millis(1500);
 
 /// A leaky bucket in bytes. Batches that share one take turns.
 #[derive(Default)]
@@ -23,46 +24,26 @@ pub struct CallPacer {
 }
 
 impl CallPacer {
-    /// How long a message must wait. Its reply is as large, so the narrower direction counts.
-    pub(crate) fn book(&self, client: &Client, bytes: usize) -> Duration {
-        let link = client.net().uplink_bytes_per_s().min(client.net().downlink_bytes_per_s());
-        self.book_at(
-            client.world().now(),
-            Duration::from_secs_f64(bytes as f64 / (link as f64 * PACED_LINK_SHARE)),
-        )
+    /// A message's reply is as large as it is, so the narrower direction counts.
+    pub fn bytes_per_s(client: &Client) -> f64 {
+        client.net().uplink_bytes_per_s().min(client.net().downlink_bytes_per_s()) as f64 * PACED_LINK_SHARE
     }
 
-    fn book_at(&self, now: Instant, takes: Duration) -> Duration {
+    /// How long a message that was asked for now would wait.
+    pub fn wait(&self, now: Instant) -> Duration {
+        Self::wait_behind(*self.drained.lock(), now)
+    }
+
+    fn wait_behind(drained: Option<Instant>, now: Instant) -> Duration {
+        drained.map_or(Duration::ZERO, |drained| drained.saturating_duration_since(now + PACED_BURST))
+    }
+
+    /// How long a message must wait. `None` if that is too long, and it then takes no turn.
+    pub(crate) fn book(&self, now: Instant, bytes: usize, bytes_per_s: f64) -> Option<Duration> {
         let mut drained = self.drained.lock();
+        let wait = Some(Self::wait_behind(*drained, now)).filter(|&wait| wait <= PACED_WAIT_MAX)?;
         let begins = drained.map_or(now, |drained| drained.max(now));
-        *drained = Some(begins + takes);
-        (begins - now).saturating_sub(PACED_BURST)
-    }
-}
-
-/// Runs `ask` after `wait`, or before returning if there is none: a call's deadline begins as it is asked for.
-///
-/// Even a wait of zero leaves it to the message's own task. Asking for a whole round in one turn takes up to
-/// 25 ms, and on a starved thread that makes the calls of other rounds late.
-pub(crate) fn after<F: Future>(
-    world: World,
-    wait: Option<Duration>,
-    ask: impl FnOnce() -> F,
-) -> impl Future<Output = F::Output> {
-    let asked = match wait {
-        None => Ok(ask()),
-        Some(wait) => Err((wait, ask)),
-    };
-    async move {
-        match asked {
-            Ok(call) => call.await,
-            Err((wait, ask)) => {
-                if !wait.is_zero() {
-                    world.sleep(wait).await;
-                }
-                world.after_overdue().await;
-                ask().await
-            }
-        }
+        *drained = Some(begins + Duration::from_secs_f64(bytes as f64 / bytes_per_s));
+        Some(wait)
     }
 }

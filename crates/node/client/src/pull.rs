@@ -31,7 +31,7 @@ impl CachedShard {
 }
 
 impl Client {
-    /// Each host's pulls are made when `pacer` lets them through. They end as in [`Self::forward_paced`].
+    /// They are paced, and end, as in [`Self::forward_paced`].
     pub fn pull_paced(&self, pacer: Option<&CallPacer>, pulls: Vec<ShardPull>) -> Replies<Answer<Quantized>> {
         let call = |ShardPull { part, held, expected_bytes }| ForwardCall {
             item: ForwardItem {

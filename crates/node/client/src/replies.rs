@@ -16,6 +16,26 @@ pub struct Replies<T> {
 /// Looks over results as they are handed to the caller, which may be long after they came.
 type LastCheck<T> = Box<dyn Fn(&mut Arrival<T>) + Send + Sync>;
 
+/// The other end of [`Replies::relayed`].
+pub struct ReplyRelay<T>(mpsc::Sender<Arrival<T>>);
+
+impl<T> ReplyRelay<T> {
+    /// Passes on the results of some of the calls, which have these `positions` among them all.
+    pub fn pass_on(
+        &self,
+        positions: Vec<usize>,
+        mut replies: Replies<T>,
+    ) -> impl Future<Output = ()> + use<T> {
+        let sender = self.0.clone();
+        async move {
+            while let Some(mut arrival) = replies.next().await {
+                arrival.iter_mut().for_each(|(position, _)| *position = positions[*position]);
+                drop(sender.try_send(arrival));
+            }
+        }
+    }
+}
+
 impl<T> Replies<T> {
     /// Runs each message's exchange as a task of its own.
     pub(crate) fn spawn<F>(world: &World, calls: usize, exchanges: impl Iterator<Item = F>) -> Self
@@ -30,6 +50,12 @@ impl<T> Replies<T> {
             world.spawn_urgent(async move { drop(sender.try_send(exchange.await)) });
         }
         Self { receiver, calls, last_check: None }
+    }
+
+    /// The results of so many calls that are yet to be asked for, perhaps a few at a time.
+    pub fn relayed(calls: usize) -> (ReplyRelay<T>, Self) {
+        let (sender, receiver) = mpsc::channel(calls.max(1));
+        (ReplyRelay(sender), Self { receiver, calls, last_check: None })
     }
 
     pub(crate) fn with_last_check(self, check: impl Fn(&mut Arrival<T>) + Send + Sync + 'static) -> Self {

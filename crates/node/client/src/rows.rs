@@ -31,12 +31,13 @@ impl Client {
         &self,
         calls: &[(PartId, &[f32])],
     ) -> Result<Vec<Result<Answer, CallError>>, CallError> {
+        let client = self.asked_at(self.asked());
         let quantize = |&(part, rows): &(PartId, &[f32])| Ok((part, self.quantize(part, rows)?));
         let calls = calls.iter().map(quantize).collect::<Result<_, CallError>>()?;
         let dequantize = |Answer { output, version, weights, ticket }| {
             Ok(Answer { output: self.output_rows(&output, &ticket)?, version, weights, ticket })
         };
-        Ok(self
+        Ok(client
             .forward_quantized(calls)
             .all()
             .await
@@ -49,17 +50,9 @@ impl Client {
         &self,
         calls: &[(&Ticket, &[f32])],
     ) -> Result<Vec<Result<GradientAck, CallError>>, CallError> {
-        let quantize = |&(ticket, rows): &(&Ticket, &[f32])| {
-            if rows.len() != ticket.len {
-                let (wanted, given) = (ticket.len, rows.len());
-                return Err(invalid(format!(
-                    "the gradient needs {wanted} numbers, as the output had, not {given}"
-                )));
-            }
-            Ok(Gradient { ticket: ticket.clone(), payload: Payload::Rows(self.quantize(ticket.part, rows)?) })
-        };
-        let gradients = calls.iter().map(quantize).collect::<Result<_, CallError>>()?;
-        let results = self.backward_quantized(gradients).all().await.into_iter();
+        let client = self.asked_at(self.asked());
+        let gradients = calls.iter().map(|(ticket, rows)| self.gradient(ticket, rows));
+        let results = client.backward_quantized(gradients.collect::<Result<_, _>>()?).all().await.into_iter();
         let acks = results.zip(calls).map(|(result, (ticket, _))| {
             let GradientAck { input_gradient, staleness } = result?;
             Ok(GradientAck { input_gradient: self.input_gradient_rows(&input_gradient, ticket)?, staleness })
@@ -85,7 +78,19 @@ impl Client {
         }
     }
 
-    fn quantize(&self, part: PartId, rows: &[f32]) -> Result<Quantized, CallError> {
+    /// Checks the gradient of an expert's output, and puts it as it travels.
+    pub fn gradient(&self, ticket: &Ticket, rows: &[f32]) -> Result<Gradient, CallError> {
+        if rows.len() != ticket.len {
+            let (wanted, given) = (ticket.len, rows.len());
+            return Err(invalid(format!(
+                "the gradient needs {wanted} numbers, as the output had, not {given}"
+            )));
+        }
+        Ok(Gradient { ticket: ticket.clone(), payload: Payload::Rows(self.quantize(ticket.part, rows)?) })
+    }
+
+    /// The same for its input.
+    pub fn quantize(&self, part: PartId, rows: &[f32]) -> Result<Quantized, CallError> {
         let (width, experts) = (self.spec().expert_width, self.spec().experts());
         if part.0 >= experts {
             Err(invalid(format!("there is no expert {}; this run has {experts}", part.0)))

@@ -8,6 +8,8 @@ use tokio::sync::Semaphore;
 
 /// Shorter jobs run in place: a hop to another thread and back costs about a tenth of this.
 const INLINE_JOB_MAX: Duration = Duration::from_micros(500);
+/// A message may have a thousand such jobs. After this much of them, the thread's other tasks and deadlines have a turn.
+const INLINE_TURN: Duration = Duration::from_millis(1);
 
 /// A slow core's speed, used only until this machine's own has been measured.
 const SECONDS_PER_FLOP_GUESS: f64 = 1e-10;
@@ -35,6 +37,8 @@ struct CpuAccount {
     queued_flops: [f64; 2],
     /// When each queue's present job was handed to its thread.
     running_since: [Option<Instant>; 2],
+    /// The time of the jobs that have run in place since one last gave way.
+    inline_time: Duration,
     /// The share of one core that the volunteer allows.
     share: f64,
     /// Work is charged at that share, and this is when the work done so far will have been paid for.
@@ -44,6 +48,14 @@ struct CpuAccount {
 impl CpuAccount {
     fn time_for(&self, flops: f64) -> Duration {
         Duration::from_secs_f64((flops * self.recent_seconds / self.recent_flops).min(3600.0))
+    }
+
+    /// Counts a job that is to run in place, and returns whether it should give way first.
+    fn ends_turn(&mut self, flops: f64) -> bool {
+        let time = self.time_for(flops);
+        let is_over = self.inline_time + time > INLINE_TURN;
+        self.inline_time = if is_over { time } else { self.inline_time + time };
+        is_over
     }
 }
 
@@ -77,6 +89,7 @@ impl CpuScheduler {
             recent_flops: 1e8,
             queued_flops: [0.0; 2],
             running_since: [None; 2],
+            inline_time: Duration::ZERO,
             share: 1.0,
             paid_at: world.now(),
         };
@@ -130,6 +143,9 @@ impl CpuScheduler {
     ) -> (T, Duration) {
         // A job's elapsed time updates the estimate of speed. Only its processor time counts against the share.
         let is_short = self.time_for(flops) <= INLINE_JOB_MAX;
+        if is_short && self.account.lock().ends_turn(flops) {
+            self.world.give_way().await;
+        }
         let world = self.world.clone();
         let (result, spent, took) = if is_short && flops < TIMED_FLOPS_MIN {
             let (began, result) = (self.world.now(), job());

@@ -8,6 +8,7 @@
 #[cfg(feature = "hostile")]
 mod attack;
 mod bad_gradients;
+mod instalments;
 mod memory;
 mod pacing;
 mod round;
@@ -18,7 +19,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{CallPacer, Client};
+use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
 use hivemesh_ids::PartId;
 use hivemesh_model::{Batch, Footprint, OutputFilter};
@@ -30,6 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 
 use bad_gradients::BadGradients;
+pub use instalments::Instalments;
 use memory::TrainerMemory;
 use pacing::{EXPERTS_WANTED_SHARE, StepPlanner, steps_in_flight_max};
 use trunk::{TrunkExchange, catch_up};
@@ -93,7 +95,7 @@ struct Shared {
     exchange: Mutex<Weak<TrunkExchange>>,
     /// One permit for each step that may be in flight.
     slots: Arc<Semaphore>,
-    pacer: Arc<CallPacer>,
+    instalments: Arc<Instalments>,
     /// The node's cap.
     cores: Mutex<f32>,
     enabled: watch::Sender<bool>,
@@ -112,7 +114,7 @@ impl Trainer {
             planner: Mutex::new(StepPlanner::new(client.spec(), config.step_tokens_max)),
             exchange: Mutex::default(),
             slots: Arc::new(Semaphore::new(steps_in_flight_max(client.spec()))),
-            pacer: Arc::default(),
+            instalments: Arc::default(),
             cores: Mutex::new(1.0),
             enabled: watch::Sender::new(true),
             running: AtomicBool::new(false),
@@ -200,8 +202,13 @@ impl Shared {
         let memory = TrainerMemory::reserve(world.memory(), Footprint::of(self.client.spec())).await;
         let rng = world.rng();
         let exchange = Arc::new(
-            TrunkExchange::new(self.client.clone(), self.pacer.clone(), self.bad_gradients.clone(), memory)
-                .await,
+            TrunkExchange::new(
+                self.client.clone(),
+                self.instalments.clone(),
+                self.bad_gradients.clone(),
+                memory,
+            )
+            .await,
         );
         let _catching_up = world.spawn_owned(catch_up::run(exchange.clone()));
         let trainer = self.clone();

@@ -135,7 +135,9 @@ impl<'a> Step<'a> {
             calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
         let began = client.world().now();
-        Calls { replies: client.forward_paced(Some(&self.trainer.pacer), calls), rows, began }
+        let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
+        let replies = self.trainer.instalments.send(&client, calls, describe, Client::forward_paced);
+        Calls { replies, rows, began }
     }
 
     /// Makes the calls that failed again, so that a busy moment doesn't show as a worse model.
@@ -202,7 +204,7 @@ impl<'a> Step<'a> {
         let spent: Vec<_> = calls.iter().map(|call| Some(call.as_ref()?.ticket.clone())).collect();
         let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
         let began = client.world().now();
-        let replies = client.backward_paced(Some(&self.trainer.pacer), calls.into_iter().flatten().collect());
+        let replies = self.trainer.instalments.send_gradients(&client, calls.into_iter().flatten().collect());
         (pass, (Calls { replies, rows, began }, spent))
     }
 

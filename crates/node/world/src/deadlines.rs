@@ -5,7 +5,7 @@
 //! has come. And deadlines come sooner by twice the scheduling lag that the thread has lately shown,
 //! or by the time for which its cap may be about to stop it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::task::Waker;
 use std::time::{Duration, Instant};
 
@@ -31,6 +31,8 @@ pub struct Deadlines {
     serial: u64,
     /// Tasks that were woken because their time was up, and have yet to run.
     overdue: usize,
+    /// When each task that has yet to have a turn was spawned. They have it in that order.
+    pub unstarted: VecDeque<Instant>,
     /// The highest recent lag, and when it was seen.
     peak: Option<(Duration, Instant)>,
     /// How long the cap may be about to stop the thread.
@@ -85,6 +87,10 @@ impl Deadlines {
 
     /// Wakes the tasks whose time is up, and returns whether any such task has yet to run.
     pub fn wake_overdue(&mut self, now: Instant) -> bool {
+        // A lag counts while it lasts. When the processor is suddenly taken, the first one can last for seconds.
+        if let Some(&spawned) = self.unstarted.front() {
+            self.note_lag(spawned, now);
+        }
         while self.waiting.first_key_value().is_some_and(|(&(due, _), _)| self.give_up_at(due, now) <= now) {
             self.waiting.pop_first().into_iter().for_each(|(_, waker)| waker.wake());
             self.overdue += 1;

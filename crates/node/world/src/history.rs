@@ -14,8 +14,8 @@ pub enum Op {
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event<'a> {
-    /// A call begins. A backward call has its forward call's `id`.
-    Ask { part: PartId, op: Op, id: CallId },
+    /// A call was asked for so long `ago`, before any pacing. A backward call has its forward call's `id`.
+    Ask { part: PartId, op: Op, id: CallId, ago: Duration },
     /// A call returns. `outcome` is `ok` or the error's name. Every `Ask` gets one.
     Call { part: PartId, op: Op, id: CallId, outcome: &'static str, shown: Option<(Version, Fingerprint)> },
     /// An owner applied `gradients`. `visits` counts their rows that were not all zero.
@@ -54,6 +54,11 @@ pub enum Event<'a> {
 
 pub trait Recorder: Send + Sync + 'static {
     fn record(&self, event: Event<'_>);
+
+    /// The asks or the ends of one message's calls. A write for each would be most of what a call costs its caller.
+    fn record_all(&self, events: &[Event<'_>]) {
+        events.iter().for_each(|&event| self.record(event));
+    }
 }
 
 /// The recorder of a node whose history is not recorded.

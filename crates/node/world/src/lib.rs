@@ -207,7 +207,7 @@ impl World {
     }
 
     fn spawn_task(&self, work: impl Future<Output = ()> + Send + 'static, priority: TaskPriority) {
-        let (mut gate, mut work) = (TaskGate::new(self.clone(), priority), Box::pin(work));
+        let (mut gate, mut work) = (TaskGate::for_new_task(self.clone(), priority), Box::pin(work));
         self.0.runtime.spawn(Box::pin(poll_fn(move |context| {
             ready!(gate.poll(context));
             work.as_mut().poll(context)
@@ -301,5 +301,9 @@ impl World {
     /// Adds to the history, if one is being recorded. Call it before anyone else can see the event's effect.
     pub fn record(&self, event: Event<'_>) {
         self.0.recorder.record(event);
+    }
+
+    pub fn record_all(&self, events: &[Event<'_>]) {
+        self.0.recorder.record_all(events);
     }
 }

@@ -1,7 +1,6 @@
 //! The check that runs before each poll of a task, and lets tasks whose deadlines have come go first.
 
 use std::task::{Context, Poll};
-use std::time::Instant;
 
 use crate::World;
 
@@ -15,14 +14,21 @@ pub enum TaskPriority {
 pub struct TaskGate {
     world: World,
     priority: TaskPriority,
-    /// When the task was spawned, until its first turn.
-    spawned: Option<Instant>,
-    has_yielded: bool,
+    /// The task has been spawned, and has yet to have a turn.
+    is_unstarted: bool,
 }
 
 impl TaskGate {
+    /// For a task that is running.
     pub fn new(world: World, priority: TaskPriority) -> Self {
-        Self { spawned: Some(world.now()), world, priority, has_yielded: false }
+        Self { world, priority, is_unstarted: false }
+    }
+
+    /// For one that is being spawned. Its wait for its first turn is the thread's lag.
+    pub fn for_new_task(world: World, priority: TaskPriority) -> Self {
+        let now = world.now();
+        world.0.deadlines.lock().unstarted.push_back(now);
+        Self { world, priority, is_unstarted: true }
     }
 
     /// Ready when the task may take its turn.
@@ -30,15 +36,24 @@ impl TaskGate {
         let (inner, now) = (&*self.world.0, self.world.now());
         let mut deadlines = inner.deadlines.lock();
         deadlines.throttle_time = inner.throttle.lock().longest_stop(now, || inner.runtime.thread_time());
-        self.spawned.take().into_iter().for_each(|spawned| deadlines.note_lag(spawned, now));
-        // Going to the back of the queue once puts this task behind those that are overdue.
-        self.has_yielded =
-            deadlines.wake_overdue(now) && self.priority == TaskPriority::Normal && !self.has_yielded;
+        let must_yield = deadlines.wake_overdue(now) && self.priority == TaskPriority::Normal;
+        if std::mem::take(&mut self.is_unstarted) {
+            deadlines.unstarted.pop_front();
+        }
         drop(deadlines);
-        if self.has_yielded {
+        if must_yield {
+            // Going to the back of the queue puts this task behind those that are overdue. More may be by then.
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
         Poll::Ready(())
+    }
+}
+
+impl Drop for TaskGate {
+    fn drop(&mut self) {
+        if self.is_unstarted {
+            self.world.0.deadlines.lock().unstarted.pop_front();
+        }
     }
 }

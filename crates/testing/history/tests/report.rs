@@ -139,7 +139,7 @@ fn the_figures_follow_their_definitions() {
 fn lines_are_on_disk_at_once_in_the_runs_time() {
     let run = Run::new(1.0);
     let id = CallId { client: ClientId(1), number: 2 };
-    run.at(1.0).scribes[3].record(Event::Ask { part: PART, op: Op::Forward, id });
+    run.at(1.0).scribes[3].record(Event::Ask { part: PART, op: Op::Forward, id, ago: Default::default() });
     run.at(1.5).scribes[3].record(Event::Call {
         part: PART,
         op: Op::Forward,

@@ -27,7 +27,7 @@
 //! the table's second row, that keeps a node within its cap.
 //!
 //! A finished step gives the controllers its [`StepStats`]. How long a step waits for experts is in `round.rs`, and
-//! the client's `CallPacer` spreads a round's messages over the link.
+//! `instalments.rs` holds a round back until the link has room for it.
 
 mod cpu_budget;
 mod link_budget;

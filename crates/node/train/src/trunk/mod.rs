@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{Answer, CallError, CallPacer, Client, Gradient, Payload, Replies, ShardPull, Ticket};
+use hivemesh_client::{Answer, CallError, Client, Gradient, Payload, Replies, ShardPull, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::{Batch, Bits, ErrorFeedback, Pass, Quantized, Trunk};
 use hivemesh_protocol::STALENESS_MAX;
@@ -21,9 +21,9 @@ use parking_lot::Mutex;
 
 use self::congestion::Congestion;
 use self::copies::ShardCopy;
-use crate::BadGradients;
 use crate::memory::TrainerMemory;
 use crate::round;
+use crate::{BadGradients, Instalments};
 
 /// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts,
 /// so pushes are a steady seventh of its bytes on any link.
@@ -47,7 +47,7 @@ pub struct TrunkExchange {
     stages: Vec<Vec<PartId>>,
     /// A pass starts from this, and is given each stage's present weights as it comes to it.
     template: Mutex<Trunk>,
-    pacer: Arc<CallPacer>,
+    instalments: Arc<Instalments>,
     bad_gradients: BadGradients,
 }
 
@@ -79,7 +79,7 @@ impl ShardState {
 impl TrunkExchange {
     pub async fn new(
         client: Client,
-        pacer: Arc<CallPacer>,
+        instalments: Arc<Instalments>,
         bad_gradients: BadGradients,
         memory: TrainerMemory,
     ) -> Self {
@@ -109,7 +109,16 @@ impl TrunkExchange {
         };
         let (shards, stages, trunk) = client.world().compute(build).await;
         let congestion = Congestion::new(now).into();
-        Self { client, shards, memory, congestion, stages, template: Mutex::new(trunk), pacer, bad_gradients }
+        Self {
+            client,
+            shards,
+            memory,
+            congestion,
+            stages,
+            template: Mutex::new(trunk),
+            instalments,
+            bad_gradients,
+        }
     }
 
     /// How many shards have weights to train on.
@@ -139,7 +148,9 @@ impl TrunkExchange {
         };
         parts.retain(|&part| self.client.round_trip(part).is_some() && !is_catching_up(part));
         let pulls = parts.iter().map(|&part| self.pull_of(part, began)).collect();
-        PendingPulls { stage, parts, replies: self.client.pull_paced(Some(&self.pacer), pulls), began }
+        let describe = |pull: &ShardPull| (pull.part, pull.expected_bytes);
+        let replies = self.instalments.send(&self.client, pulls, describe, Client::pull_paced);
+        PendingPulls { stage, parts, replies, began }
     }
 
     /// Pulls the copies that have gone longest without, if that is over [`REFRESH_AFTER`]. The deltas are the
@@ -289,7 +300,7 @@ impl TrunkExchange {
     async fn deliver(&self, mut pushes: Vec<Gradient>) {
         for _ in 0..PUSH_ATTEMPTS {
             let mut results =
-                self.client.backward_paced(Some(&self.pacer), pushes.clone()).all().await.into_iter();
+                self.instalments.send_gradients(&self.client, pushes.clone()).all().await.into_iter();
             pushes.retain(|push| {
                 let result = results.next();
                 let staleness = match &result {

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use hivemesh_model::ModelSpec;
 use hivemesh_net::{Identity, Net, NetConfig};
 use hivemesh_testbed::{Machine, Testbed};
 use hivemesh_trust::FoundingKey;
-use hivemesh_world::history::{Event, Recorder};
+use hivemesh_world::history::{Event, Op, Recorder};
 use parking_lot::Mutex;
 
 pub const EXPERT: PartId = PartId(0);
@@ -57,6 +58,28 @@ impl Recorder for Applied {
     }
 }
 
+/// Times calls as a history would, from each `Ask` to its `Call`.
+struct Stopwatch {
+    bed: Testbed,
+    applied: Arc<Applied>,
+    asked: Mutex<BTreeMap<(CallId, Op), Duration>>,
+    slowest: Mutex<Duration>,
+}
+
+impl Recorder for Stopwatch {
+    fn record(&self, event: Event<'_>) {
+        match event {
+            Event::Ask { id, op, ago, .. } => _ = self.asked.lock().insert((id, op), self.bed.now() - ago),
+            Event::Call { id, op, .. } => {
+                let took = self.asked.lock().remove(&(id, op)).map(|asked| self.bed.now() - asked);
+                let mut slowest = self.slowest.lock();
+                *slowest = slowest.max(took.unwrap_or_default());
+            }
+            event => self.applied.record(event),
+        }
+    }
+}
+
 pub struct Member {
     pub machine: Machine,
     pub host: Arc<Host>,
@@ -95,6 +118,7 @@ impl Member {
 pub struct Swarm {
     pub members: Vec<Member>,
     pub applied: Arc<Applied>,
+    stopwatch: Arc<Stopwatch>,
 }
 
 impl Swarm {
@@ -116,10 +140,12 @@ impl Swarm {
 
     pub async fn without_owners(bed: &Testbed, spec: ModelSpec, count: usize) -> Self {
         let (spec, applied) = (Arc::new(spec), Arc::<Applied>::default());
+        let (asked, slowest) = Default::default();
+        let stopwatch = Arc::new(Stopwatch { bed: bed.clone(), applied: applied.clone(), asked, slowest });
         let mut members: Vec<Member> = Vec::new();
         for _ in 0..count {
             let machine = bed.machine();
-            let (world, socket) = machine.boot_with(applied.clone());
+            let (world, socket) = machine.boot_with(stopwatch.clone());
             let config = NetConfig::new(Identity::generate(&mut world.rng()), [7; 32]);
             let net = Net::start(world.clone(), socket, config).unwrap();
             let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
@@ -135,7 +161,11 @@ impl Swarm {
                 client: Client::start(net, dht, spec.clone(), organiser().id()),
             });
         }
-        Self { members, applied }
+        Self { members, applied, stopwatch }
+    }
+
+    pub fn slowest_recorded_call(&self) -> Duration {
+        *self.stopwatch.slowest.lock()
     }
 
     pub fn times_applied(&self, id: CallId) -> usize {

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
-use hivemesh_client::{Backpressure, CallError, CallPacer};
+use hivemesh_client::{Backpressure, CallError, CallPacer, Client};
 use hivemesh_ids::PartId;
 use hivemesh_model::ModelSpec;
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_protocol::CALL_DEADLINE;
+use hivemesh_train::Instalments;
 use parking_lot::Mutex;
 
 use crate::harness::*;
@@ -128,57 +130,71 @@ fn a_host_whose_downlink_is_full_says_so_though_nothing_waits_in_its_queues() {
 }
 
 #[test]
-fn a_round_too_large_for_one_deadline_gets_through_when_it_is_paced() {
-    let answered = |pacer: Option<CallPacer>| {
+fn a_round_too_large_for_one_deadline_gets_through_when_the_trainer_asks_in_instalments() {
+    let answered = |instalments: Option<Arc<Instalments>>| {
         hivemesh_testbed::run(1, |bed| async move {
             let swarm = Swarm::start(&bed, small_spec(), 18, 1).await;
             let caller = &swarm.members[18];
             caller.machine.set_mbps(10.0, 10.0);
 
-            // Three seconds of the link.
-            let input = Quantized::new(&rows(6000), small_spec().expert_width, Bits::Eight);
-            let calls = (0..18).map(|expert| (PartId(expert), input.clone())).collect();
-            let round = async { caller.client.forward_paced(pacer.as_ref(), calls).all().await };
-            caller.run(round).await.iter().filter(|result| result.is_ok()).count()
+            // Three seconds of the link, and each call's size tells it from the others.
+            let input = |expert| {
+                Quantized::new(&rows(6000 + expert as usize), small_spec().expert_width, Bits::Eight)
+            };
+            let calls = (0..18).map(|expert| (PartId(expert), input(expert))).collect();
+            let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
+            let replies = match instalments {
+                Some(instalments) => instalments.send(&caller.client, calls, describe, Client::forward_paced),
+                None => caller.client.forward_paced(None, calls),
+            };
+            let results = caller.run(replies.all()).await;
+            assert!(swarm.slowest_recorded_call() <= CALL_DEADLINE);
+            let answers = (0..).zip(results).filter_map(|(expert, result)| Some((expert, result.ok()?)));
+            answers.inspect(|(expert, answer)| assert_eq!(answer.ticket.part.0, *expert)).count()
         })
     };
-    let (at_once, spread) = (answered(None), answered(Some(CallPacer::default())));
-    assert!(at_once < 14 && spread == 18, "{at_once} at once, and {spread} when paced");
+    let (at_once, spread) = (answered(None), answered(Some(Arc::default())));
+    assert!(at_once < 14 && spread == 18, "{at_once} at once, and {spread} in instalments");
 }
 
 /// Promise 3 counts from when a call is asked for. Returns how long `calls` took, through a link of 10 Mbps.
-fn time_of(calls: impl AsyncFnOnce(&Member)) -> std::time::Duration {
+fn time_of(calls: impl AsyncFnOnce(&Member)) -> Duration {
     hivemesh_testbed::run(1, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), 18, 1).await;
         let (caller, asked) = (&swarm.members[18], bed.now());
         caller.machine.set_mbps(10.0, 10.0);
         caller.run(calls(caller)).await;
-        bed.now() - asked
+        let (took, recorded) = (bed.now() - asked, swarm.slowest_recorded_call());
+        assert!(
+            took.abs_diff(recorded) < seconds(1) / 100,
+            "it took {took:?}, and the record says {recorded:?}"
+        );
+        took
     })
 }
 
 #[test]
-#[should_panic(expected = "the last call ended after")]
-fn known_bug_a_trainers_wait_in_the_pacer_is_within_the_deadline() {
+fn a_trainers_wait_in_the_pacer_is_within_the_deadline() {
     let took = time_of(async |caller| {
         let input = Quantized::new(&rows(9000), small_spec().expert_width, Bits::Eight);
         let calls = (0..18).map(|expert| (PartId(expert), input.clone())).collect();
-        caller.client.forward_paced(Some(&CallPacer::default()), calls).all().await;
+        let results = caller.client.forward_paced(Some(&CallPacer::default()), calls).all().await;
+        let refused = results.iter().filter(|result| matches!(result, Err(CallError::Congested))).count();
+        assert!(results.iter().any(Result::is_ok) && refused > 0);
     });
     assert!(took <= CALL_DEADLINE, "the last call ended after {took:?}");
 }
 
-/// As `RemoteMoE` calls.
+/// As `RemoteMoE` calls, whose rows take time to prepare.
 #[test]
-#[should_panic(expected = "the last call ended after")]
-fn known_bug_a_batchs_wait_for_its_link_is_within_the_deadline() {
+fn a_batchs_wait_for_its_link_is_within_the_deadline() {
     let took = time_of(async |caller| {
-        let backpressure = Backpressure::new(caller.client.clone());
+        let client = caller.client.asked_at(caller.client.world().now());
         let input = Quantized::new(&rows(1500), small_spec().expert_width, Bits::Eight);
+        client.world().sleep(seconds(1)).await;
         let batch = async |_| {
-            backpressure.wait_for_room().await;
             let calls = (0..8).map(|expert| (PartId(expert), input.clone())).collect();
-            caller.client.forward_paced(None, calls).all().await
+            client.forward_paced(None, calls).all().await
         };
         join_all((0..18).map(batch)).await;
     });
@@ -208,4 +224,38 @@ fn calls_that_are_waiting_are_not_woken_by_lookups_of_other_parts() {
         let turns = (caller.machine.turns() - before) / CALLS;
         assert!(turns < 20, "each call took {turns} turns while 63 other listings were read");
     });
+}
+
+/// The share of the experts that a client reaches when it calls them all, a thousand a second, each for up to 10 s.
+fn reached_by_a_sweep(up_mbps: f64, down_mbps: f64) -> f64 {
+    hivemesh_testbed::run(1, |bed| async move {
+        let hosts: usize = std::env::var("HOSTS").unwrap().parse().unwrap();
+        let spec = ModelSpec { grid: vec![std::env::var("G").unwrap().parse().unwrap(), 16, 16], ..small_spec() };
+        let swarm = Swarm::without_owners(&bed, spec.clone(), hosts + 1).await;
+        let sweeper = &swarm.members[hosts];
+        sweeper.machine.set_mbps(up_mbps, down_mbps);
+        swarm.deal_parts(hosts).await;
+        bed.sleep(seconds(20)).await;
+        sweeper.client.watch_all();
+        bed.sleep(seconds(std::env::var("WARM").unwrap().parse().unwrap())).await;
+        let answers = async |expert| {
+            bed.sleep(Duration::from_millis(1) * expert).await;
+            let give_up = bed.now() + seconds(10);
+            while bed.now() < give_up {
+                match sweeper.client.forward(PartId(expert), &rows(1)).await {
+                    Err(error) if !error.came_from_owner() => bed.sleep(seconds(1) / 10).await,
+                    _ => return true,
+                }
+            }
+            false
+        };
+        let reached = sweeper.run(join_all((0..spec.experts()).map(answers))).await;
+        reached.iter().filter(|&&is_reached| is_reached).count() as f64 / reached.len() as f64
+    })
+}
+
+#[test]
+fn known_bug_a_client_on_two_mbps_reaches_nearly_all_experts_when_it_calls_them_at_once() {
+    let shares = [(10.0, 10.0), (2.0, 10.0), (10.0, 2.0)].map(|(up, down)| reached_by_a_sweep(up, down));
+    panic!("{shares:?}");
 }

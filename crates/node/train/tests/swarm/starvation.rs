@@ -11,6 +11,7 @@ use hivemesh_model::{Bits, ModelSpec, Quantized};
 use hivemesh_protocol::CALL_DEADLINE;
 use hivemesh_testbed::Testbed;
 use hivemesh_train::{TrainConfig, Trainer};
+use tokio::sync::Notify;
 
 use crate::harness::*;
 use crate::training::TEXT;
@@ -95,6 +96,68 @@ fn a_starved_node_that_falls_behind_its_socket_begins_early_to_give_up_its_many_
         let calls = &starved.client.world().meter().readings().histograms["call_s"];
         assert_eq!(calls.count, 800);
         assert!(calls.max < CALL_DEADLINE.as_secs_f64(), "a call took {} s", calls.max);
+    });
+}
+
+fn assert_none_late(member: &Member, calls: u64) {
+    let times = &member.client.world().meter().readings().histograms["call_s"];
+    assert_eq!(times.count, calls);
+    assert!(times.max < CALL_DEADLINE.as_secs_f64(), "a call took {} s", times.max);
+}
+
+/// Each expert's share is short enough to run on the thread that keeps the deadlines.
+#[test]
+fn a_message_for_many_small_experts_makes_no_call_of_their_starved_host_late() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm =
+            Swarm::start(&bed, ModelSpec { grid: vec![2, 8, 8], expert_hidden: 512, ..small_spec() }, 2, 1)
+                .await;
+        let [host, dead, caller] = [0, 1, 2].map(|index| &swarm.members[index]);
+        host.client.watch_all();
+        bed.sleep(seconds(10)).await;
+        dead.machine.kill();
+        let input = Quantized::new(&rows(16), small_spec().expert_width, Bits::Eight);
+        // The first runs are what tells the host that these are short.
+        let message =
+            || caller.client.forward_quantized((0..64).map(|at| (PartId(2 * at), input.clone())).collect());
+        caller.run(message().all()).await;
+        for _ in 0..50 {
+            drop(host.client.forward_quantized(vec![(PartId(1), input.clone())]));
+            bed.sleep(seconds(1) / 20).await;
+        }
+        host.machine.set_cpu(0.02);
+        drop(message());
+        bed.sleep(seconds(10)).await;
+        assert_none_late(host, 50);
+    });
+}
+
+/// A task that is spawned behind them shows its lag only when its turn comes, and that is too late.
+#[test]
+fn a_node_that_is_suddenly_starved_behind_many_running_tasks_begins_early_to_give_up_its_calls() {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 0).await;
+        let [starved, dead] = [0, 1].map(|index| &swarm.members[index]);
+        starved.client.watch_all();
+        bed.sleep(seconds(10)).await;
+        dead.machine.kill();
+        let (world, input) =
+            (starved.client.world(), Quantized::new(&rows(1), small_spec().expert_width, Bits::Eight));
+        let wake = Arc::new(Notify::new());
+        for _ in 0..100 {
+            let (worker, wake) = (world.clone(), wake.clone());
+            world.spawn(async move {
+                wake.notified().await;
+                worker.count_flops(8e6);
+            });
+        }
+        (0..800).for_each(|_| drop(starved.client.forward_quantized(vec![(PartId(1), input.clone())])));
+        bed.sleep(seconds(1) / 2).await;
+        starved.machine.set_cpu(0.01);
+        wake.notify_waiters();
+        world.spawn(async {});
+        bed.sleep(seconds(20)).await;
+        assert_none_late(starved, 800);
     });
 }
 

@@ -131,7 +131,7 @@ impl NodeRecorder {
         });
         for ((id, op), (part, t)) in overdue {
             let op = if op == Op::Forward { history::Op::Forward } else { history::Op::Backward };
-            let line = self.line(Event::Ask { part, op, id }, t);
+            let line = self.line(Event::Ask { part, op, id, ago: Default::default() }, t);
             self.writer.lock().event(line);
         }
     }
@@ -167,8 +167,8 @@ impl NodeRecorder {
         let (node, name) = (self.node.clone(), |part| self.record.part_name(part));
         let names = |peers: &[PeerId]| peers.iter().map(PeerId::to_string).collect();
         match event {
-            Event::Ask { part, op, id } => {
-                let op = written(op);
+            Event::Ask { part, op, id, ago } => {
+                let (op, t) = (written(op), t - ago.as_secs_f64());
                 self.state.lock().asked.entry((id, op)).or_default().push_back(t);
                 Line::Ask { client: id.client.to_string(), node, part: name(part), op, id: id.to_string(), t }
             }
@@ -239,9 +239,14 @@ fn written(op: history::Op) -> Op {
     if op == history::Op::Forward { Op::Forward } else { Op::Backward }
 }
 
-impl Recorder for NodeRecorder {
-    fn record(&self, event: Event<'_>) {
-        if let Event::Call { part, op, outcome, .. } = event
+impl NodeRecorder {
+    /// The line of an `Ask` or a `Call`, if its part has a history.
+    fn call_line(&self, event: Event<'_>) -> Option<Line> {
+        let (Event::Ask { part, .. } | Event::Call { part, .. }) = event else {
+            self.record(event);
+            return None;
+        };
+        if let Event::Call { op, outcome, .. } = event
             && !self.record.setup().spec.is_expert(part)
         {
             // A resend that is refused as a duplicate shows that the first, which timed out, was taken.
@@ -249,17 +254,31 @@ impl Recorder for NodeRecorder {
             self.note_trunk_exchange(part, taken);
         }
         match event {
-            Event::Ask { part, op, id } if !self.record.is_recorded(part) => {
-                let asks = &mut self.state.lock().asked_quietly;
-                asks.entry((id, written(op))).or_default().push_back((part, self.record.clock()));
+            _ if self.record.is_recorded(part) => return Some(self.line(event, self.record.clock())),
+            Event::Ask { op, id, ago, .. } => {
+                let (asks, t) = (&mut self.state.lock().asked_quietly, self.record.clock() - ago.as_secs_f64());
+                asks.entry((id, written(op))).or_default().push_back((part, t));
             }
-            Event::Call { part, op, id, .. } if !self.record.is_recorded(part) => {
-                if !self.ends_quietly(id, written(op)) {
-                    let line = self.line(event, self.record.clock());
-                    self.writer.lock().event(line);
-                }
+            Event::Call { op, id, .. } if !self.ends_quietly(id, written(op)) => {
+                let line = self.line(event, self.record.clock());
+                self.writer.lock().event(line);
             }
-            Event::Ask { .. } | Event::Call { .. } | Event::Lookup { .. } => {
+            _ => {}
+        }
+        None
+    }
+}
+
+impl Recorder for NodeRecorder {
+    fn record_all(&self, events: &[Event<'_>]) {
+        let lines = events.iter().filter_map(|&event| self.call_line(event)).collect();
+        self.writer.lock().history_all(lines);
+    }
+
+    fn record(&self, event: Event<'_>) {
+        match event {
+            Event::Ask { .. } | Event::Call { .. } => self.record_all(&[event]),
+            Event::Lookup { .. } => {
                 let line = self.line(event, self.record.clock());
                 self.writer.lock().history(line);
             }

@@ -40,17 +40,22 @@ impl RecordWriter {
         self.release();
     }
 
+    /// The same for several lines, in one write.
+    pub fn history_all(&mut self, lines: Vec<Line>) {
+        self.held.extend(lines);
+        self.release();
+    }
+
     pub fn release(&mut self) {
         let Some(&zero_s) = self.zero_s.get() else { return };
-        for mut line in self.held.drain(..) {
-            line.retime(|t| run_time(Some(zero_s), t));
-            write(&mut self.history, &mut self.buffer, &line);
-        }
+        self.held.iter_mut().for_each(|line| line.retime(|t| run_time(Some(zero_s), t)));
+        write(&mut self.history, &mut self.buffer, &self.held);
+        self.held.clear();
     }
 
     pub fn event(&mut self, mut line: Line) {
         line.retime(|t| run_time(self.zero_s.get().copied(), t));
-        write(&mut self.events, &mut self.buffer, &line);
+        write(&mut self.events, &mut self.buffer, &[line]);
     }
 
     pub fn note(&mut self, t: f64, note: Note) {
@@ -58,7 +63,7 @@ impl RecordWriter {
     }
 
     pub fn note_at_run_time(&mut self, t: f64, note: Note) {
-        write(&mut self.notes, &mut self.buffer, &(t, note));
+        write(&mut self.notes, &mut self.buffer, &[(t, note)]);
     }
 
     pub fn zero_s(&self) -> Option<f64> {
@@ -72,10 +77,12 @@ fn run_time(zero_s: Option<f64>, t: f64) -> f64 {
 }
 
 /// A history with holes could hide a broken promise, so a process that can't write its own stops.
-fn write(sink: &mut Sink, buffer: &mut Vec<u8>, value: &impl Serialize) {
+fn write(sink: &mut Sink, buffer: &mut Vec<u8>, values: &[impl Serialize]) {
     buffer.clear();
-    serde_json::to_writer(&mut *buffer, value).expect("lines have no maps with odd keys");
-    buffer.push(b'\n');
+    for value in values {
+        serde_json::to_writer(&mut *buffer, value).expect("lines have no maps with odd keys");
+        buffer.push(b'\n');
+    }
     if let Err(error) = sink.append(buffer) {
         eprintln!("can't write the run's history: {error}");
         std::process::abort();

@@ -1,0 +1,72 @@
+//! A trainer asks for no more at once than its link carries well within a call's deadline.
+//!
+//! Steps are sized so that a round usually fits. But a step is at least one sequence, and several overlap. So the
+//! trainer keeps a round's rows until the link has room, and asks for a large one in instalments.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_client::{CallPacer, Client, Gradient, GradientAck, InputGradient, Replies};
+use hivemesh_ids::PartId;
+use tokio::sync::Mutex;
+
+/// The last of an instalment's messages waits this long in the pacer, which leaves it time for a resend. A usual round
+/// of `tiny` is one instalment.
+const INSTALMENT_TIME: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Instalments {
+    pacer: CallPacer,
+    /// Rounds go one after another, in the order in which they were ready.
+    turn: Mutex<()>,
+}
+
+impl Instalments {
+    /// Has `ask` make the calls, each of which `describe` gives a part and a size in bytes.
+    pub fn send<T: Send + 'static, R: Send + 'static>(
+        self: &Arc<Self>,
+        client: &Client,
+        calls: Vec<T>,
+        describe: fn(&T) -> (PartId, usize),
+        ask: fn(&Client, Option<&CallPacer>, Vec<T>) -> Replies<R>,
+    ) -> Replies<R> {
+        let bytes: usize = calls.iter().map(|call| describe(call).1).sum();
+        let has_room = self.turn.try_lock().is_ok() && self.pacer.wait(client.world().now()).is_zero();
+        if calls.is_empty() || has_room && bytes <= instalment_bytes(client) {
+            return ask(client, Some(&self.pacer), calls);
+        }
+        let ((relay, replies), this, client) = (Replies::relayed(calls.len()), self.clone(), client.clone());
+        client.world().clone().spawn(async move {
+            let (world, _turn) = (client.world(), this.turn.lock().await);
+            // The farthest hosts come first, and each one's calls stay together.
+            let mut calls = Vec::from_iter(calls.into_iter().enumerate());
+            calls.sort_by_cached_key(|(_, call)| Reverse(client.round_trip(describe(call).0)));
+            let mut calls = calls.into_iter().peekable();
+            while calls.peek().is_some() {
+                world.sleep(this.pacer.wait(world.now())).await;
+                let (mut taken, most) = (0, instalment_bytes(&client));
+                let mut fits = |(_, call): &(usize, T)| {
+                    taken += describe(call).1;
+                    taken - describe(call).1 <= most
+                };
+                let (positions, instalment) = std::iter::from_fn(|| calls.next_if(&mut fits)).unzip();
+                world.spawn(relay.pass_on(positions, ask(&client, Some(&this.pacer), instalment)));
+            }
+        });
+        replies
+    }
+
+    pub fn send_gradients(
+        self: &Arc<Self>,
+        client: &Client,
+        gradients: Vec<Gradient>,
+    ) -> Replies<GradientAck<InputGradient>> {
+        let describe = |gradient: &Gradient| (gradient.ticket.part, gradient.payload.wire_bytes());
+        self.send(client, gradients, describe, Client::backward_paced)
+    }
+}
+
+fn instalment_bytes(client: &Client) -> usize {
+    (CallPacer::bytes_per_s(client) * INSTALMENT_TIME.as_secs_f64()) as usize
+}
