@@ -37,6 +37,7 @@ def train(invite, bits, lanes, tokens):
         optimizer = torch.optim.Adam(moe.parameters(), 1e-3)
         while True:
             x = torch.randn(tokens, moe.width)
+            moe.swarm.wait_for_link()
             with contextlib.suppress(hivemesh.CallError):
                 (moe(x) - (x @ teacher).tanh()).square().mean().backward()
                 optimizer.step()

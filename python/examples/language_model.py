@@ -27,7 +27,8 @@ class Model(nn.Module):
         self.memory = nn.GRU(width, width, batch_first=True)
         self.norm = nn.LayerNorm(width)
         self.experts = RemoteMoE(swarm)
-        self.head = nn.Linear(width, 256)
+        # The experts' outputs grow as they learn, and without this norm the loss would jump about.
+        self.head = nn.Sequential(nn.LayerNorm(width), nn.Linear(width, 256))
 
     def forward(self, tokens):
         h = self.embedding(tokens)

@@ -7,10 +7,10 @@ import math
 import time
 from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike
+from numpy.typing import ArrayLike, NDArray
 
 from . import _native
 from ._arrays import Numbers, as_rows
@@ -144,17 +144,32 @@ class Swarm:
 
     def forward(self, expert: str, rows: ArrayLike) -> Answer:
         """Sends `rows`, of shape `[..., expert_width]`, through one expert."""
-        checked = as_rows(rows, self.run.expert_width, "the input")
-        output, version, ticket = self._connection.forward(expert, checked)
-        return Answer(output.reshape(np.shape(rows)), Version(*version), ticket)
+        asked, array = time.monotonic(), np.asarray(rows)
+        checked = self._as_call(array, "the input")
+        output, version, ticket = self._connection.forward(expert, checked, time.monotonic() - asked)
+        return Answer(output.reshape(array.shape), Version(*version), ticket)
 
     def backward(self, ticket: Ticket, gradient: ArrayLike) -> Numbers:
         """Gives an expert the gradient of its output to learn from, and returns the gradient of its input.
 
         However often a ticket is used, at most one gradient is applied.
         """
-        checked = as_rows(gradient, self.run.expert_width, "the gradient")
-        return self._connection.backward(ticket, checked).reshape(np.shape(gradient))
+        asked, array = time.monotonic(), np.asarray(gradient)
+        checked = self._as_call(array, "the gradient")
+        return self._connection.backward(ticket, checked, time.monotonic() - asked).reshape(array.shape)
+
+    def _as_call(self, array: NDArray[Any], what: str) -> Numbers:
+        # Merely looking over a huge array would outlast the deadline.
+        self._connection.check_call_size(array.size)
+        return as_rows(array, self.run.expert_width, what)
+
+    def wait_for_link(self) -> None:
+        """Returns when this machine's link has room for another batch, or after 10 seconds.
+
+        What the link can't carry in a call's 3 seconds is refused, so with many batches in flight, wait
+        here before each.
+        """
+        self._connection.wait_for_link()
 
     def saved(self, part: str) -> Saved | None:
         """The last version that at least 3 peers have on disk, if there is one yet."""

@@ -49,12 +49,14 @@ def test_a_model_too_large_for_the_run_and_a_bad_gradient_are_named(swarm):
         shared.step(tokens=1)
 
 
-def test_the_example_learns_and_is_short():
+@pytest.mark.parametrize(("text", "most"), [("prose.txt", 4), ("short.txt", 1)])
+def test_the_example_learns_and_is_short(text, most):
+    """The short text is learned by heart in 100 steps, and the loss must then stay down."""
     example = ROOT / "python/examples/language_model.py"
-    command = [sys.executable, example, TEXTS / "prose.txt", "--steps", "300"]
+    command = [sys.executable, example, TEXTS / text, "--steps", "300"]
     output = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     losses = [float(loss) for loss in re.findall(r"step \d+: ([\d.]+) bits", output)]
-    assert losses[0] > 7.5 and max(losses[-3:]) < 4
+    assert losses[0] > 7.5 and max(losses[-3:]) < most
     assert len(example.read_text().splitlines()) < 100
 
 

@@ -7,6 +7,8 @@ from __future__ import annotations
 
 import contextlib
 import threading
+import time
+import weakref
 from dataclasses import dataclass
 from typing import Any
 
@@ -39,7 +41,8 @@ class RemoteMoE(nn.Module):
     Its only parameters are the gate's. The experts learn on their hosts, from the gradients that
     `backward` sends them. An expert that fails is left out and the others' weights are renormalised;
     a `CallError` is raised only if all fail. If an expert answers but then gives no gradient, `backward`
-    raises one, since the input's gradient would be wrong. Both passes release the GIL while they wait.
+    raises one, since the input's gradient would be wrong. Both passes release the GIL while they wait,
+    and end within 3 seconds. Making the module waits up to 10 seconds to hear of the layer's experts.
 
     Args:
         swarm: from `hivemesh.connect`. The width, the grid and `top_k` come from its run.
@@ -59,7 +62,8 @@ class RemoteMoE(nn.Module):
         # [experts, axes]: the gate's scores that add up to each expert's.
         columns = [columns for _, columns in swarm._connection.experts_in(layer)]
         self.register_buffer("columns", torch.tensor(columns), persistent=False)
-        self._waited = False
+        with contextlib.suppress(Unavailable):
+            swarm.wait_for_experts(swarm.experts(layer), timeout_s=FIRST_WAIT_S)
 
     def forward(self, x: Tensor) -> Tensor:
         """`[..., W]` to `[..., W]`, on the same device and of the same type."""
@@ -69,19 +73,18 @@ class RemoteMoE(nn.Module):
         """Sends `x` and returns at once, so that one thread can have several batches in flight.
 
         Batches whose forward passes overlap also overlap in one `backward` through their summed losses.
+        What the link can't carry in time is refused; `swarm.wait_for_link()` waits until it has room.
         """
+        asked = time.monotonic()
         if not isinstance(x, Tensor) or not x.is_floating_point():
             found = x.dtype if isinstance(x, Tensor) else type(x).__name__
             raise TypeError(f"the input must be a floating-point tensor, not {found}")
         rows = as_rows(to_numpy(x), self.width, "the input")
         scores = self.gate(x.reshape(-1, self.width))  # [N, G]
-        if not self._waited:
-            with contextlib.suppress(Unavailable):
-                self.swarm.wait_for_experts(self.swarm.experts(self.layer), timeout_s=FIRST_WAIT_S)
-            self._waited = True
         checked = as_rows(to_numpy(scores), scores.shape[1], "the gate's output")
-        forward = _native.ForwardCalls(self.swarm._connection, self.layer, rows, checked)
-        calls = _Calls(forward, self.visits, self.swarm.run.top_k, self.partial_gradients)
+        connection = self.swarm._connection
+        forward = _native.ForwardCalls(connection, self.layer, rows, checked, time.monotonic() - asked)
+        calls = _Calls(connection, forward, self.visits, self.swarm.run.top_k, self.partial_gradients)
         return Pending(self, calls, x, scores)
 
     def extra_repr(self) -> str:
@@ -123,6 +126,7 @@ class Pending:
 
 @dataclass
 class _Calls:
+    connection: _native.Connection
     forward: _native.ForwardCalls
     visits: Visits
     top_k: int
@@ -132,6 +136,14 @@ class _Calls:
 
 
 _counting = threading.Lock()
+
+
+class _BackwardPass(threading.local):
+    unawaited: weakref.ref[_Calls] | None = None
+    """The last batch whose gradients this thread has sent, until it waits for any."""
+
+
+_pass = _BackwardPass()
 
 
 # Sending and receiving are two nodes of the graph, and going backward they swap jobs. Autograd runs later
@@ -147,6 +159,7 @@ class _Send(torch.autograd.Function):
     @staticmethod
     @once_differentiable
     def backward(ctx: Any, like: Tensor) -> tuple[Tensor, None, None]:
+        _pass.unawaited = None
         must_be_whole = ctx.needs_input_grad[0] and not ctx.calls.partial_gradients
         gradients, taken = ctx.calls.backward.wait(must_be_whole)
         with _counting:
@@ -170,8 +183,13 @@ class _Receive(torch.autograd.Function):
     @staticmethod
     @once_differentiable
     def backward(ctx: Any, _experts: Tensor, gradient: Tensor) -> tuple[Tensor, None]:
+        # A pass through several batches is the trainer here, and holds each back until there is room for it.
+        if _pass.unawaited is not None and _pass.unawaited() is not None:
+            ctx.calls.connection.wait_for_link()
+        asked = time.monotonic()
         rows = as_rows(to_numpy(gradient), ctx.shape[-1], "the gradient")
-        ctx.calls.backward = _native.BackwardCalls(ctx.calls.tickets, rows)
+        ctx.calls.backward = _native.BackwardCalls(ctx.calls.tickets, rows, time.monotonic() - asked)
+        _pass.unawaited = weakref.ref(ctx.calls)
         return gradient.new_zeros(()).expand(ctx.shape), None
 
 

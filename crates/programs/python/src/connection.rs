@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_client::{Backpressure, CALL_BYTES_MAX, Client};
+use hivemesh_client::{Backpressure, CALL_BYTES_MAX, CallError, Client};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{Bits, Quantized, TrainablePart};
 use hivemesh_net::Identity;
@@ -33,6 +33,10 @@ fn names(peers: &[PeerId]) -> Vec<String> {
     peers.iter().map(PeerId::to_string).collect()
 }
 
+fn only<T>(mut results: Vec<Result<T, CallError>>) -> PyResult<T> {
+    results.pop().unwrap_or(Err(CallError::Timeout)).map_err(raise)
+}
+
 /// The right to one backward call.
 #[pyclass(frozen, module = "hivemesh")]
 pub struct Ticket(hivemesh_client::Ticket);
@@ -41,7 +45,7 @@ pub struct Ticket(hivemesh_client::Ticket);
 pub struct Connection {
     pub worker: Worker,
     pub client: Client,
-    pub backpressure: Backpressure,
+    backpressure: Backpressure,
     pub bits: Bits,
     guest: Arc<Guest>,
     shown: ShownVersions,
@@ -98,9 +102,9 @@ impl Connection {
 
     /// Starts following every expert's owner, and names those that a gate may choose now.
     fn live_experts(&self, py: Python<'_>) -> PyResult<Vec<String>> {
-        let client = self.client.clone();
+        let (guest, client) = (self.guest.clone(), self.client.clone());
         self.worker.run(py, async move {
-            client.watch_all();
+            guest.follow_experts();
             client.available_experts().into_iter().map(|(part, _)| client.spec().part_name(part)).collect()
         })
     }
@@ -121,12 +125,18 @@ impl Connection {
         py: Python<'py>,
         expert: &str,
         rows: PyReadonlyArray2<f32>,
+        ago_s: f64,
     ) -> PyResult<(Numbers<'py>, Triple, Ticket)> {
+        let asked = self.worker.asked(ago_s)?;
         self.check_call_size(rows.len())?;
-        let (client, part, rows) = (self.client.clone(), self.part(expert)?, rows.to_vec()?);
-        let answer = self.worker.run(py, async move { client.forward(part, &rows).await })?.map_err(raise)?;
+        let (client, part, rows) = (self.client.asked_at(asked), self.part(expert)?, rows.to_vec()?);
+        // The numbers are this thread's work, since the worker's keeps every thread's deadlines.
+        let calls = vec![(part, py.detach(|| client.quantize(part, &rows)).map_err(raise)?)];
+        let call = async move { client.forward_quantized(calls).all().await };
+        let answer = only(self.worker.begin_call(asked, call).wait(py)?)?;
+        let output = py.detach(|| self.client.output_rows(&answer.output, &answer.ticket)).map_err(raise)?;
         self.shown.show_answer(part, answer.version).map_err(raise)?;
-        Ok((answer.output.into_pyarray(py), triple(answer.version), Ticket(answer.ticket)))
+        Ok((output.into_pyarray(py), triple(answer.version), Ticket(answer.ticket)))
     }
 
     /// A shard's whole weights, as its owner has them now.
@@ -142,11 +152,22 @@ impl Connection {
         py: Python<'py>,
         ticket: &Ticket,
         gradient: PyReadonlyArray2<f32>,
+        ago_s: f64,
     ) -> PyResult<Numbers<'py>> {
+        let asked = self.worker.asked(ago_s)?;
         self.check_call_size(gradient.len())?;
-        let (client, ticket, gradient) = (self.client.clone(), ticket.0.clone(), gradient.to_vec()?);
-        let ack = self.worker.run(py, async move { client.backward(&ticket, &gradient).await })?;
-        Ok(ack.map_err(raise)?.input_gradient.into_pyarray(py))
+        let (client, gradient) = (self.client.asked_at(asked), gradient.to_vec()?);
+        let calls = vec![py.detach(|| client.gradient(&ticket.0, &gradient)).map_err(raise)?];
+        let call = async move { client.backward_quantized(calls).all().await };
+        let ack = only(self.worker.begin_call(asked, call).wait(py)?)?;
+        let rows = py.detach(|| self.client.input_gradient_rows(&ack.input_gradient, &ticket.0));
+        Ok(rows.map_err(raise)?.into_pyarray(py))
+    }
+
+    /// Returns when the link has room for another batch, or after 10 s.
+    fn wait_for_link(&self, py: Python<'_>) -> PyResult<()> {
+        let backpressure = self.backpressure.clone();
+        self.worker.run(py, async move { backpressure.wait_for_room().await })
     }
 
     fn saved(&self, py: Python<'_>, part: &str) -> PyResult<Option<(Triple, Vec<String>)>> {
@@ -181,6 +202,19 @@ impl Connection {
         Ok((trainable.weights().to_vec().into_pyarray(py), saved.map(|saved| triple(saved.version))))
     }
 
+    /// Refuses what no message could carry, before the time is spent that would make other threads' calls late.
+    pub fn check_call_size(&self, numbers: usize) -> PyResult<()> {
+        let width = self.client.spec().expert_width;
+        let row_bytes = Quantized::bytes_for(1, width, self.bits);
+        let (rows, most) = (numbers / width, CALL_BYTES_MAX / row_bytes);
+        match rows <= most {
+            true => Ok(()),
+            false => Err(bad_value(format!(
+                "an expert takes at most {most} rows in one call, not {rows}; split the batch"
+            ))),
+        }
+    }
+
     fn gate_width(&self, layer: usize) -> PyResult<usize> {
         Ok(self.client.spec().gate_width(self.layer(layer)?))
     }
@@ -199,19 +233,6 @@ impl Connection {
         (layer < layers)
             .then_some(layer)
             .ok_or(bad_value(format!("layer must be under {layers}, not {layer}")))
-    }
-
-    /// Refuses what no message could carry, before the time is spent that would make other threads' calls late.
-    pub fn check_call_size(&self, numbers: usize) -> PyResult<()> {
-        let width = self.client.spec().expert_width;
-        let row_bytes = Quantized::bytes_for(1, width, self.bits);
-        let (rows, most) = (numbers / width, CALL_BYTES_MAX / row_bytes);
-        match rows <= most {
-            true => Ok(()),
-            false => Err(bad_value(format!(
-                "an expert takes at most {most} rows in one call, not {rows}; split the batch"
-            ))),
-        }
     }
 
     fn part(&self, name: &str) -> PyResult<PartId> {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hivemesh_client::{CallError, Gradient, Payload, Ticket};
+use hivemesh_client::{Answer, CallError, Gradient, GradientAck, InputGradient, Payload, Ticket};
 use hivemesh_ids::PartId;
 use hivemesh_model::Quantized;
 use numpy::{IntoPyArray, PyArray1, PyArrayMethods, PyReadonlyArray2};
@@ -26,7 +26,7 @@ pub struct ForwardCalls {
     slots: usize,
     /// The slots that each expert fills, in the order of its rows.
     visits: Vec<Arc<[usize]>>,
-    answers: TaskHandle<Results<(Vec<f32>, Ticket)>>,
+    answers: TaskHandle<Results<Answer<Quantized>>>,
 }
 
 /// The right to send the experts that answered their gradients.
@@ -41,7 +41,7 @@ pub struct BatchTickets {
 #[pyclass(frozen, module = "hivemesh._native")]
 pub struct BackwardCalls {
     tickets: Py<BatchTickets>,
-    acks: TaskHandle<Results<Vec<f32>>>,
+    acks: TaskHandle<Results<GradientAck<InputGradient>>>,
 }
 
 #[pymethods]
@@ -53,9 +53,10 @@ impl ForwardCalls {
         layer: usize,
         rows: PyReadonlyArray2<f32>,
         scores: PyReadonlyArray2<f32>,
+        ago_s: f64,
     ) -> PyResult<Self> {
-        let Connection { worker, client, backpressure, bits, .. } = connection.get();
-        worker.check_process()?;
+        let Connection { worker, client, bits, .. } = connection.get();
+        let asked = worker.asked(ago_s)?;
         let (spec, layer) = (client.spec(), connection.get().layer(layer)?);
         let (rows, scores) = (rows.to_vec()?, scores.to_vec()?);
         let (width, gate_width, top_k) = (spec.expert_width, spec.gate_width(layer), spec.top_k);
@@ -85,16 +86,8 @@ impl ForwardCalls {
             return Err(Unavailable::new_err(format!("no running node serves an expert of layer {layer}")));
         }
 
-        let (client, backpressure) = (client.clone(), backpressure.clone());
-        let answers = worker.begin(async move {
-            backpressure.wait_for_room().await;
-            let answers = client.forward_paced(None, calls).all().await.into_iter();
-            answers
-                .map(|answer| {
-                    answer.and_then(|it| Ok((client.output_rows(&it.output, &it.ticket)?, it.ticket)))
-                })
-                .collect()
-        });
+        let client = client.asked_at(asked);
+        let answers = worker.begin_call(asked, async move { client.forward_paced(None, calls).all().await });
         let (first_expert, visits) =
             (spec.experts_in(layer).start, chosen.into_values().map(Arc::from).collect());
         Ok(Self { connection, first_expert, slots: tokens * top_k, visits, answers })
@@ -105,8 +98,11 @@ impl ForwardCalls {
         &self,
         py: Python<'py>,
     ) -> PyResult<(Bound<'py, PyArray1<i64>>, Numbers<'py>, BatchTickets)> {
-        let width = self.connection.get().client.spec().expert_width;
-        let answers = unless_all_failed(self.answers.wait(py)?)?;
+        let client = &self.connection.get().client;
+        let (width, answers) = (client.spec().expert_width, self.answers.wait(py)?);
+        let read = |it: Answer<Quantized>| Ok((client.output_rows(&it.output, &it.ticket)?, it.ticket));
+        let answers =
+            unless_all_failed(py.detach(|| answers.into_iter().map(|it| it.and_then(read)).collect()))?;
         let (mut experts, mut outputs) = (vec![-1; self.slots], vec![0.0; self.slots * width]);
         let mut visits = Vec::new();
         for (slots, answer) in self.visits.iter().zip(answers) {
@@ -124,24 +120,25 @@ impl ForwardCalls {
 impl BackwardCalls {
     /// `gradients` has a row for each slot.
     #[new]
-    fn new(py: Python<'_>, tickets: Py<BatchTickets>, gradients: PyReadonlyArray2<f32>) -> PyResult<Self> {
+    fn new(
+        py: Python<'_>,
+        tickets: Py<BatchTickets>,
+        gradients: PyReadonlyArray2<f32>,
+        ago_s: f64,
+    ) -> PyResult<Self> {
         let BatchTickets { connection, slots, visits } = tickets.get();
-        let Connection { worker, client, backpressure, bits, .. } = connection.get();
+        let Connection { worker, client, bits, .. } = connection.get();
+        let asked = worker.asked(ago_s)?;
         let (width, gradients) = (client.spec().expert_width, gradients.to_vec()?);
         if gradients.len() != slots * width {
             return Err(bad_value(format!("the gradient needs {slots} rows of {width} numbers")));
         }
         let call = |(slots, ticket): &(Arc<[usize]>, Ticket)| {
             let rows = Quantized::new(&gather(&gradients, width, slots.iter().copied()), width, *bits);
-            (Gradient { ticket: ticket.clone(), payload: Payload::Rows(rows) }, ticket.clone())
+            Gradient { ticket: ticket.clone(), payload: Payload::Rows(rows) }
         };
-        let (calls, spent): (Vec<_>, Vec<_>) = py.detach(|| visits.iter().map(call).unzip());
-        let (client, backpressure) = (client.clone(), backpressure.clone());
-        let acks = worker.begin(async move {
-            backpressure.wait_for_room().await;
-            let acks = client.backward_quantized(calls).all().await.into_iter().zip(spent);
-            acks.map(|(ack, ticket)| client.input_gradient_rows(&ack?.input_gradient, &ticket)).collect()
-        });
+        let (calls, client) = (py.detach(|| visits.iter().map(call).collect()), client.asked_at(asked));
+        let acks = worker.begin_call(asked, async move { client.backward_quantized(calls).all().await });
         Ok(Self { tickets, acks })
     }
 
@@ -149,9 +146,13 @@ impl BackwardCalls {
     /// `must_be_whole`, any failure is raised.
     fn wait<'py>(&self, py: Python<'py>, must_be_whole: bool) -> PyResult<(Numbers<'py>, usize)> {
         let BatchTickets { connection, slots, visits } = self.tickets.get();
-        let width = connection.get().client.spec().expert_width;
+        let client = &connection.get().client;
+        let width = client.spec().expert_width;
         let (mut gradients, mut taken) = (vec![0.0; slots * width], 0);
-        let acks = self.acks.wait(py)?;
+        let acks = self.acks.wait(py)?.into_iter().zip(visits);
+        let acks: Results<_> = py.detach(|| {
+            acks.map(|(ack, (_, ticket))| client.input_gradient_rows(&ack?.input_gradient, ticket)).collect()
+        });
         let failures = || acks.iter().filter_map(|ack| ack.as_ref().err());
         let lost = format!("{} of {} experts gave no gradient", failures().count(), acks.len());
         // That is no mishap: it would befall the first layers of every step alike.

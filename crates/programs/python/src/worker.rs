@@ -3,17 +3,20 @@
 use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
+use hivemesh_client::CallError;
 use hivemesh_world::{Disk, World, real};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
-use crate::errors::Closed;
+use crate::errors::{Closed, raise};
 
 /// How often a waiting call looks for Ctrl-C: too short for a person to notice.
 const SIGNAL_POLL: Duration = Duration::from_millis(50);
+/// A call's own thread stops waiting this long after it asked. The worker gives up sooner, unless it is kept from it.
+const WAIT_MAX: Duration = Duration::from_millis(2800);
 
 /// The one that has a worker's thread. A child of `fork` has not, and may find the thread's locks held for ever.
 #[derive(Clone, Copy)]
@@ -59,7 +62,23 @@ impl Worker {
             true => self.world.spawn(async move { drop(sender.send(work.await)) }),
             false => std::mem::forget(work),
         }
-        TaskHandle(Mutex::new(receiver), self.process)
+        TaskHandle { receiver: Mutex::new(receiver), process: self.process, deadline: None }
+    }
+
+    /// The same for calls with the promised deadline, which were `asked` for then.
+    pub fn begin_call<T: Send + 'static>(
+        &self,
+        asked: Instant,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> TaskHandle<T> {
+        TaskHandle { deadline: Some((self.world.clone(), asked + WAIT_MAX)), ..self.begin(work) }
+    }
+
+    /// When a call was asked for, if Python has been preparing it for so many seconds.
+    pub fn asked(&self, ago_s: f64) -> PyResult<Instant> {
+        self.check_process()?;
+        let (now, ago) = (self.world.now(), Duration::try_from_secs_f64(ago_s).unwrap_or_default());
+        Ok(now.checked_sub(ago).unwrap_or(now))
     }
 
     pub fn run<T: Send + 'static>(
@@ -89,15 +108,24 @@ impl Drop for Worker {
 }
 
 /// Work under way. It runs to its end even if nobody waits for it.
-pub struct TaskHandle<T>(Mutex<mpsc::Receiver<T>>, Process);
+pub struct TaskHandle<T> {
+    receiver: Mutex<mpsc::Receiver<T>>,
+    process: Process,
+    deadline: Option<(World, Instant)>,
+}
 
 impl<T: Send> TaskHandle<T> {
     /// Other Python threads run meanwhile, and Ctrl-C interrupts it.
     pub fn wait(&self, py: Python<'_>) -> PyResult<T> {
-        self.1.check()?;
+        self.process.check()?;
         loop {
-            match py.detach(|| self.0.lock().recv_timeout(SIGNAL_POLL)) {
+            let left = self.deadline.as_ref().map(|(world, due)| due.saturating_duration_since(world.now()));
+            let pause = left.map_or(SIGNAL_POLL, |left| left.min(SIGNAL_POLL));
+            match py.detach(|| self.receiver.lock().recv_timeout(pause)) {
                 Ok(result) => return Ok(result),
+                Err(RecvTimeoutError::Timeout) if pause < SIGNAL_POLL => {
+                    return Err(raise(CallError::Starved));
+                }
                 Err(RecvTimeoutError::Timeout) => py.check_signals()?,
                 Err(RecvTimeoutError::Disconnected) => {
                     return Err(Closed::new_err("this connection is closed; call hivemesh.connect again"));
