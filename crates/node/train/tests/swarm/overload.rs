@@ -227,17 +227,15 @@ fn calls_that_are_waiting_are_not_woken_by_lookups_of_other_parts() {
 }
 
 /// The share of the experts that a client reaches when it calls them all, a thousand a second, each for up to 10 s.
-fn reached_by_a_sweep(up_mbps: f64, down_mbps: f64) -> f64 {
+fn reached_by_a_sweep(down_mbps: f64) -> f64 {
     hivemesh_testbed::run(1, |bed| async move {
-        let hosts: usize = std::env::var("HOSTS").unwrap().parse().unwrap();
-        let spec = ModelSpec { grid: vec![std::env::var("G").unwrap().parse().unwrap(), 16, 16], ..small_spec() };
+        let (hosts, spec) = (40, ModelSpec { grid: vec![8, 16, 16], ..small_spec() });
         let swarm = Swarm::without_owners(&bed, spec.clone(), hosts + 1).await;
         let sweeper = &swarm.members[hosts];
-        sweeper.machine.set_mbps(up_mbps, down_mbps);
+        sweeper.machine.set_mbps(10.0, down_mbps);
         swarm.deal_parts(hosts).await;
         bed.sleep(seconds(20)).await;
         sweeper.client.watch_all();
-        bed.sleep(seconds(std::env::var("WARM").unwrap().parse().unwrap())).await;
         let answers = async |expert| {
             bed.sleep(Duration::from_millis(1) * expert).await;
             let give_up = bed.now() + seconds(10);
@@ -254,8 +252,11 @@ fn reached_by_a_sweep(up_mbps: f64, down_mbps: f64) -> f64 {
     })
 }
 
+/// It takes its downlink for 10 Mbps, and asks for replies that the router drops.
 #[test]
-fn known_bug_a_client_on_two_mbps_reaches_nearly_all_experts_when_it_calls_them_at_once() {
-    let shares = [(10.0, 10.0), (2.0, 10.0), (10.0, 2.0)].map(|(up, down)| reached_by_a_sweep(up, down));
-    panic!("{shares:?}");
+#[should_panic(expected = "on 2 Mbps it reached")]
+fn known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once() {
+    assert!(reached_by_a_sweep(10.0) > 0.99);
+    let share = reached_by_a_sweep(2.0);
+    assert!(share > 0.9, "on 2 Mbps it reached {share}");
 }
