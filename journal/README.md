@@ -197,7 +197,11 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A client saw a version fall](bug-versions-fall.md): downloads and `saved` didn't count as seen.
 - [Gigabytes for a client, and stalled uploads](bug-memory-budget.md): what the net's budget missed.
 - [Callers that lose their replies, and requests that never come](bug-lossy-callers.md): two cheap ways to take a node's link.
-- [Waits before the deadline, and two other open bugs](bug-waits-before-the-deadline.md): what their tests show.
+- [Waits before the deadline](bug-waits-before-the-deadline.md): the pacer and `RemoteMoE` held calls before their 3 s began.
+- [A suddenly starved node](bug-sudden-starvation.md): late calls, and where the limit lies.
+- [Late joins through a flooded downlink](bug-late-joins-and-floods.md): also in a rollback, and links of 2 Mbps.
+- [A refused certificate](bug-refused-certificate.md): its owner never noticed.
+- [The example's loss jumped about](bug-example-loss.md): it lacked a norm.
 - [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.
 - [A forgotten snapshot](bug-forgotten-snapshot.md): stale voters left it out of the list, and could take its id again.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.

@@ -18,7 +18,7 @@ fallen, and is exact again once the new experts have a third of the rows that th
 On real processes, with 400 of 541 parts running, the count was 611,653 where hosts had answered for 658,087 tokens. With little room, a run of 150,000 tokens ended at 150,984.
 The finished run's test passes with its seeds shifted by 1,000, where it had failed. That proves little, since any change reshuffles it, and the failure itself was not traced.
 
-**What it costs.** A reply has 4 more bytes for each of its host's experts, up to 128. A Python client doesn't ask the councils, so a run that only they train still counts waiting experts as average.
+**What it costs.** A reply has 4 more bytes for each of its host's experts, up to 128. A Python trainer now asks the councils too, and the first of those tests checks a guest's count as well.
 
 **Tried against it.** Reading found two faults. In a swarm of under seven, one score makes a point of the curve. So one member could sign any count,
 claim as many rows for its own experts, and have every trainer take that for its floor, which ends the run. The floor is now the last point that two members have

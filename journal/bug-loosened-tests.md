@@ -41,4 +41,4 @@ were not.
 | test | change | reading |
 | --- | --- | --- |
 | `trainers_that_a_shards_owner_has_framed_find_it_out` | the attacker makes the accusations itself, and `outcome.failures` is ignored | It no longer shows that a framing owner is found out unaided, and a node that exited would pass. |
-| `test_the_example_learns_and_is_short` | a longer text, but three losses judged and not one | The old failure was real: on a text that is learned by heart the loss jumps about. No test has that case now. |
+| `test_the_example_learns_and_is_short` | a longer text, but three losses judged and not one | The old failure was real: on a text that is learned by heart the loss jumps about. It has since been [restored, and the cause mended](bug-example-loss.md). |

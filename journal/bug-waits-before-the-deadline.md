@@ -1,15 +1,26 @@
-# Waits before the deadline, and two other open bugs
+# Waits came before the deadline
 
-Each has a test that is expected to fail, and none has a fix, or so a cost, yet. They showed in earlier runs and by reading.
+**How it showed.** A call's 3 s began only when the pacer released it, and so did its `ask` in the history, so no judge could see the wait. A batch of
+`RemoteMoE` waited up to 10 s for its link, and a layer's first call up to 10 s more to hear of its experts. Of 64 Python threads' batches the slowest took 6.7 s.
 
-**A call's 3 s begin after its wait for the caller's own link.** A trainer's round waits in the pacer, and a batch of `RemoteMoE` waits for up to 10 s.
-Promise 3 counts from when a call is asked for. Counting the wait would refuse whatever the link can't carry in 3 s:
-`a_round_too_large_for_one_deadline_gets_through_when_it_is_paced` shows what such a round loses, and `RemoteMoE.backward` would raise. So a fix has to
-make the callers ask for less at once. The tests are in `train/tests/swarm/overload.rs`.
+**Cause.** A round or a batch could be more than its link carries in 3 s, and was got through by starting each call's clock late.
 
-**Joins are late through a flooded downlink** ([first seen](the-whole-loom.md)). Forward calls didn't show it: with up to 32 clients that asked for 17 times
-an owner's 10 Mbps, none of 48 joins was late, since they slow down when it is full. Pushes don't, and the test in `node/tests/peers/joins.rs` uses those,
-at 16 times the link. At four times it, none of 60 joins was late. That was while [the choke](bug-lossy-callers.md) applied to requests too, and the rehearsal has not been repeated.
+**Fix.**
 
-**An owner doesn't notice that callers refuse its certificate** ([first seen](a-thousand-nodes.md)). The test beside that one plants such a certificate, and two
-minutes later the part still can't be called. A caller would have to say that it refused, and the owner to fetch new signatures.
+- The deadline and the `ask` are dated from when the client is given the call. The pacer's wait, and the delay of a near host's message, are within it. A message
+  whose turn is over 1.5 s off is refused at once, as `congested`.
+- A step is at least one sequence, and a round of `loom` is 1.3 s of a 10 Mbps link, so sizing alone can't make rounds fit. The trainer keeps a round's rows until the
+  link has room, and asks for 0.3 s of the link at a time (`train/src/instalments.rs`). A round may still take over 3 s, which `step_s` shows.
+- `RemoteMoE` never waits within a call. A program with more in flight than its link carries calls `swarm.wait_for_link()` first, as the error says. A `backward`
+  through several batches does that between them. The wait for the experts is now in the constructor.
+- In Python the 3 s include preparing the rows. Those are quantized and read on the calling thread, where before many large calls held up the thread that keeps every
+  deadline, and a call that is too large is refused before it is looked over. The calling thread also stops waiting by itself at 2.8 s.
+
+**Tests.** `a_trainers_wait_in_the_pacer_is_within_the_deadline` and `a_batchs_wait_for_its_link_is_within_the_deadline` had been expected to fail, and now also compare
+the record with the clock. The second no longer waits for room, since `RemoteMoE` doesn't. The first three tests of `python/tests/test_threads.py` failed before the fix.
+The test of a round too large for one deadline now asks through the trainer's instalments, since the client alone must refuse such a round.
+
+**Cost.** A paced call has up to 0.3 s less time, and a near host's up to 0.75 s less. `call_s` includes those waits, so its median rose from 0.78 to 0.95 s in a run
+of 16 nodes. A Python program that submits more than its link carries gets `Busy` where it used to wait.
+
+**Tried.** With instalments of 0.75 s, the large round lost calls on five of six other seeds. With 0.3 s it does on four, and before this change it did on ten of twenty.

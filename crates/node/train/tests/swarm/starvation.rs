@@ -161,6 +161,36 @@ fn a_node_that_is_suddenly_starved_behind_many_running_tasks_begins_early_to_giv
     });
 }
 
+/// One call to a dead host, whose thread is stopped without warning so long after it began.
+fn stop_a_callers_thread(times: impl Iterator<Item = Duration>, stop: Duration) {
+    hivemesh_testbed::run(1, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 3, 20).await;
+        let input = Quantized::new(&rows(1), small_spec().expert_width, Bits::Eight);
+        swarm.members[1].machine.kill();
+        let stopped = async |(after, caller): (Duration, &Member)| {
+            drop(caller.client.forward_quantized(vec![(PartId(1), input.clone())]));
+            bed.sleep(after).await;
+            caller.machine.pause(false);
+            bed.sleep(stop).await;
+            caller.machine.resume();
+            bed.sleep(CALL_DEADLINE).await;
+            assert_none_late(caller, 1);
+        };
+        join_all(times.zip(&swarm.members[3..]).map(stopped)).await;
+    });
+}
+
+#[test]
+fn a_call_is_in_time_whenever_its_thread_is_stopped_for_a_third_of_a_second() {
+    stop_a_callers_thread((2220..2620).step_by(20).map(Duration::from_millis), seconds(1) / 3);
+}
+
+#[test]
+#[should_panic(expected = "a call took")]
+fn known_bug_a_call_is_in_time_though_its_thread_is_stopped_for_half_a_second() {
+    stop_a_callers_thread([Duration::from_millis(2550)].into_iter(), seconds(1) / 2);
+}
+
 #[test]
 fn a_host_whose_job_is_kept_waiting_for_the_processor_refuses_the_calls_behind_it() {
     hivemesh_testbed::run(1, |bed| async move {

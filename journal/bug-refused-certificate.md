@@ -1,0 +1,12 @@
+# An owner didn't notice that callers refused its certificate
+
+**How it showed.** [Three earlier bugs](a-thousand-nodes.md) left owners with certificates that callers couldn't follow, and their parts could not be called until they moved.
+
+**Cause.** An owner renewed its certificate only for the faults that it knew of, and a caller said nothing.
+
+**Fix.** A caller that refuses a certificate tells the owner (`CertificatesRefused`). The owner asks its council's replicas for new signatures, keeps none of the old, and shows them with the chain that it has now.
+
+**Test.** `an_owner_whose_certificate_is_refused_gets_another` plants a bad certificate. It had been expected to fail.
+
+**Cost.** One more call on the wire. Anyone can say that it refuses, which costs a council two signatures for each part every 30 s at most, and the part is served meanwhile. A client that has refused an owner,
+and doesn't follow all experts, leaves it out for a minute. If the council's own chain is at fault, new signatures don't help.
