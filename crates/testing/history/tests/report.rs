@@ -196,7 +196,7 @@ fn the_scorer_follows_a_save_that_is_superseded_as_it_reads() {
 fn a_part_with_no_history_is_still_watched_for_late_calls() {
     let late_calls = |returns_s: Option<f64>, sampled_s: f64| {
         let (run, op, id) = (Run::new(0.0), Op::Forward, CallId { client: ClientId(1), number: 2 });
-        run.at(10.0).scribes[3].record(Event::Ask { part: PART, op, id });
+        run.at(10.0).scribes[3].record(Event::Ask { part: PART, op, id, ago: Default::default() });
         run.at(sampled_s).scribes[3].sample(&Default::default(), None);
         if let Some(t) = returns_s {
             run.at(t).scribes[3].record(Event::Call { part: PART, op, id, outcome: "timeout", shown: None });

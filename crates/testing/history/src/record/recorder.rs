@@ -256,7 +256,8 @@ impl NodeRecorder {
         match event {
             _ if self.record.is_recorded(part) => return Some(self.line(event, self.record.clock())),
             Event::Ask { op, id, ago, .. } => {
-                let (asks, t) = (&mut self.state.lock().asked_quietly, self.record.clock() - ago.as_secs_f64());
+                let (asks, t) =
+                    (&mut self.state.lock().asked_quietly, self.record.clock() - ago.as_secs_f64());
                 asks.entry((id, written(op))).or_default().push_back((part, t));
             }
             Event::Call { op, id, .. } if !self.ends_quietly(id, written(op)) => {
