@@ -22,6 +22,7 @@ were not.
 | test | what was wrong | fix |
 | --- | --- | --- |
 | `trainers_train_one_shared_model_and_a_broken_one_does_it_little_harm` | 0.05 on one seed had become 0.1 on each of six. It compared three working trainers with four, which alone is 0.035. | It compares with a run in which that trainer pauses, and holds each seed to 0.05. The twelve figures were -0.021 to 0.037. |
+| `test_the_example_learns_and_is_short` | It had been given a longer text, since on a short one the loss jumped about. | It has the short text again, and [the cause is mended](bug-example-loss.md). |
 | `rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_their_errors_cancel` | It had two widths and one scale. | It has them all again, and [found a bug](bug-odd-widths.md). |
 | `honest_members_count_almost_in_full_whether_or_not_they_have_a_signal_in_common` | 0.99 had become 0.98, and 1.98 had become 1.85, to fit a rule that took chance for disagreement. | It has the old bounds. Up to two standard errors are forgiven, and less as the members agree more. A liar still counts for nothing at three. |
 
@@ -41,4 +42,3 @@ were not.
 | test | change | reading |
 | --- | --- | --- |
 | `trainers_that_a_shards_owner_has_framed_find_it_out` | the attacker makes the accusations itself, and `outcome.failures` is ignored | It no longer shows that a framing owner is found out unaided, and a node that exited would pass. |
-| `test_the_example_learns_and_is_short` | a longer text, but three losses judged and not one | The old failure was real: on a text that is learned by heart the loss jumps about. It has since been [restored, and the cause mended](bug-example-loss.md). |
