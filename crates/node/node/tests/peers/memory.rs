@@ -144,6 +144,13 @@ fn one_member_that_loses_its_replies_keeps_no_save_from_a_reader() {
     }
 }
 
+#[test]
+fn a_few_keys_that_lose_a_little_keep_no_save_from_a_reader_in_an_open_run() {
+    for (keys, down_mbps) in [(2, 0.4), (3, 0.7)] {
+        a_save_is_read_beside_many_others(false, keys, down_mbps, seconds(120));
+    }
+}
+
 /// So many keys, each behind such a downlink, ask a holder for 44 MB each.
 fn a_save_is_read_beside_many_others(invite_only: bool, keys: usize, down_mbps: f64, head_start: Duration) {
     run(seed(), |bed| async move {
