@@ -15,7 +15,8 @@ the check of promise 5 goes on testing the leases, and is as strict as it was.
 **Cost.** Among 16 members on home links, a new client's first lookup took 2.05 s at the median, where the DHT alone took 0.97. Of 100, 21 timed out, where none had; all 100 second tries
 succeeded, in 0.63 s. A lookup that lists a dead host waits until that falls silent, and one that lists only a dead host may time out.
 
-**Its limit.** The liar's record still lies in caches. Calls pass over it for the heir's, whose epoch is newer.
+**Its limit.** The liar's record still lies in caches. Calls pass over it for the heir's, whose epoch is newer. And `live_experts`, which waits for nothing,
+still says what the client last knew until it hears from a peer.
 
 | not built | why it isn't enough |
 | --- | --- |
