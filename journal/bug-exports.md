@@ -10,11 +10,11 @@
 All four reproductions on real processes pass now. Killed at each of 52 renames and removals in turn, an export left the
 old model 19 times and the new one 33 times, and each loaded.
 
-**Left.** Without links, as on Windows and FAT, the files are still replaced one by one. `transformers` opens files one
+**Left.** `transformers` opens files one
 at a time, so a load that spans the instant can take some of each; our readers notice that.
 
 **Cost.** Two more surveys of every council, and an empty `.export-lock` in the folder. An export from the swarm that
 1.0.0-rc.1 left unfinished begins anew.
 
 **Tried against it.** An export of a snapshot removed the folder's `contributors.json`, which nothing can replace once the
-swarm is gone. It now stays, with a warning. The swap without links has a test that is expected to fail.
+swarm is gone. It now stays, with a warning. The swap without links was [mended later](bug-swap-without-links.md).

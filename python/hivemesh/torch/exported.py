@@ -37,11 +37,18 @@ def no_cache(keys: Tensor, values: Tensor, slot: int) -> tuple[Tensor, Tensor]:
     return keys, values
 
 
+def files_of(folder: str | PathLike[str]) -> Path:
+    """Without symbolic links, an export that is taking another's place is whole in a folder of its own."""
+    swap = Path(folder, ".export-swap")
+    return swap / "new" if Path(swap, "turned").exists() else Path(folder)
+
+
 def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> ExportedModel:
     """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
     try:
-        versions = Path(folder, "versions.json").read_bytes()
-        config = SimpleNamespace(**json.loads(Path(folder, "config.json").read_text()))
+        files = files_of(folder)
+        versions = Path(files, "versions.json").read_bytes()
+        config = SimpleNamespace(**json.loads(Path(files, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
         config.experts_per_token = config.top_k
@@ -49,11 +56,11 @@ def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32)
             model = ExportedModel(config)
         tensors = {
             name: tensor if name.startswith("routing.") else tensor.to(dtype)
-            for path in Path(folder).glob("model*.safetensors")
+            for path in files.glob("model*.safetensors")
             if path.exists()  # An export that was cut off may leave a link to nothing.
             for name, tensor in load_file(path).items()
         }
-        if Path(folder, "versions.json").read_bytes() != versions:
+        if files_of(folder) != files or Path(files, "versions.json").read_bytes() != versions:
             raise ValueError("a new export took its place meanwhile, so try again")
         model.load_state_dict(tensors, assign=True)
         return model

@@ -89,11 +89,6 @@ impl Tokenizer {
         Ok(Self::from_json(file.to_string().into())?)
     }
 
-    /// That of an exported model.
-    pub fn beside(model: &Path) -> Result<Self, TokenizerError> {
-        Self::read(Some(&*model.join(TOKENIZER_FILE)).filter(|path| path.exists()))
-    }
-
     /// The file that it was read from; empty for bytes.
     pub fn json(&self) -> &[u8] {
         match self {

@@ -16,6 +16,7 @@ use std::{fs, io};
 use hivemesh_ids::{PartId, Version};
 
 pub use reader::Export;
+pub use swap::locate;
 pub use tensors::{FloatType, Storage};
 pub use writer::{ExportWriter, is_free_for_export};
 
@@ -71,11 +72,17 @@ fn names(dir: &Path) -> Vec<String> {
     entries.map(|entry| entry.file_name().to_string_lossy().into()).collect()
 }
 
+fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let mut file = fs::File::create(path)?;
+    io::Write::write_all(&mut file, bytes)?;
+    file.sync_all()
+}
+
 fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> FileError {
     move |source| FileError::Read { path: path.into(), source }
 }
 
 fn read<T>(dir: &Path, name: &str, parse: impl FnOnce(&[u8]) -> Result<T, Why>) -> Result<T, FileError> {
-    let path = dir.join(name);
+    let path = locate(dir, name);
     parse(&fs::read(&path).map_err(unreadable(&path))?).map_err(|why| damaged(&path, why))
 }

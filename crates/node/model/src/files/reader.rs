@@ -12,7 +12,7 @@ use safetensors::tensor::Metadata;
 use serde::Deserialize;
 
 use super::tensors::{self, BIAS, FloatType, INDEX, Location, ONLY_FILE, Tensor};
-use super::{FileError, PartVersions, config, damaged, read, unreadable};
+use super::{FileError, PartVersions, config, damaged, locate, read, unreadable};
 use crate::balance::BIAS_MAX;
 use crate::checkpoint::Checkpoint;
 use crate::inference::Inference;
@@ -37,8 +37,11 @@ pub struct Export {
 impl Export {
     /// Checks that every tensor is there in its shape. The numbers are checked as they are read.
     pub fn open(dir: &Path) -> Result<Self, FileError> {
-        let described =
-            || [config::CONFIG, config::VERSIONS, INDEX].map(|name| fs::read(dir.join(name)).ok());
+        let described = || {
+            [config::CONFIG, config::VERSIONS, INDEX]
+                .map(|name| locate(dir, name))
+                .map(|path| (fs::read(&path).ok(), path))
+        };
         // A new export may take this one's place between two of its files.
         for _ in 0..OPENINGS_MAX {
             let (before, opened) = (described(), Self::open_files(dir));
@@ -53,7 +56,7 @@ impl Export {
         let spec = config::read_spec(dir)?;
         let versions = config::read_versions(dir, &spec)?;
         let (mut files, mut found) = (Vec::new(), BTreeMap::new());
-        for path in file_names(dir)?.into_iter().map(|name| dir.join(name)) {
+        for path in file_names(dir)?.into_iter().map(|name| locate(dir, &name)) {
             let mut file = File::open(&path).map_err(unreadable(&path))?;
             let (header, start) = read_header(&mut file).map_err(|why| damaged(&path, why))?;
             for (name, info) in header.tensors() {
@@ -155,7 +158,7 @@ fn file_names(dir: &Path) -> Result<BTreeSet<String>, FileError> {
     struct Index {
         weight_map: BTreeMap<String, String>,
     }
-    if !dir.join(INDEX).exists() {
+    if !locate(dir, INDEX).exists() {
         return Ok([ONLY_FILE.into()].into());
     }
     read(dir, INDEX, |bytes| {

@@ -3,14 +3,18 @@
 //! Each name in the folder first becomes a symbolic link, through one shared link, to the file that it had. Turning that
 //! link to the new files changes them all, and then each name becomes a plain file again. Exchanging two folders would
 //! be shorter, but the folder may be a mount point or somebody's working directory, and may hold other files.
+//!
+//! Where there are no symbolic links, as on Windows, no rename changes more than one name. There a note sends our own
+//! readers to the new files, and an index sends `transformers`, until each has been put under its own name.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use super::config::CONFIG;
-use super::names;
+use super::config::{CONFIG, VERSIONS};
+use super::tensors::{self, INDEX};
+use super::{names, write_synced};
 
 pub const SWAP: &str = ".export-swap";
 const CURRENT: &str = "current";
@@ -18,6 +22,8 @@ const OLD: &str = "old";
 const NEW: &str = "new";
 /// A name can be replaced only by a rename, so each is made here first.
 const SPARE: &str = "spare";
+/// While this note is there, the export is the new one. It lists the names of both exports' files, one a line.
+const TURNED: &str = "turned";
 
 /// The folder holds one whole export after any number of these.
 enum Step {
@@ -30,6 +36,9 @@ enum Step {
         target: PathBuf,
         name: PathBuf,
     },
+    /// As a hard link, where there are any.
+    Copy(PathBuf, PathBuf),
+    Write(PathBuf, Vec<u8>),
     Rename(PathBuf, PathBuf),
     Remove(PathBuf),
     /// Keeps a power cut from undoing an earlier step but not a later one.
@@ -39,11 +48,11 @@ enum Step {
 /// Puts the files `new`, which are in `drafts`, in the place of the files `old` in `dir`.
 pub fn replace(dir: &Path, drafts: &Path, old: &[String], new: &[String]) -> io::Result<()> {
     take(gather(dir, drafts, new))?;
-    let lacks_links = [ErrorKind::Unsupported, ErrorKind::PermissionDenied, ErrorKind::CrossesDevices];
     match take(prepare(dir, old)) {
         Ok(()) => take(turn(dir, old, new))?,
-        Err(error) if lacks_links.contains(&error.kind()) => take(one_by_one(dir, old, new))?,
-        Err(error) => return Err(error),
+        // File systems refuse links with all sorts of errors. Nothing that readers see has changed yet.
+        Err(_) if old.is_empty() => take(move_in(dir, new))?,
+        Err(_) => take(turn_by_note(dir, old, new))?,
     }
     settle(dir)
 }
@@ -51,10 +60,20 @@ pub fn replace(dir: &Path, drafts: &Path, old: &[String], new: &[String]) -> io:
 /// Ends a swap, wherever it was cut off, with the export that readers see.
 pub fn settle(dir: &Path) -> io::Result<()> {
     if dir.join(SWAP).exists() {
+        take(follow_note(dir)?)?;
         take(unlink(dir))?;
         fs::remove_dir_all(dir.join(SWAP))?;
     }
     Ok(())
+}
+
+/// Where the export in `dir` has the file of this name, if it has one.
+pub fn locate(dir: &Path, name: &str) -> PathBuf {
+    let note = fs::read_to_string(dir.join(SWAP).join(TURNED)).unwrap_or_default();
+    match note.lines().any(|line| line == name) {
+        true => dir.join(SWAP).join(NEW).join(name),
+        false => dir.join(name),
+    }
 }
 
 fn gather(dir: &Path, drafts: &Path, new: &[String]) -> Vec<Step> {
@@ -105,14 +124,65 @@ fn unlink(dir: &Path) -> Vec<Step> {
     steps
 }
 
-/// Where there are no links, as on Windows. `config.json` goes first and comes back last, so that a crash in between
-/// leaves nothing that looks like a model.
-fn one_by_one(dir: &Path, old: &[String], new: &[String]) -> Vec<Step> {
-    let (mut old, mut new) = (old.to_vec(), new.to_vec());
-    old.sort_by_key(|name| name != CONFIG);
-    new.sort_by_key(|name| name == CONFIG);
-    let moves = new.iter().map(|name| Step::Rename(dir.join(SWAP).join(NEW).join(name), dir.join(name)));
-    old.iter().map(|name| Step::Remove(dir.join(name))).chain(moves).collect()
+/// For a folder's first export. `config.json` comes last, so that nothing looks like a model before it is one.
+fn move_in(dir: &Path, new: &[String]) -> Vec<Step> {
+    let step = |name: &str| Step::Rename(dir.join(SWAP).join(NEW).join(name), dir.join(name));
+    let others = new.iter().filter(|&name| name != CONFIG).map(|name| step(name));
+    others.chain([Step::SyncDir(dir.into()), step(CONFIG)]).collect()
+}
+
+fn turn_by_note(dir: &Path, old: &[String], new: &[String]) -> Vec<Step> {
+    let (swap, spare) = (dir.join(SWAP), dir.join(SWAP).join(SPARE));
+    vec![
+        Step::Write(spare.clone(), [old, new].concat().join("\n").into()),
+        Step::Rename(spare, swap.join(TURNED)),
+        Step::SyncDir(swap),
+        Step::SyncDir(dir.into()),
+    ]
+}
+
+/// Puts the new files under their own names. They also stay where the note says, so this can always begin again.
+fn follow_note(dir: &Path) -> io::Result<Vec<Step>> {
+    let (swap, new, spare) = (dir.join(SWAP), dir.join(SWAP).join(NEW), dir.join(SWAP).join(SPARE));
+    let note = match fs::read_to_string(swap.join(TURNED)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        note => note?,
+    };
+    let names = BTreeSet::from_iter(note.lines());
+    let present = super::names(&new);
+    let remove = |name: &str| Step::Remove(dir.join(name));
+    let put = |name: &str, make: Step| {
+        [Step::Remove(spare.clone()), make, Step::Rename(spare.clone(), dir.join(name))]
+    };
+    let copy = |name: &str| match present.iter().any(|found| found == name) {
+        true => put(name, Step::Copy(new.join(name), spare.clone())).into(),
+        false => vec![remove(name)],
+    };
+    let sync = || Step::SyncDir(dir.into());
+
+    // A reader that knows nothing of the note must find a file missing sooner than one that doesn't fit the weights.
+    let mut steps = vec![remove(VERSIONS)];
+    let differs = |name: &&str| fs::read(dir.join(name)).ok() != fs::read(new.join(name)).ok();
+    if names.iter().copied().filter(|name| gives_meaning(name)).any(|name| differs(&name)) {
+        steps.push(remove(CONFIG));
+    }
+    let index = tensors::index_within(&fs::read(new.join(INDEX))?, &format!("{SWAP}/{NEW}"))?;
+    steps.push(sync());
+    steps.extend(put(INDEX, Step::Write(spare.clone(), index)));
+    steps.push(sync());
+    // All the old weights go first, to make room for copies.
+    steps.extend(names.iter().copied().filter(|name| tensors::is_weights_file(name)).map(remove));
+    let last = [INDEX, VERSIONS, CONFIG];
+    steps.extend(names.iter().copied().filter(|name| !last.contains(name)).flat_map(copy));
+    steps.push(sync());
+    steps.extend(last.into_iter().flat_map(copy));
+    steps.extend([sync(), Step::Remove(swap.join(TURNED)), Step::SyncDir(swap.clone())]);
+    Ok(steps)
+}
+
+/// Whether `transformers` reads this file to know what the weights are. Two exports of one run agree in all of them.
+fn gives_meaning(name: &str) -> bool {
+    name.ends_with(CONFIG) || name.ends_with(".py") || name.starts_with("tokenizer")
 }
 
 fn shared(name: &str) -> PathBuf {
@@ -124,6 +194,10 @@ fn take(steps: impl IntoIterator<Item = Step>) -> io::Result<()> {
         Step::MakeDir(path) => fs::create_dir_all(path),
         Step::HardLink { file, name } => fs::hard_link(fs::canonicalize(file)?, name),
         Step::SymbolicLink { target, name } => symlink(target, name),
+        Step::Copy(from, to) => fs::hard_link(&from, &to).or_else(|_| {
+            fs::copy(&from, &to).and_then(|_| File::options().write(true).open(&to)?.sync_all())
+        }),
+        Step::Write(path, bytes) => write_synced(&path, &bytes),
         Step::Rename(from, to) => fs::rename(from, to),
         Step::Remove(path) => match fs::remove_file(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
@@ -195,27 +269,87 @@ mod tests {
         assert_eq!(seen.len(), 2);
     }
 
-    #[test]
-    #[should_panic(expected = "neither export is whole")]
-    fn known_bug_without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new() {
-        let folder = tempfile::tempdir().unwrap();
-        let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
-        let names = [CONFIG, "weights"].map(String::from);
-        let wholes = [fill(dir, &names, "old"), fill(&drafts, &names, "new")];
-        take(gather(dir, &drafts, &names)).unwrap();
-        for step in one_by_one(dir, &names, &names) {
-            take([step]).unwrap();
-            assert!(wholes.contains(&contents(dir)), "neither export is whole");
+    /// An export whose weights are in these files. Each file says which `model` or which `save` of it it is from.
+    fn export(
+        dir: &Path,
+        model: &str,
+        save: &str,
+        weights: &[&str],
+        others: &[&str],
+    ) -> (Vec<String>, Contents) {
+        let owned = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| String::from(name)));
+        fill(dir, &owned(&[CONFIG, "tokenizer.json"]), model);
+        fill(dir, &owned(&[weights, others, &[VERSIONS]].concat()), save);
+        let weight_map = BTreeMap::from_iter(weights.iter().enumerate());
+        fs::write(dir.join(INDEX), serde_json::json!({ "weight_map": weight_map }).to_string()).unwrap();
+        (contents(dir).into_keys().collect(), contents(dir))
+    }
+
+    /// What `transformers` would load. It finds no model without a config, and prefers a single file to the index.
+    fn as_transformers_reads(dir: &Path) -> Option<Vec<String>> {
+        let read = |name: &str| fs::read_to_string(dir.join(name));
+        let mut files = vec![read(CONFIG).ok()?, read("tokenizer.json").unwrap()];
+        let index: serde_json::Value = serde_json::from_str(&read(INDEX).unwrap()).unwrap();
+        let shards = index["weight_map"].as_object().unwrap().values();
+        match read(tensors::ONLY_FILE) {
+            Ok(weights) => files.push(weights),
+            Err(_) => files.extend(shards.map(|name| read(name.as_str().unwrap()).unwrap())),
         }
+        Some(files)
     }
 
     #[test]
-    fn without_links_the_files_are_replaced_too() {
+    fn without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new() {
+        let layouts: [&[&str]; 2] =
+            [&[tensors::ONLY_FILE], &["model-1-of-2.safetensors", "model-2-of-2.safetensors"]];
+        for (old, new) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            for model in ["same", "other"] {
+                let outcomes = (0..).map_while(|steps| cut_off(layouts[old], layouts[new], model, steps));
+                assert_eq!(BTreeSet::from_iter(outcomes).len(), 2);
+            }
+        }
+    }
+
+    /// Which export a swap without links leaves after so many steps. `None` if it has fewer.
+    fn cut_off(old: &[&str], new: &[&str], model: &str, steps: usize) -> Option<usize> {
         let folder = tempfile::tempdir().unwrap();
         let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
-        let [old, new] = [[CONFIG, "old"], [CONFIG, "new"]].map(|names| names.map(String::from));
-        let (_, whole) = (fill(dir, &old, "old"), fill(&drafts, &new, "new"));
-        take(gather(dir, &drafts, &new).into_iter().chain(one_by_one(dir, &old, &new))).unwrap();
+        let (old, before) = export(dir, "same", "old", old, &["old"]);
+        let (new, after) = export(&drafts, model, "new", new, &["new"]);
+        let (wholes, loads) = ([before, after], [dir, &drafts].map(as_transformers_reads));
+        let mut left = steps;
+        let mut go_on = |plan: Vec<Step>| {
+            let count = plan.len().min(left);
+            left -= count;
+            take(plan.into_iter().take(count)).unwrap();
+        };
+        go_on(gather(dir, &drafts, &new));
+        go_on(turn_by_note(dir, &old, &new));
+        go_on(follow_note(dir).unwrap());
+
+        let read = |name: &String| Some((name.clone(), fs::read_to_string(locate(dir, name)).ok()?));
+        let found = Contents::from_iter(old.iter().chain(&new).filter_map(read));
+        let which = wholes.iter().position(|whole| *whole == found).expect("neither export is whole");
+        let loaded = as_transformers_reads(dir);
+        assert!(loads.contains(&loaded) || loaded.is_none() && model != "same", "it loads {loaded:?}");
+        if let Ok(versions) = fs::read_to_string(dir.join(VERSIONS)) {
+            assert!(
+                loaded.is_none_or(|files| files[2][..3] == versions[..3]),
+                "the versions are the other's"
+            );
+        }
+        settle(dir).unwrap();
+        assert!(contents(dir) == found && !dir.join(SWAP).exists());
+        (left == 0).then_some(which)
+    }
+
+    #[test]
+    fn without_links_a_first_export_is_moved_in() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
+        let new = [CONFIG, "new"].map(String::from);
+        let whole = fill(&drafts, &new, "new");
+        take(gather(dir, &drafts, &new).into_iter().chain(move_in(dir, &new))).unwrap();
         settle(dir).unwrap();
         assert_eq!(contents(dir), whole);
     }

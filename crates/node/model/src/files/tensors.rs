@@ -187,6 +187,20 @@ impl FileLayout {
     }
 }
 
+/// The same index, for files that are in this `folder` below it.
+pub fn index_within(index: &[u8], folder: &str) -> serde_json::Result<Vec<u8>> {
+    let mut index: Value = serde_json::from_slice(index)?;
+    for file in index
+        .get_mut("weight_map")
+        .and_then(Value::as_object_mut)
+        .into_iter()
+        .flat_map(|map| map.values_mut())
+    {
+        *file = format!("{folder}/{}", file.as_str().unwrap_or_default()).into();
+    }
+    serde_json::to_vec(&index)
+}
+
 /// The length of the JSON, and then the JSON, padded so that the data after it is aligned.
 fn header(mut tensors: Value) -> Vec<u8> {
     tensors["__metadata__"] = json!({ "format": "pt" });

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
 use super::tensors::{self, BIAS, FileLayout, FloatType, INDEX, Location, SKEW, Storage};
-use super::{FileError, PartVersions, names, swap};
+use super::{FileError, PartVersions, names, swap, write_synced};
 use crate::ModelSpec;
 use crate::checkpoint::Checkpoint;
 
@@ -232,10 +232,4 @@ fn publish(dir: &Path, layout: &FileLayout, small_files: &[(&str, &[u8])]) -> io
     let new: Vec<_> = weights.chain(present().map(|&(name, _)| name.into())).collect();
     swap::replace(dir, &drafts, &old, &new)?;
     fs::remove_dir_all(drafts)
-}
-
-fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file = File::create(path)?;
-    file.write_all(bytes)?;
-    file.sync_all()
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, ensure};
 use hivemesh_corpus::Digest;
 use hivemesh_dataset::{BuildJob, Built, Input, TOKENIZER_FILE, Tokenizer};
-use hivemesh_model::files::Export;
+use hivemesh_model::files::{Export, locate};
 use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
 
@@ -99,7 +99,7 @@ pub fn main(mut args: Args) -> Result<()> {
     }
     let export = args.from.as_deref().map(Export::open).transpose()?;
     if let Some(from) = &args.from {
-        args.tokenizer = Some(from.join(TOKENIZER_FILE)).filter(|path| path.exists());
+        args.tokenizer = Some(locate(from, TOKENIZER_FILE)).filter(|path| path.exists());
     }
     let mut run = draft_run_file(&args, &dir)?;
     (run.invite_only, run.recovery_key) = (!is_open(&args, &invite), Some(recovery.id().to_string()));
@@ -268,8 +268,9 @@ fn explain(dir: &Path, run: &RunFile, invite: &Invite) {
         && addresses.iter().all(is_private)
     {
         println!("The invite leads to {first}, which only your own network can reach.");
+        let key = if run.invite_only { format!(" --key {dir}") } else { String::new() };
         println!(
-            "For volunteers elsewhere, found the run and use `hivemesh invite --address YOUR_PUBLIC_ADDRESS`."
+            "For volunteers elsewhere, found the run and use `hivemesh invite{key} --address YOUR_PUBLIC_ADDRESS`."
         );
         if !run.invite_only {
             println!("If any are strangers, first set invite_only = true in {dir}/{RUN_FILE}.");

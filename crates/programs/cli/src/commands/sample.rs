@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::{Text, read_text};
-use hivemesh_dataset::{END_OF_TEXT, Tokenizer};
-use hivemesh_model::files::Export;
+use hivemesh_dataset::{END_OF_TEXT, TOKENIZER_FILE, Tokenizer};
+use hivemesh_model::files::{Export, locate};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
 
@@ -53,7 +53,8 @@ pub struct GenerateArgs {
 }
 
 fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
-    let (model, tokenizer) = (Export::open(dir)?, Tokenizer::beside(dir)?);
+    let (model, tokenizer) = (Export::open(dir)?, locate(dir, TOKENIZER_FILE));
+    let tokenizer = Tokenizer::read(Some(&*tokenizer).filter(|path| path.exists()))?;
     ensure!(
         tokenizer.vocab() <= model.spec().vocab,
         "{} has the wrong tokenizer; export it again",
@@ -64,7 +65,7 @@ fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
 
 /// Also returns whether the export shows that the model was not trained on this text.
 fn text_to_score(args: &EvalArgs) -> Result<(Bytes, bool)> {
-    let held_out = std::fs::read(args.model.join(HELD_OUT_FILE)).ok().map(Bytes::from);
+    let held_out = std::fs::read(locate(&args.model, HELD_OUT_FILE)).ok().map(Bytes::from);
     if let Some(path) = &args.held_out {
         let text = read_text(path)?;
         return Ok((text.clone(), held_out.is_some_and(|held_out| without_ends(&held_out) == text)));
