@@ -34,6 +34,7 @@ impl Cache {
     /// Peers believe this node about what it holds, and it may have crashed between a write and its
     /// sync. So each file is checked and synced before it counts.
     pub async fn scan(&self) {
+        self.world.disk().remove_drafts(self.prefix).await;
         for digest in listed(self.world.disk(), self.prefix).await {
             if self.read_file(digest).await.is_some()
                 && self.world.disk().sync(&self.name(digest)).await.is_ok()
@@ -82,11 +83,11 @@ impl Cache {
             return true;
         }
         let (disk, name) = (self.world.disk(), self.name(digest));
-        let written = disk.write(&name, piece).await.is_ok() && disk.sync(&name).await.is_ok();
+        let written = disk.create(&name, piece).await.is_ok();
         if written {
             self.held.lock().insert(digest);
         } else {
-            self.remove(digest).await;
+            disk.remove_drafts(&name).await;
         }
         written
     }

@@ -10,6 +10,9 @@ use crate::format::Format;
 /// Begins the name of a file that could not be read. Only a person deletes such a file.
 pub const SET_ASIDE_PREFIX: &str = "unreadable-";
 
+/// Begins the name of a file that is still being written. Nothing has counted on one that a crash has left.
+pub const DRAFT_PREFIX: &str = "draft-";
+
 /// A node's folder: a flat set of named files.
 ///
 /// Nothing is durable until [`Disk::sync`] returns. After a crash, a file written since its last sync
@@ -34,10 +37,23 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Replaces a file durably; a crash leaves the old one or the new one, whole.
     async fn replace(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        let draft = format!("draft-{name}");
+        let draft = format!("{DRAFT_PREFIX}{name}");
         self.write(&draft, bytes).await?;
         self.sync(&draft).await?;
         self.rename(&draft, name).await
+    }
+
+    /// As `replace`, for files that are written often: a disk may spare the sync of the draft's name.
+    async fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.replace(name, bytes).await
+    }
+
+    /// Removes what a crash or a failure has left of the unfinished files whose names begin so.
+    async fn remove_drafts(&self, prefix: &str) {
+        for draft in self.list(&format!("{DRAFT_PREFIX}{prefix}")).await.unwrap_or_default() {
+            // If it can't be removed, it is found again at the next start.
+            let _ = self.remove(&draft).await;
+        }
     }
 
     /// Moves a file that can't be read out of the way of its successor. `contents` make its new name unique.

@@ -31,7 +31,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 
 pub use attack::{Attack, Attacks};
-pub use disk::{Disk, SET_ASIDE_PREFIX};
+pub use disk::{DRAFT_PREFIX, Disk, SET_ASIDE_PREFIX};
 pub use memory::{Memory, Reservation};
 pub use meter::{Histogram, Meter, Readings};
 pub use runtime::{Runtime, Timer};

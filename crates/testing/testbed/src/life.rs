@@ -148,6 +148,14 @@ impl Disk for Life {
         self.on_disk(Speed::Synced, from, move |disk, from| disk.rename(from, &to)).await
     }
 
+    async fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let (draft, to) = (format!("{}{name}", hivemesh_world::DRAFT_PREFIX), name.to_owned());
+        self.write(&draft, bytes).await?;
+        let finish =
+            move |disk: &mut DiskState, draft: &str| disk.sync(draft).and_then(|()| disk.rename(draft, &to));
+        self.on_disk(Speed::Synced, &draft, finish).await
+    }
+
     async fn remove(&self, name: &str) -> io::Result<()> {
         let remove = |disk: &mut DiskState, name: &str| {
             disk.remove(name);

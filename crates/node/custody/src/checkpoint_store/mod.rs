@@ -84,6 +84,7 @@ impl CheckpointStore {
         let store = Self { world, checkpoint_bytes_max, state, read_failures };
         let (world, opened) = (&store.world, &store);
         let read = |name: String| async move { opened.verify(&name).await };
+        world.disk().remove_drafts(bundle::PREFIX).await;
         store.read_failures.read_all(world, bundle::PREFIX, read).await?;
         Ok(store)
     }
@@ -157,11 +158,12 @@ impl CheckpointStore {
         let Some(name) = name else { return false };
 
         let disk = self.world.disk();
-        let written = async { disk.write(&name, file).await.and(disk.sync(&name).await) }.await;
+        let written = disk.create(&name, file).await;
         self.state.lock().promised_bytes -= bytes;
         if let Err(error) = written {
             tracing::info!(%error, "can't write a checkpoint");
             self.note_failure();
+            disk.remove_drafts(&name).await;
             disk.remove(&name).await.unwrap_or_default();
             return false;
         }

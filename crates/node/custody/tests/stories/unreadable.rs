@@ -71,6 +71,32 @@ fn a_bundle_with_one_flipped_bit_outlasts_the_saves_that_replace_it() {
     });
 }
 
+#[test]
+fn a_bundle_that_a_power_cut_has_left_half_written_is_no_cause_for_a_warning() {
+    run(75, async |bed| {
+        let mut swarm = Swarm::training(bed.clone(), 5, 16).await;
+        let (node, mut torn) = (swarm.voters()[1], 0);
+        let disk = swarm.machine(node).disk().clone();
+        let bundles = || BTreeSet::from_iter([disk.names("copies-"), disk.names("draft-copies-")].concat());
+        while torn < 2 {
+            let before = bundles();
+            while bundles().is_subset(&before) {
+                bed.sleep(std::time::Duration::from_millis(1)).await;
+            }
+            let name = bundles().difference(&before).next().unwrap().clone();
+            let whole = disk.read(&name).await.unwrap().unwrap();
+            swarm.machine(node).power_loss();
+            torn += usize::from(disk.read(&name).await.unwrap().is_some_and(|left| left != whole));
+            swarm.kill(&[node]);
+            swarm.restart(node).await;
+            assert_eq!(
+                (swarm.life(node).custody.status().unreadable, disk.names("draft-copies-")),
+                (vec![], vec![])
+            );
+        }
+    });
+}
+
 /// A holder of copies and of snapshots that has no replica, in a swarm that is at rest.
 async fn with_a_plain_holder(bed: Testbed) -> (Swarm, usize) {
     let mut swarm = Swarm::training(bed, 16, 32).await;

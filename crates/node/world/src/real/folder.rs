@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use async_trait::async_trait;
 use bytes::Bytes;
 
-use crate::Disk;
+use crate::{DRAFT_PREFIX, Disk};
 
 /// A [`Disk`] in a real directory.
 pub struct Folder(PathBuf);
@@ -71,6 +71,18 @@ impl Disk for Folder {
     async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let from = self.0.join(from);
         self.on_file(to, move |to| fs::rename(from, to).and_then(|()| sync_name(to))).await
+    }
+
+    async fn create(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        let draft = self.0.join(format!("{DRAFT_PREFIX}{name}"));
+        self.on_file(name, move |path| {
+            let mut file = File::create(&draft)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+            drop(file);
+            fs::rename(draft, path).and_then(|()| sync_name(path))
+        })
+        .await
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
