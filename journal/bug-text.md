@@ -42,6 +42,5 @@ later. We didn't trace that. It may be that all 16 keepers were full of pieces o
 minutes for each piece that the node holds. A cache of a thousand pieces takes up to three hours to go through. A volunteer then also asks 12 peers in a survey, where it asked 4, and warns only
 of lost pieces that are near to it.
 
-**What no rule can mend.** Text of which the first copies have not gone out dies with the machines that have it. A holder
-that lies about a piece could fetch it to answer any challenge, or delete it afterwards; the fourth copy is the margin.
-`known_bug_a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` shows that one is believed. No challenge was tried.
+**What no rule can mend.** Text of which the first copies have not gone out dies with the machines that have it.
+[Three more bugs](bug-text-copies.md) were mended later: the piece at three copies, a holder that lies, and lost text that is added again.

@@ -25,8 +25,8 @@ Each of these was run, and passes or fails as expected. None found a new bug. No
 | The only open member's move without a host name is an expected failure, and a known issue. | None of the four is in touch after 30 minutes. |
 | What the penalty adds to the gradient is checked by finite differences, in one round. | It matches when an offset makes the reply large. When a gain did, the gradient was a third of the measured one, presumably because large input gradients are clipped. |
 
-**Not applied:** seeds without the organiser's folder, the drill of peak memory,
-and the first form of the corpus of eight caches.
+**Not applied:** seeds without the organiser's folder, and the drill of peak memory.
+The first form of the corpus of eight caches [came back later](bug-text-copies.md).
 
 ## Not as strict
 

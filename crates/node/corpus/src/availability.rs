@@ -106,9 +106,14 @@ impl Availability {
         self.find_replicas();
     }
 
-    /// The number of peers in the sample whose pieces count as copies.
-    pub fn len(&self) -> usize {
-        self.peers.values().filter(|peer| peer.is_replica).count()
+    /// The peers in the sample whose pieces count as copies.
+    pub fn counted(&self) -> impl Iterator<Item = PeerId> {
+        self.peers.iter().filter(|(_, peer)| peer.is_replica).map(|(&peer, _)| peer)
+    }
+
+    /// Whether the peer is one of those, and would make one more copy of the piece.
+    pub fn lacks(&self, peer: PeerId, piece: usize) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.is_replica && !peer.bitfield.holds(piece))
     }
 
     /// The number of those that stay, but share a computer with another.
@@ -156,8 +161,13 @@ impl Availability {
     }
 
     /// Keeps the `count` peers that hold the most pieces, and of the rest, up to `count_max` in all, those without
-    /// which some of the `pieces` would have too few copies.
-    pub fn keep_fullest(&mut self, count: usize, count_max: usize, pieces: usize) {
+    /// which some of the `pieces` would have too few copies that have been shown.
+    pub fn keep_fullest(
+        &mut self,
+        (count, count_max): (usize, usize),
+        pieces: usize,
+        is_shown: impl Fn(PeerId, usize) -> bool,
+    ) {
         let mut peers = Vec::from_iter(std::mem::take(&mut self.peers));
         peers.sort_by_cached_key(|(_, peer)| (peer.is_replica, peer.bitfield.len()));
         let mut copies = vec![0; pieces];
@@ -165,7 +175,7 @@ impl Availability {
             let held = Vec::from_iter((0..pieces).filter(|&piece| sampled.has_copy(piece)));
             let is_needed = held.iter().any(|&piece| copies[piece] < COPIES_WANTED);
             if self.peers.len() < if is_needed { count_max } else { count } {
-                held.into_iter().for_each(|piece| copies[piece] += 1);
+                held.into_iter().for_each(|piece| copies[piece] += usize::from(is_shown(peer, piece)));
                 self.peers.insert(peer, sampled);
             }
         }

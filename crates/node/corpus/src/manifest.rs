@@ -161,6 +161,15 @@ impl Manifest {
         Some(file)
     }
 
+    /// Whether two of its sources are made of the same pieces.
+    pub fn is_same_text(&self, one: &Source, other: &Source) -> bool {
+        let pieces = |source: &Source| {
+            let replicated = source.replicated().flat_map(|range| &self.pieces[range.clone()]).copied();
+            Vec::from_iter(replicated.chain(source.mirrored().map(|(index, _)| index)))
+        };
+        pieces(one) == pieces(other)
+    }
+
     /// The share of training sequences that come from a source.
     pub fn share(&self, source: usize) -> f64 {
         self.sources[source].weight / self.sources.iter().map(|source| source.weight).sum::<f64>()

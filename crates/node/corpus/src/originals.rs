@@ -27,6 +27,16 @@ impl Originals {
         *self.listed.lock() = found;
     }
 
+    /// Finds those of the `missing` pieces that have been put back.
+    pub async fn look_for(&self, missing: Vec<Digest>) {
+        let found = if missing.is_empty() { BTreeSet::new() } else { listed(&*self.disk, FILE_PREFIX).await };
+        for digest in missing.into_iter().filter(|digest| found.contains(digest)) {
+            if self.read(digest).await.is_some() {
+                self.listed.lock().insert(digest);
+            }
+        }
+    }
+
     pub fn holds(&self, digest: Digest) -> bool {
         self.listed.lock().contains(&digest)
     }

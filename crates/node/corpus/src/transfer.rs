@@ -75,6 +75,38 @@ impl Rpc for AskFirstCopy {
     const REPLY_BYTES_MAX: usize = AskPiece::REPLY_BYTES_MAX;
 }
 
+/// The most pieces in one [`AskProof`].
+pub(crate) const PROOFS_AT_ONCE: usize = 8;
+
+/// Asks for each piece's hash with this nonce, which only a peer that has the piece can give.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskProof {
+    pub nonce: [u8; 32],
+    pub pieces: Vec<Digest>,
+}
+
+impl Rpc for AskProof {
+    type Reply = Option<Vec<Option<[u8; 32]>>>;
+    const METHOD: u8 = 210;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 40 + 32 * PROOFS_AT_ONCE;
+    const REPLY_BYTES_MAX: usize = 8 + 33 * PROOFS_AT_ONCE;
+}
+
+/// Asks the peer to fetch this piece of this manifest from the caller, and keep it. The reply is whether it will try.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskToKeep(pub Digest, pub u32);
+
+impl Rpc for AskToKeep {
+    type Reply = bool;
+    const METHOD: u8 = 211;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 40;
+    const REPLY_BYTES_MAX: usize = 8;
+}
+
 /// Asks for the name of any mirrored chunk of a source that the peer has.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskMirroredChunk {
@@ -154,5 +186,7 @@ fn golden() {
     hivemesh_testbed::golden::call::<AskToTakeOver>();
     hivemesh_testbed::golden::call::<AskPiece>();
     hivemesh_testbed::golden::call::<AskFirstCopy>();
+    hivemesh_testbed::golden::call::<AskProof>();
+    hivemesh_testbed::golden::call::<AskToKeep>();
     hivemesh_testbed::golden::call::<AskMirroredChunk>();
 }

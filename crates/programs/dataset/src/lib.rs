@@ -15,5 +15,5 @@ mod tokenizer;
 
 pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build};
 pub use error::DatasetError;
-pub use staging::{discard, publish};
+pub use staging::{discard, has_news, publish};
 pub use tokenizer::{END_OF_TEXT, TOKENIZER_FILE, Tokenized, Tokenizer, TokenizerError};

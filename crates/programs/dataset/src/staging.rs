@@ -78,6 +78,20 @@ pub fn publish(staging: &Path, corpus: &Path) -> Result<(), DatasetError> {
     moved.map_err(DatasetError::unwritable(corpus)).map(|()| discard(staging))
 }
 
+/// Whether `corpus` lacks any of the pieces in `staging`, or has one damaged.
+pub fn has_news(staging: &Path, corpus: &Path) -> bool {
+    fs::read_dir(staging).into_iter().flatten().flatten().any(|entry| {
+        let (path, target) = (entry.path(), corpus.join(entry.file_name()));
+        match path.is_dir() {
+            true => has_news(&path, &target),
+            false => {
+                !entry.file_name().as_encoded_bytes().starts_with(b".")
+                    && fs::read(path).ok() != fs::read(target).ok()
+            }
+        }
+    })
+}
+
 pub fn discard(staging: &Path) {
     // Whatever stays is cleared away by the next attempt.
     let _ = fs::remove_dir_all(staging);

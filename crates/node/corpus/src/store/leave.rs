@@ -3,12 +3,14 @@
 //! A peer that is leaving too counts for nothing, so no two can each leave a piece to the other.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::future::{pending, select};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom;
 
@@ -69,19 +71,23 @@ impl StoreInner {
         let own = (0..pieces.len()).filter(|&piece| on_disk.contains(&pieces[piece]));
         // `None` is the manifest, which all who answer have.
         let mut short: Vec<_> = own.map(Some).chain([None]).map(|piece| (piece, COPIES_TO_LEAVE)).collect();
+        let digest = |piece: Option<usize>| piece.map_or(corpus.digest, |piece| pieces[piece]);
         let has = |peer: &Bitfield, piece: Option<usize>| piece.is_none_or(|piece| peer.holds(piece));
 
         let mut unasked = self.dht.peers();
         unasked.sort_by_key(|&peer| (!self.net.is_silent(peer), self.net.is_connected(peer)));
         let (mut known, mut asked) = (BTreeSet::from_iter(unasked.clone()), FuturesUnordered::new());
         let (mut unanswered, mut lookups) = (0, if self.is_swarm_small() { 0 } else { LOOKUPS_MAX });
+        // Replies that came while another peer was showing its pieces.
+        let mut waiting = Vec::new();
         while !short.is_empty() {
-            while asked.len() < ASKS_AT_ONCE
+            while asked.len() + waiting.len() < ASKS_AT_ONCE
                 && let Some(peer) = unasked.pop()
             {
-                asked.push(self.ask_to_take_over(&corpus, peer));
+                asked.push(self.ask_to_take_over(&corpus, peer).map(move |reply| (peer, reply)));
             }
-            let Some(reply) = asked.next().await else {
+            let next = if waiting.is_empty() { asked.next().await } else { waiting.pop() };
+            let Some((id, reply)) = next else {
                 let rare = short.iter().filter_map(|&(piece, _)| piece).choose(&mut self.net.world().rng());
                 let Some(piece) = rare.filter(|_| lookups > 0) else { break };
                 lookups -= 1;
@@ -96,7 +102,18 @@ impl StoreInner {
             };
             unanswered += usize::from(reply.is_none());
             let Some(peer) = reply.filter(|peer| !peer.is_leaving) else { continue };
-            short.iter_mut().for_each(|(piece, missing)| *missing -= usize::from(has(&peer, *piece)));
+            let claimed = short.iter().filter(|&&(piece, _)| has(&peer, piece));
+            let challenge = self.challenge(id, claimed.map(|&(piece, _)| digest(piece)).collect());
+            let listen = async {
+                while let Some(reply) = asked.next().await {
+                    waiting.push(reply);
+                }
+                pending::<()>().await;
+            };
+            select(pin!(challenge), pin!(listen)).await;
+            for (piece, missing) in short.iter_mut().filter(|(piece, _)| has(&peer, *piece)) {
+                *missing -= usize::from(self.is_shown(id, digest(*piece)));
+            }
             short.retain(|&(_, missing)| missing > 0);
             replies.push(peer);
         }

@@ -7,6 +7,8 @@
 mod feeder;
 mod leave;
 mod neighbours;
+mod overflow;
+mod proofs;
 mod read_ahead;
 mod replicate;
 mod survey;
@@ -19,7 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{Either, join4, select};
+use futures::future::{Either, join5, select};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Net, Turns};
@@ -34,10 +36,13 @@ use crate::losses::Losses;
 use crate::originals::Originals;
 use crate::piece::FILE_PREFIX;
 use crate::seeding::Seeding;
-use crate::transfer::{self, AskBitfield, AskFirstCopy, AskMirroredChunk, AskPiece, AskToTakeOver};
+use crate::transfer::{
+    self, AskBitfield, AskFirstCopy, AskMirroredChunk, AskPiece, AskProof, AskToKeep, AskToTakeOver,
+};
 use crate::{Attachment, Batches, Digest, Manifest, Mirror, Token};
 use feeder::Mixture;
 use neighbours::FirstCopies;
+use proofs::Proofs;
 use read_ahead::ReadAhead;
 pub use survey::Replication;
 
@@ -87,6 +92,9 @@ struct StoreInner {
     net: Net,
     /// For peers' calls that have a file read.
     reading: Turns,
+    /// For those that have pieces hashed. It has the fewest turns that there can be.
+    proving: Turns,
+    proofs: Mutex<Proofs>,
     dht: Dht,
     mirror: Option<Arc<dyn Mirror>>,
     /// There is a mirror, and it gave what it was last asked for.
@@ -118,6 +126,8 @@ struct Corpus {
     seeding: Mutex<Seeding>,
     /// Pieces that replication is fetching, and from whom. Room is set aside for them.
     in_flight: Mutex<BTreeMap<usize, PeerId>>,
+    /// Pieces that a peer has asked this node to keep, and which peer.
+    agreed: Mutex<BTreeMap<usize, PeerId>>,
 }
 
 impl CorpusStore {
@@ -126,6 +136,8 @@ impl CorpusStore {
         let inner = Arc::new(StoreInner {
             net: net.clone(),
             reading: Turns::of_bytes(2 * PIECE_BYTES_MAX),
+            proving: Turns::of_bytes(usize::MAX),
+            proofs: Mutex::default(),
             dht,
             mirror_works: config.mirror.is_some().into(),
             mirror: config.mirror,
@@ -170,6 +182,18 @@ impl CorpusStore {
                 let inner = inner?;
                 inner.reading.take(inner.net.member_behind(from), inner.offer(source.into())).await?
             }
+        });
+        let weak = Arc::downgrade(&inner);
+        net.serve::<AskProof, _, _>(move |from, question| {
+            let inner = weak.upgrade();
+            async move {
+                let inner = inner?;
+                inner.proving.take(inner.net.member_behind(from), inner.prove(question)).await
+            }
+        });
+        let weak = Arc::downgrade(&inner);
+        net.serve::<AskToKeep, _, _>(move |from, plea| {
+            std::future::ready(weak.upgrade().is_some_and(|inner| inner.agree_to_keep(from, plea)))
         });
         Self { _tasks: world.spawn_owned(inner.clone().run(config.manifest)), inner }
     }
@@ -273,11 +297,12 @@ impl StoreInner {
 
     async fn serve(&self, corpus: &Corpus) -> Infallible {
         let manifest = &corpus.manifest;
-        join4(
+        join5(
             self.survey_forever(corpus),
             self.replicate_forever(corpus),
             self.fill_ahead(manifest),
             self.feed(corpus),
+            self.challenge_forever(corpus),
         )
         .await
         .0
@@ -325,7 +350,7 @@ impl StoreInner {
             manifest.inspect_err(|why| tracing::error!("can't use the corpus {digest}: {why}")).ok()?;
         let availability =
             Mutex::new(Availability::seen_from(*self.machine.lock(), self.originals.is_some()));
-        let (losses, replication, seeding, in_flight) = Default::default();
+        let (losses, replication, seeding, in_flight, agreed) = Default::default();
         Some(Arc::new(Corpus {
             manifest,
             digest,
@@ -335,6 +360,7 @@ impl StoreInner {
             replication,
             seeding,
             in_flight,
+            agreed,
         }))
     }
 

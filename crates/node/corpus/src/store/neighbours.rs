@@ -98,7 +98,7 @@ impl StoreInner {
         peers
     }
 
-    fn nearest_members(&self, place: PeerId, count: usize) -> Vec<PeerId> {
+    pub(super) fn nearest_members(&self, place: PeerId, count: usize) -> Vec<PeerId> {
         let mut members = self.dht.members();
         members.retain(|&member| member != self.net.id() && !self.net.is_banned(member));
         members.sort_by_cached_key(|member| std::array::from_fn::<_, 32, _>(|at| member.0[at] ^ place.0[at]));

@@ -49,7 +49,7 @@ impl StoreInner {
         if self.is_leaving() || !has_room && !corpus.in_flight.lock().is_empty() {
             return None;
         }
-        let (piece, source) = self.most_wanted(corpus, has_room)?;
+        let (piece, source) = self.next_agreed(corpus).or_else(|| self.most_wanted(corpus, has_room))?;
         if !has_room {
             self.spare_for(corpus, piece)?;
         }
@@ -81,7 +81,7 @@ impl StoreInner {
 
     /// What a full cache may give up for a rare piece: one that keeps enough copies, or failing that one
     /// that stays the commoner of the two. Only a survey of everybody can tell the second.
-    fn spare_for(&self, corpus: &Corpus, wanted: usize) -> Option<(usize, usize)> {
+    pub(super) fn spare_for(&self, corpus: &Corpus, wanted: usize) -> Option<(usize, usize)> {
         let copies = corpus.availability.lock().replicas(wanted).count();
         let is_small_swarm = self.dht.peers().len() <= SAMPLE_PEERS_MAX;
         self.most_spare(corpus)

@@ -8,6 +8,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
 use super::neighbours::LookedUp;
+use super::overflow::ShortSince;
 use super::replicate::NEAREST_HOLDERS;
 use super::{Corpus, StoreInner};
 use crate::availability::Bitfield;
@@ -23,7 +24,7 @@ const ORGANISER_SAMPLE_MAX: usize = 1024;
 const ORGANISER_ASKS_AT_ONCE: usize = 64;
 const OFFERS_AT_ONCE: usize = 4;
 
-/// What the organiser's peers confirmed, all in one survey, to be synced on their disks.
+/// What the organiser's peers confirmed, all in one survey, to be synced on their disks, and have shown that they had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replication {
     /// No copy is missing, and the mirror has been seen to hold what isn't replicated.
@@ -39,7 +40,7 @@ pub struct Replication {
 
 impl StoreInner {
     pub(super) async fn survey_forever(&self, corpus: &Corpus) -> Infallible {
-        let mut looked_up = LookedUp::default();
+        let (mut looked_up, mut short_since) = (LookedUp::default(), ShortSince::default());
         loop {
             self.survey(corpus).await;
             // This node may know too few members to have met a piece's keepers.
@@ -47,6 +48,10 @@ impl StoreInner {
                 let doubted = corpus.losses.lock().doubted();
                 self.offer_to_keepers(corpus, doubted, 1).await;
                 self.look_near_a_piece(corpus, &mut looked_up).await;
+            }
+            let is_searching = self.originals.is_some() && !self.is_swarm_small() && !self.is_seeding(corpus);
+            if is_searching || self.originals.is_none() && self.keeps_only_near(corpus) {
+                self.place_a_rare_piece(corpus, &mut short_since).await;
             }
             // A node that keeps only the pieces near to it can't judge the others.
             let members = if self.keeps_only_near(corpus) { self.dht.members() } else { Vec::new() };
@@ -62,7 +67,12 @@ impl StoreInner {
             };
             // While this node copies, the survey is how it learns what others have just taken.
             let is_copying = !corpus.in_flight.lock().is_empty();
-            let pause = if is_copying || pieces().any(is_rare) { SURVEY_EVERY_URGENT } else { SURVEY_EVERY };
+            let is_proving = self.replication(corpus).is_some_and(|count| count.copies_missing > 0);
+            let pause = if is_copying || is_proving || pieces().any(is_rare) {
+                SURVEY_EVERY_URGENT
+            } else {
+                SURVEY_EVERY
+            };
             self.net.world().sleep(pause).await;
         }
     }
@@ -93,6 +103,10 @@ impl StoreInner {
             }
             return;
         }
+        if let Some(originals) = &self.originals {
+            let missing = corpus.manifest.pieces.iter().copied().filter(|&piece| !self.holds(piece));
+            originals.look_for(missing.collect()).await;
+        }
         let mirror_has_the_rest = self.sample_mirror(&corpus.manifest).await;
         let (mut asked, new): (Vec<_>, Vec<_>) =
             peers.iter().partition(|&&peer| corpus.availability.lock().asked_at(peer).is_some());
@@ -101,7 +115,7 @@ impl StoreInner {
             self.ask(corpus, some.iter().copied()).await;
         }
         if is_searching {
-            let is_rare = |&piece: &usize| corpus.availability.lock().replicas(piece).count() < COPIES_WANTED;
+            let is_rare = |&piece: &usize| self.proven_copies(corpus, Some(piece)) < COPIES_WANTED;
             self.offer_to_keepers(
                 corpus,
                 self.held(&corpus.manifest).filter(is_rare).collect(),
@@ -110,13 +124,12 @@ impl StoreInner {
             .await;
         }
 
+        let pieces = &corpus.manifest.pieces;
+        let all = (0..pieces.len()).map(Some).chain([None]);
+        let copies = Vec::from_iter(all.map(|piece| self.proven_copies(corpus, piece)));
+        let short_of =
+            |wanted: usize| copies.iter().map(|&copies| wanted.saturating_sub(copies)).sum::<usize>();
         let mut availability = corpus.availability.lock();
-        // The manifest counts too, and all who answered have it.
-        let short_of = |wanted: usize| -> usize {
-            let pieces = 0..corpus.manifest.pieces.len();
-            let copies = pieces.map(|piece| availability.replicas(piece).count()).chain([availability.len()]);
-            copies.map(|copies| wanted.saturating_sub(copies)).sum()
-        };
         let disks = peers.len().saturating_sub(availability.sharing_a_machine());
         let (copies_missing, copies_awaited) = (short_of(COPIES_WANTED), short_of(COPIES_WANTED.min(disks)));
         let is_on_this_machine = availability.relies_on_own_machine();
@@ -125,7 +138,8 @@ impl StoreInner {
             Some(Replication { safe_to_leave, copies_missing, copies_awaited, is_on_this_machine });
         let only_here = (0..corpus.manifest.pieces.len()).filter(|&piece| !availability.is_seen(piece));
         corpus.seeding.lock().note(only_here.count(), self.net.world().now());
-        availability.keep_fullest(ORGANISER_SAMPLE, ORGANISER_SAMPLE_MAX, corpus.manifest.pieces.len());
+        let is_shown = |peer, piece: usize| self.is_shown(peer, pieces[piece]);
+        availability.keep_fullest((ORGANISER_SAMPLE, ORGANISER_SAMPLE_MAX), pieces.len(), is_shown);
     }
 
     pub(super) async fn ask(&self, corpus: &Corpus, peers: impl Iterator<Item = PeerId>) {

@@ -11,6 +11,9 @@ use super::order::{send_order, visit};
 use crate::guest::{self, Target};
 use crate::organiser_folder::{CORPUS, OrganiserFolder, STAGING};
 
+const KEEP_RUNNING: &str =
+    "Keep `hivemesh join --key` running until `hivemesh status` says that it is safe for you to leave.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// As for `init --data`. With a weight of 0.25, it is drawn a quarter as often as all earlier text
@@ -50,6 +53,21 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
     let is_repeat =
         |new: &&Source| old.iter().any(|old| (&old.name, old.tokens()) == (&new.name, new.tokens()));
     if let Some(repeat) = new.iter().find(is_repeat) {
+        // The run may have lost that text's pieces. The same text makes the same ones, so no order is needed.
+        let is_known = |new| old.iter().any(|old| built.manifest.is_same_text(old, new));
+        std::fs::remove_file(staging.join(built.digest.file_name()))?;
+        if new.iter().all(is_known) && hivemesh_dataset::has_news(&staging, &corpus) {
+            hivemesh_dataset::publish(&staging, &corpus)?;
+            println!(
+                "The run has this text already, but {} lacked pieces of it, which are now back.",
+                corpus.display()
+            );
+            if let Some(url) = urls.first() {
+                println!("Copy all that is in it to {url}");
+            }
+            println!("{KEEP_RUNNING}");
+            return Ok(());
+        }
         hivemesh_dataset::discard(&staging);
         return Err(anyhow!("the run already trains on {}", repeat.name));
     }
@@ -62,9 +80,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         guest.give(folder.organiser()?, Order::KeepData(current.digest)).await;
         send_order(guest, folder, Order::AddData(built.digest)).await
     })?;
-    println!(
-        "Keep `hivemesh join --key` running until `hivemesh status` says that it is safe for you to leave."
-    );
+    println!("{KEEP_RUNNING}");
     Ok(())
 }
 

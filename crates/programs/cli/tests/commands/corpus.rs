@@ -237,6 +237,33 @@ fn added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_
 }
 
 #[test]
+fn added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again() {
+    let workspace = Workspace::new();
+    fs::write(workspace.path("more"), "the owl saw more\n".repeat(3000)).unwrap();
+    let invite = workspace.init("--data text");
+    let (mut founder, founding) =
+        (workspace.join("founder", "--key run --found --host-only"), pieces_in(workspace.path("run/corpus")));
+    let members = ["a", "b", "c"].map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only")));
+    founder.until("all have come", |status| status["node"]["peers"] == 3);
+    founder.json("leave");
+    founder.process.wait().unwrap();
+    workspace.run("order --key run add-data more --dir a");
+    let mut lost = pieces_in(workspace.path("run/corpus"));
+    let is_manifest =
+        |name| fs::read(workspace.path("run/corpus").join(name)).unwrap().starts_with(b"hivemesh ");
+    lost.retain(|name| !founding.contains(name) && !is_manifest(name.clone()));
+    lost.iter().for_each(|name| fs::remove_file(workspace.path("run/corpus").join(name)).unwrap());
+    let _founder = workspace.join("founder", "--key run --host-only");
+    members[0].until("it has the new manifest", |status| {
+        status["node"]["corpus"]["pieces"] == founding.len() - 1 + lost.len()
+    });
+
+    workspace.run("order --key run add-data more --dir a");
+    until("the text spreads", || lost.iter().all(|name| workspace.path("a/store").join(name).exists()));
+    workspace.refuses("order --key run add-data more --dir a", "already trains");
+}
+
+#[test]
 fn nodes_on_the_organisers_own_machine_do_not_make_it_safe_to_leave_a_run_that_others_can_join() {
     let workspace = Workspace::new();
     let port = free_port();

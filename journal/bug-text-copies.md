@@ -1,0 +1,20 @@
+# Copies of the text were claimed, short, or lost for good
+
+**A holder that lies.** A member that claimed every piece counted as a copy, for the organiser and for a volunteer who left.
+Now a claim counts for those two only once the holder has hashed the piece with a fresh number and its own id
+([`proofs.rs`](../crates/node/corpus/src/store/proofs.rs)). `a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` and
+`..._neither_keeps_the_organiser_nor_lets_a_volunteer_go` both failed before. A holder can still delete a piece afterwards, or fetch it only to
+answer. Volunteers who decide what to copy still believe claims.
+
+**A piece at three copies.** With a corpus of eight caches, some piece had three copies 300 s after the holders of
+another had died. Only a piece's 16 keepers would copy it, and they may all be full of pieces that they can't spare. Now a holder that has seen a piece short
+for 45 s counts its copies among the 64 nearest members, and asks the nearest of them that can take it
+([`overflow.rs`](../crates/node/corpus/src/store/overflow.rs)). `every_piece_that_outlives_the_holders_of_one_has_four_copies_again`
+is the first form of the test of eight caches, and failed before. With eight more seeds it failed twice before, and never after.
+
+**Lost text that was added again** was refused as a repeat. The same text makes the same pieces, so `add-data` now puts back those that
+the organiser's folder lacks, and its running node finds them. `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again` failed before.
+The founding text isn't made again in this way, since `init` cut its end off first.
+
+**Cost.** Two new calls. Each time that the organiser's node starts, it reads its text four times over and each holder reads its share, at
+up to 100 MB/s. A volunteer who hands over reads its cache three times, which by that pace is 30 s for a full one of 1 GB.
