@@ -11,9 +11,14 @@ themselves. A block that the held-out text itself repeats is not looked for.
 
 **Test.** `held_out_text_is_left_out_of_every_source_that_repeats_it`. Both reproductions failed before and pass now.
 
-**Left.** A passage of under 256 bytes, or one that a chunk's edge cuts that short, can stay. A source's own end is not
-looked for in that source or those before it, since it is known only afterwards.
-
 **Cost.** One more pass over each chunk, which was not timed. `add-data` needs the held-out text.
 
-**Tried against it.** Both cases that are left were confirmed, and have `known_bug_` tests in `dataset/tests/reading.rs`.
+**Tried against it.** A passage of under 256 bytes stayed, and so did a source's own end wherever it came earlier.
+
+**The second fix.** Blocks are now 49 bytes and begin every 16, so every shared passage of 64 bytes is found. That is about a
+dozen words; shorter ones come twice by chance, and are no leak. All sources are read once for their ends before any is
+stored. The tests are `a_short_passage_of_the_held_out_text_is_left_out_too`,
+`a_sources_held_out_end_is_left_out_of_the_rest_of_that_source`, which both failed before, and `..._out_of_an_earlier_source`.
+
+Without `--held-out`, `init` now reads its files twice. A source that is one text about fifty times over is nearly all
+held-out text, and is refused as too short.

@@ -13,7 +13,9 @@ pub enum DatasetError {
     Unreadable(PathBuf, io::Error),
     #[error("{path}, row {row}: {problem}")]
     Row { path: PathBuf, row: u64, problem: Problem },
-    #[error("{0} holds too little text; a source needs {1} bytes, and more tokens than the model's context")]
+    #[error(
+        "{0} holds too little text; a source needs {1} bytes, and more tokens than the model's context beside what repeats the held-out text"
+    )]
     TooShort(PathBuf, u64),
     #[error("give a weight for every source, or for none")]
     Weights,

@@ -5,17 +5,20 @@ use std::ops::Range;
 
 use crate::END_OF_TEXT;
 
-/// About twenty words, which seldom come twice by chance. Every shared passage of twice this length is found.
-const BLOCK_BYTES: usize = 128;
+/// About a dozen words, which seldom come twice by chance. Every shared passage of this length is found.
+const PASSAGE_BYTES_MIN: usize = 64;
+/// A block begins this often, and is so long that any such passage has a whole one in it.
+const BLOCK_EVERY_BYTES: usize = 16;
+const BLOCK_BYTES: usize = PASSAGE_BYTES_MIN - BLOCK_EVERY_BYTES + 1;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Of a table that spares nearly every byte a look into the map.
-const FILTER_BITS: u32 = 22;
+const FILTER_BITS: u32 = 23;
 
 pub(crate) struct HeldOut<'a> {
     text: &'a [u8],
     /// Where each block begins, by its hash. One that the text itself repeats is common stuff, and is left out.
     blocks: BTreeMap<u64, usize>,
-    filter: Vec<bool>,
+    filter: Vec<u64>,
 }
 
 /// The start and the rolling hash of every window of a block's length.
@@ -28,18 +31,25 @@ fn windows(text: &[u8]) -> impl Iterator<Item = (usize, u64)> {
     })
 }
 
-fn slot(hash: u64) -> usize {
-    (hash >> (u64::BITS - FILTER_BITS)) as usize
+/// A word of the filter, and a bit of it.
+fn slot(hash: u64) -> (usize, u64) {
+    let bit = hash >> (u64::BITS - FILTER_BITS);
+    (bit as usize / 64, 1 << (bit % 64))
+}
+
+fn passes(filter: &[u64], hash: u64) -> bool {
+    let (word, bit) = slot(hash);
+    filter[word] & bit != 0
 }
 
 impl<'a> HeldOut<'a> {
     pub fn new(text: &'a [u8]) -> Self {
         let mut blocks: BTreeMap<_, _> =
-            windows(text).step_by(BLOCK_BYTES).map(|(at, hash)| (hash, at)).collect();
-        let mut filter = vec![false; 1 << FILTER_BITS];
-        blocks.keys().for_each(|&hash| filter[slot(hash)] = true);
+            windows(text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, at)).collect();
+        let mut filter = vec![0; (1 << FILTER_BITS) / 64];
+        blocks.keys().map(|&hash| slot(hash)).for_each(|(word, bit)| filter[word] |= bit);
         for (at, hash) in windows(text) {
-            if filter[slot(hash)] && blocks.get(&hash).is_some_and(|&block| block != at) {
+            if passes(&filter, hash) && blocks.get(&hash).is_some_and(|&block| block != at) {
                 blocks.remove(&hash);
             }
         }
@@ -53,7 +63,7 @@ impl<'a> HeldOut<'a> {
         }
         let (mut kept, mut done) = (Vec::with_capacity(chunk.len()), 0);
         for (at, hash) in windows(&chunk) {
-            if self.filter[slot(hash)]
+            if passes(&self.filter, hash)
                 && at + BLOCK_BYTES > done
                 && let Some(passage) =
                     self.blocks.get(&hash).and_then(|&block| self.passage(&chunk, at, block))
@@ -77,6 +87,6 @@ impl<'a> HeldOut<'a> {
         let after = chunk[at..].iter().zip(&self.text[block..]).take_while(is_same).count();
         let is_edge = |&edge: &usize| chunk.get(edge).is_none_or(|byte| byte & 0xc0 != 0x80);
         let (start, end) = ((0..=at - before).rfind(is_edge).unwrap_or(0), (at + after..).find(is_edge)?);
-        (after >= BLOCK_BYTES).then_some(start..end)
+        (after >= BLOCK_BYTES && before + after >= PASSAGE_BYTES_MIN).then_some(start..end)
     }
 }

@@ -219,13 +219,14 @@ fn times_stored(fixture: &Fixture, passage: &str) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "it is trained on too")]
-fn known_bug_a_short_passage_of_the_held_out_text_is_left_out_too() {
+fn a_short_passage_of_the_held_out_text_is_left_out_too() {
     let lines = |word: &str| String::from_iter((0..2000).map(|n| format!("{n} is {word} line {}\n", n * n)));
     let (train, valid) = (lines("a trained"), lines("a scored"));
-    let passage = &valid[1000..1120];
+    // The shortest that are looked for, at every offset.
+    let shortest = (0..32).map(|n| &valid[2000 + 301 * n..][..64]);
+    let passages = Vec::from_iter(shortest.chain([&valid[1000..1120]]));
     let fixture = Fixture::new();
-    let path = fixture.put("train.txt", format!("{train}{passage}{train}").as_bytes());
+    let path = fixture.put("train.txt", format!("{train}{}{train}", passages.join("|")).as_bytes());
     let job = BuildJob {
         inputs: &[Input { path, weight: None }],
         column: "text",
@@ -238,14 +239,34 @@ fn known_bug_a_short_passage_of_the_held_out_text_is_left_out_too() {
         staging: &fixture.staging(),
     };
     build(&job, &|_| {}).unwrap();
-    assert!(times_stored(&fixture, passage) <= 1, "it is trained on too");
+    assert!(passages.iter().all(|passage| times_stored(&fixture, passage) <= 1), "it is trained on too");
 }
 
 #[test]
-#[should_panic(expected = "it is trained on too")]
-fn known_bug_a_sources_held_out_end_is_left_out_of_the_rest_of_that_source() {
+fn a_sources_held_out_end_is_left_out_of_the_rest_of_that_source() {
     let text = String::from_iter((0..20_000).map(|n| format!("{n} is line {}\n", n * n)));
     let fixture = Fixture::new();
     fixture.build(&fixture.put("twice.txt", text.repeat(2).as_bytes()), "text").unwrap();
     assert!(times_stored(&fixture, &text[text.len() - 400..]) <= 1, "it is trained on too");
+}
+
+#[test]
+fn a_sources_held_out_end_is_left_out_of_an_earlier_source() {
+    let lines = |word: &str| String::from_iter((0..9000).map(|n| format!("{n} is {word} line {}\n", n * n)));
+    let (first, second) = (lines("an early"), lines("a late"));
+    let (fixture, end) = (Fixture::new(), &second[second.len() - 400..]);
+    let texts = [("first.txt", &format!("{end}{first}")), ("second.txt", &second)];
+    let job = BuildJob {
+        inputs: &texts.map(|(name, text)| Input { path: fixture.put(name, text.as_bytes()), weight: None }),
+        column: "text",
+        tokenizer: &Tokenizer::Bytes,
+        context: 64,
+        held_out: None,
+        base: None,
+        base_held_out: &[],
+        replicated_bytes: None,
+        staging: &fixture.staging(),
+    };
+    build(&job, &|_| {}).unwrap();
+    assert_eq!(times_stored(&fixture, end), 1);
 }

@@ -29,11 +29,14 @@ impl Flags {
 }
 
 pub fn build(job: &BuildJob) -> Result<Built> {
-    let style =
-        ProgressStyle::with_template("{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {eta} to go")?;
+    let style = ProgressStyle::with_template(
+        "{msg}{wide_bar} {decimal_bytes} of {decimal_total_bytes}, {eta} to go",
+    )?;
     let bar = ProgressBar::no_length().with_style(style);
-    let built = hivemesh_dataset::build(job, &|BuildProgress { done, total }| {
-        let is_first = bar.length().is_none();
+    let built = hivemesh_dataset::build(job, &|BuildProgress { done, total, is_first_pass }| {
+        let message = if is_first_pass { "Finding the text to hold out " } else { "" };
+        let is_first = bar.length().is_none() || bar.message() != message;
+        bar.set_message(message);
         bar.set_length(total);
         bar.set_position(done);
         // What an earlier attempt did says nothing of the pace.

@@ -54,6 +54,8 @@ pub struct BuildJob<'a> {
 pub struct BuildProgress {
     pub done: u64,
     pub total: u64,
+    /// The files are being read for their ends, and will be read again to be stored.
+    pub is_first_pass: bool,
 }
 
 pub struct Built {
@@ -150,7 +152,7 @@ impl BuildJob<'_> {
             .map(|file| (&file.path, file.bytes, file.modified))
             .collect();
         // An earlier release left held-out passages in, so its work is not gone on with.
-        let words = format!("sifted {inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
+        let words = format!("sifted finely {inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {
@@ -173,6 +175,14 @@ impl BuildJob<'_> {
         let size = |file_lists: &[FileList]| {
             file_lists.iter().flat_map(|(files, _)| files).map(|file| file.bytes).sum::<u64>()
         };
+        // Any source may repeat an end, so all of them are needed before the first is stored.
+        if state.reports.is_empty() && self.held_out_bytes() > 0 {
+            for (index, (files, _)) in file_lists.iter().enumerate() {
+                let (before, total) = (size(&file_lists[..index]), size(file_lists));
+                let tell = |done| progress(BuildProgress { done: before + done, total, is_first_pass: true });
+                state.held_out.extend(pipeline::find_end(self, files, &tell)?);
+            }
+        }
         let finished = state.reports.len() - usize::from(state.position.is_some());
         for (index, (input, (files, left_out))) in
             self.inputs.iter().zip(file_lists).enumerate().skip(finished)
@@ -186,7 +196,7 @@ impl BuildJob<'_> {
             }
             let (before, total) = (size(&file_lists[..index]), size(file_lists));
             pipeline::run(self, files, staging, &mut state, &|done| {
-                progress(BuildProgress { done: before + done, total })
+                progress(BuildProgress { done: before + done, total, is_first_pass: false })
             })?;
             let source = &mut state.manifest.sources[old_sources + index];
             if state.reports[index].text_bytes < TEXT_BYTES_MIN || source.tokens() <= self.context as u64 {

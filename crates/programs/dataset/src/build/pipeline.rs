@@ -41,7 +41,7 @@ pub(super) fn run(
     let texts = Mutex::new(texts);
     let scored = [job.base_held_out, &state.held_out].concat();
     let scored = HeldOut::new(&scored);
-    let (end, held_out) = thread::scope(|scope| {
+    let end = thread::scope(|scope| {
         let mut stream = TextStream::start(scope, files, job.column, cursor, job.held_out_bytes());
         for _ in 0..threads {
             scope.spawn(|| encode(job.tokenizer, &scored, &texts));
@@ -56,7 +56,7 @@ pub(super) fn run(
                     break;
                 }
             }
-            (stream.cursor, stream.held_out)
+            stream.cursor
         });
         let storer =
             scope.spawn(|| volumes.into_iter().try_for_each(|volume| store(job, staging, state, volume)));
@@ -64,10 +64,24 @@ pub(super) fn run(
         storer.join().expect("storing doesn't panic").and(collected)?;
         Ok::<_, DatasetError>(reader.join().expect("reading doesn't panic"))
     })?;
-    state.held_out.extend(held_out);
     let report = state.reports.last_mut().expect("the source has a report");
     (report.documents, report.text_bytes) = (end.documents, end.text_bytes);
     Ok(())
+}
+
+/// The end that [`run`] will hold out. Only reading the whole source tells where that begins.
+pub(super) fn find_end(
+    job: &BuildJob,
+    files: &[DataFile],
+    progress: &dyn Fn(u64),
+) -> Result<Vec<u8>, DatasetError> {
+    thread::scope(|scope| {
+        let mut stream = TextStream::start(scope, files, job.column, Cursor::default(), job.held_out_bytes());
+        while let Some((before, _)) = stream.next()? {
+            progress(before.file_bytes);
+        }
+        Ok(stream.held_out)
+    })
 }
 
 fn encode(
