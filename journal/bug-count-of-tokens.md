@@ -25,3 +25,9 @@ claim as many rows for its own experts, and have every trainer take that for its
 scored, of whom the lower counts, or that the node scored itself. And an expert that was away in a rollback kept its old rows, up to four medians. A trainer now
 forgets those when it hears the order. `one_members_score_sets_no_floor_under_a_small_swarms_count` and `experts_that_are_away_in_a_rollback_count_as_the_others_do`
 test the two rules; neither fault was played in a whole swarm. In an open run, three keys can still make a point.
+
+**Room that comes late.** The count that stood still is mended by bounding, in the same way, what each expert has learned since a
+count that was right (`RowCount`). No rule without that memory can do it: old experts among new ones look exactly like liars, and a bound
+that rose with the last count would let a liar raise it at every turn. So `the_count_goes_on_when_most_experts_get_room_late` now makes two counts where it
+made one, and expects the same 500, where the old rule gives 400. `an_owner_that_lies_anew_at_each_count_gains_no_more_by_it` holds the bound. Neither was
+played in a whole swarm. A trainer that starts meanwhile begins from the curve's last point, so it lags by that point's age.

@@ -13,7 +13,7 @@ use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice};
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
 use crate::directory::OwnershipClaim;
-use crate::token_count::{ExpertRows, total_rows};
+use crate::token_count::{ExpertRows, RowCount};
 
 /// A host that has had no call for this long gets a keepalive. That keeps the connection open, and lets an expert
 /// that nobody chooses find out and raise its bias.
@@ -133,6 +133,7 @@ pub struct OwnerCache {
     pub swarm_tokens: Option<u64>,
     /// What the swarm is known to have counted before.
     pub tokens_before: u64,
+    row_count: RowCount,
 }
 
 fn epoch_of(version: Version) -> Version {
@@ -146,6 +147,7 @@ impl OwnerCache {
             hosts: BTreeMap::new(),
             swarm_tokens: None,
             tokens_before: 0,
+            row_count: RowCount::default(),
         }
     }
 
@@ -391,7 +393,7 @@ impl OwnerCache {
     pub fn count_tokens(&mut self, spec: &ModelSpec) {
         let experts = &self.parts[..spec.experts() as usize];
         let rows_per_token = (spec.layers * spec.top_k) as f64;
-        let rows = total_rows(
+        let rows = self.row_count.update(
             &Vec::from_iter(experts.iter().map(PartEntry::rows)),
             self.tokens_before as f64 * rows_per_token,
         );
@@ -406,6 +408,7 @@ impl OwnerCache {
     }
 
     pub fn forget_rows_of_absent(&mut self, now: Instant) {
+        self.row_count = RowCount::default();
         for entry in
             self.parts.iter_mut().filter(|entry| entry.claims.iter().all(|claim| claim.expires <= now))
         {

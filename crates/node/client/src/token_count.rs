@@ -41,6 +41,51 @@ pub fn total_rows(experts: &[ExpertRows], before: f64) -> Option<f64> {
     Some(least.max(sum(most) * (known.len() + unheard) as f64 / known.len() as f64))
 }
 
+/// A count that goes on while most experts are much newer than the others, whose rows [`total_rows`] then cuts. It
+/// bounds what each has learned since a count that was right, in which old and new experts are alike.
+#[derive(Default)]
+pub struct RowCount {
+    /// That count, and each expert's rows at the time.
+    base: Option<(f64, Vec<ExpertRows>)>,
+}
+
+impl RowCount {
+    pub fn update(&mut self, experts: &[ExpertRows], before: f64) -> Option<f64> {
+        let total = total_rows(experts, before)?;
+        let grown = self.grown(experts).filter(|&grown| grown >= total);
+        // Reports differ in age, so each new base costs a little. But an expert that the base lacks would be left out.
+        let is_new = |(now, then)| matches!((now, then), (&ExpertRows::Reported(_), None));
+        let lacks_one = |then: &[ExpertRows]| experts.iter().zip(then.iter().map(known_rows)).any(is_new);
+        if grown.is_none() || self.base.as_ref().is_some_and(|(_, then)| lacks_one(then)) {
+            self.base = Some((grown.unwrap_or(total), experts.into()));
+        }
+        grown.or(Some(total))
+    }
+
+    /// It is never more than the owners' own words add up to. Experts that are not heard of add nothing.
+    fn grown(&self, experts: &[ExpertRows]) -> Option<f64> {
+        let (count, then) = self.base.as_ref()?;
+        let (mut growths, mut claimed) = (Vec::new(), 0.0_f64);
+        for (now, then) in experts.iter().zip(then) {
+            if let &ExpertRows::Reported(rows) = now {
+                claimed += f64::from(rows);
+                growths.extend(known_rows(then).map(|then| (rows - then).max(0.0)));
+            }
+        }
+        let middle = growths.len().checked_sub(1)? / 2;
+        let most = MEDIANS_MAX * *growths.select_nth_unstable_by(middle, f32::total_cmp).1;
+        Some(claimed.min(count + growths.iter().map(|&rows| f64::from(rows.min(most))).sum::<f64>()))
+    }
+}
+
+fn known_rows(expert: &ExpertRows) -> Option<f32> {
+    match *expert {
+        ExpertRows::Reported(rows) => Some(rows),
+        ExpertRows::Untrained => Some(0.0),
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::ExpertRows::*;
@@ -73,9 +118,31 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the count stands still")]
-    fn known_bug_the_count_goes_on_when_most_experts_get_room_late() {
-        assert_eq!(total(40, Reported(11.0), Reported(1.0), 400.0), Some(500.0), "the count stands still");
+    fn the_count_goes_on_when_most_experts_get_room_late() {
+        let experts = |old: f32, new| [vec![Reported(old); 40], vec![new; 60]].concat();
+        let mut count = RowCount::default();
+        assert_eq!(count.update(&experts(10.0, Untrained), 0.0), Some(400.0));
+        assert_eq!(count.update(&experts(11.0, Reported(1.0)), 400.0), Some(500.0), "the count stands still");
+
+        // This trainer has only just come, and has the curve's count to begin with.
+        let mut late = RowCount::default();
+        assert_eq!(late.update(&experts(11.0, Reported(1.0)), 500.0), Some(500.0));
+        for rows in [1.5, 2.0, 3.0, 9.0] {
+            let (now, true_rows) = (experts(10.0 + rows, Reported(rows)), 400.0 + 100.0 * f64::from(rows));
+            assert_eq!([count.update(&now, 500.0), late.update(&now, 500.0)], [Some(true_rows); 2]);
+        }
+    }
+
+    #[test]
+    fn an_owner_that_lies_anew_at_each_count_gains_no_more_by_it() {
+        let (mut count, mut before) = (RowCount::default(), 0.0);
+        for turn in 1..2000_u16 {
+            let (rows, claim) =
+                (f32::from(turn / 4 + 1), [1e6 * f32::from(turn), 0.0, f32::INFINITY][usize::from(turn % 3)]);
+            let experts = [vec![Reported(rows); 99], vec![Reported(claim)]].concat();
+            before = count.update(&experts, before).unwrap();
+            assert!(before <= 103.0 * f64::from(rows), "{before} rows at {rows} each");
+        }
     }
 
     #[test]
