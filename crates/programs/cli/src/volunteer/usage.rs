@@ -50,7 +50,9 @@ struct UsageFile {
 }
 
 impl files::Json for UsageFile {
-    const FORMAT: Format<Self> = Format::new("ledger", 1);
+    /// Version 1 lacks only the periods that were left.
+    const FORMAT: Format<Self> =
+        Format::new("ledger", 2).reading_older(|_, file| serde_json::from_slice(file).ok());
 }
 
 pub struct UsageTracker {
