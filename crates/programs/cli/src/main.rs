@@ -111,6 +111,8 @@ enum Command {
     TryCard,
     #[command(hide = true)]
     Background(join::Args),
+    #[command(hide = true)]
+    Watch(home::Home),
 }
 
 fn main() -> ExitCode {
@@ -137,6 +139,7 @@ fn main() -> ExitCode {
         Command::Lab(args) => return hivemesh_lab::main(args, commands::export::for_lab::export),
         Command::TryCard => return graphics::try_card(),
         Command::Open(args) => open::main(args),
+        Command::Watch(home) => open::watch(&home),
         Command::Background(args) => join::in_background(args),
         Command::Join(args) => join::main(args),
         Command::Status(args) => local::status(args),

@@ -1,9 +1,10 @@
 //! `hivemesh` with no arguments: a node in the background, and its page in the browser.
 
 use std::fs::File;
+use std::io::Write;
 use std::process::{Child, Command, Stdio};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 
@@ -13,6 +14,11 @@ use crate::home::Home;
 use crate::page::caller;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// The pauses before a node that has crashed is started again. After so many crashes in a row it stays down, since
+/// its comings and goings would only burden the swarm.
+const RESTART_AFTER_S: [u64; 5] = [1, 2, 4, 8, 16];
+/// A crash after so long begins a new row.
+const STEADY_AFTER: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -61,9 +67,32 @@ fn start(home: &Home) -> Result<Child> {
     drop(home.lock()?);
     let log = File::create(home.log()).map_err(|error| files::unwritable(&home.log(), error))?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.arg("background").arg("--dir").arg(&home.dir);
+    command.arg("watch").arg("--dir").arg(&home.dir);
     command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
     detach(&mut command).spawn().context("can't start the node's process")
+}
+
+/// The parent of a node in the background, which does nothing but start it again if it crashes.
+pub fn watch(home: &Home) -> Result<()> {
+    let (program, mut crashes) = (std::env::current_exe()?, 0);
+    loop {
+        let began = Instant::now();
+        let end = Command::new(&program).arg("background").arg("--dir").arg(&home.dir).status();
+        let end = end.context("can't start the node's process")?;
+        // It has left, or has said why it can't run. Windows' task manager also ends a process with 1.
+        if matches!(end.code(), Some(0..=2)) {
+            return Ok(());
+        }
+        crashes = if began.elapsed() < STEADY_AFTER { crashes } else { 0 };
+        let pause_s = *RESTART_AFTER_S.get(crashes).with_context(|| format!("it keeps crashing ({end})"))?;
+        crashes += 1;
+        // The log may be on a full disk, which must not end this process.
+        let _ = writeln!(std::io::stderr(), "The node has crashed ({end}), and starts again in {pause_s} s.");
+        sleep(Duration::from_secs(pause_s));
+        if !home.log().exists() {
+            return Ok(());
+        }
+    }
 }
 
 /// Signals for the terminal's programs don't reach another process group.

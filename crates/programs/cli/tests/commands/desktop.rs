@@ -167,3 +167,26 @@ fn the_page_warns_before_it_removes_a_folder_that_the_run_needs() {
     until("the folder is gone", || !workspace.path("pc").exists());
     assert!(workspace.path("run/organiser.key").exists());
 }
+
+#[test]
+fn a_node_in_the_background_comes_back_from_a_crash_but_not_from_leaving() {
+    let workspace = Workspace::new();
+    workspace.init("--data text");
+    drop(workspace.join("pc", "--key run --found --host-only"));
+    let (desktop, folder) = (Desktop::new(&workspace), workspace.path("pc"));
+    let processes = |command: &str| {
+        let wanted = format!("\0{command}\0--dir\0{}\0", folder.display());
+        let is_it = |entry: &fs::DirEntry| {
+            fs::read(entry.path().join("cmdline")).is_ok_and(|line| line.ends_with(wanted.as_bytes()))
+        };
+        Vec::from_iter(fs::read_dir("/proc").unwrap().flatten().filter(is_it).map(|entry| entry.file_name()))
+    };
+    let runs = || workspace.output("status --dir pc").status.success();
+    desktop.double_click();
+    let first = processes("background");
+    assert!(Command::new("sh").args(["-c", "kill -KILL $0"]).arg(&first[0]).status().unwrap().success());
+    until("it runs again", || processes("background") != first && runs());
+
+    workspace.output("leave --dir pc");
+    until("both have ended", || processes("watch").is_empty() && processes("background").is_empty());
+}
