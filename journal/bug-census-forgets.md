@@ -42,6 +42,7 @@ save only when a second replica has one too, which costs a call in some audits. 
 
 The seed then showed another bug. An heir had the liar's signature for a start from nothing, and was still asking for a
 second when the council was founded anew on the liar. It took the new chain, in which that signer counts alone, and began the
-epoch, though with no lease to serve it. A chain must now be of the epoch's own generation. Only the seed showed this.
+epoch, though with no lease to serve it. A chain must now be of the epoch's own generation. The test
+`an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_anew_on_its_leader` fails without that rule.
 
 Its last failure was [a save that only the liar remembered](bug-one-members-memory.md).

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_testbed::{Testbed, run};
@@ -158,5 +159,37 @@ fn known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census() {
         let absent = |_: &Swarm| (1..4).map(|number| PeerId([number; 32])).collect();
         let (swarm, _) = census_with_a_false_memory(bed, false, absent).await;
         assert!(swarm.served().contains_key(&PartId(0)), "the part waits for the organiser");
+    });
+}
+
+/// The last leader signs alone in the new generation, but what it signed in the old one needed a second signature.
+#[test]
+fn an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_anew_on_its_leader() {
+    run(75, async |bed| {
+        let swarm = Swarm::training(bed, 14, 28).await;
+        swarm.wait(30).await;
+        let has_replica = |&node: &usize| !swarm.life(node).custody.status().replicas.is_empty();
+        let leader = swarm.voters()[0];
+        let others =
+            Vec::from_iter(swarm.up().into_iter().filter(has_replica).filter(|&node| node != leader));
+        let part = swarm.parts().find(|&part| !has_replica(&swarm.owner(part))).unwrap();
+        let (heir, member) = (swarm.owner(part), swarm.life(swarm.owner(part)).custody.member());
+        let (signed, has_signed) = futures::channel::oneshot::channel();
+        let meanwhile = async {
+            signed.send(()).unwrap();
+            member.context.world().sleep(Duration::from_secs(1)).await;
+        };
+        let certify = member
+            .context
+            .world()
+            .within(Duration::from_secs(60), member.owner.certify_again(part, meanwhile));
+        let recover = async {
+            has_signed.await.unwrap();
+            swarm.kill(&others);
+            swarm.recover(leader, &swarm.organiser, 1).await.unwrap();
+        };
+        let (certificate, ()) = futures::future::join(swarm.machine(heir).run(certify), recover).await;
+        let generation = certificate.unwrap().map(|certificate| certificate.chain.scope.generation);
+        assert_eq!((generation, member.context.directory.generation(0)), (None, 1));
     });
 }

@@ -141,3 +141,15 @@ impl PartOwner {
             .then_some((endorsement, reply.since))
     }
 }
+
+#[cfg(test)]
+impl PartOwner {
+    /// Goes through a start again, for a part that runs. `meanwhile` comes between the leader's signature and the rest.
+    pub(crate) async fn certify_again(&self, part: PartId, meanwhile: impl Future) -> OwnershipCertificate {
+        let council = self.context.layout.council_of(part);
+        let question = self.ownership_question(part, &self.council(council).parts[&part]);
+        let confirmation = self.confirm_with_leader(&question).await;
+        meanwhile.await;
+        self.complete_certificate(&question, vec![confirmation]).await.0
+    }
+}
