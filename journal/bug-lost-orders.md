@@ -18,7 +18,11 @@ shorter, but its key would be stolen with the organiser's.
 `an_order_that_only_a_node_out_of_touch_has_taken_is_no_success` and `a_new_key_takes_over_every_ban_and_issuer_or_none`.
 The two reproductions on real processes pass now.
 
-**Left.** Two or more members that are cut off together can still confirm an order, which spreads when they return.
+**A second fix.** Two or more members that were cut off together still confirmed an order. Now the command also wants an answer from
+most of the members that they have known, counted up to 64, or else from a council's log. The second is for a swarm that
+has shrunk. Without either it fails, and says that those in touch obey. `an_order_that_only_two_members_out_of_touch_have_taken_is_no_success`
+failed before, and `an_order_is_a_success_in_a_swarm_that_has_shrunk_but_not_among_four_that_have_lost_eight` has both sides.
+A side of over 32 members, or one with a council's majority, counts as the run. It costs up to 64 small calls, and 15 s when it fails.
 
 **Cost.** One more round trip, and 15 s in a swarm that has shrunk to two. The last member of a swarm obeys an order, but
 the command reports failure, and `extend`, `add-data` and `replace-key` wait for a second member.

@@ -17,11 +17,14 @@ cut off, and a repeat takes a higher number. The recovery key is not sealed, and
 `a_replacement_that_is_killed_leaves_a_key_that_works_and_can_be_repeated` and `a_new_key_undoes_a_thiefs_text_and_bans`.
 All five reproductions on real processes failed before and pass now.
 
-**Left.** Members who are off, or outside the sample of 256, are not found. A recovery key that 1.0.0-rc.1 sealed needs
+**Left.** An issuer that none of the 256 sampled members has met is not found. A recovery key that 1.0.0-rc.1 sealed needs
 its passphrase.
 
 **Cost.** Shutting out a thief's members takes `--void-unknown`. Whoever reads `recovery.key` needs no passphrase.
 
 **Tried against it.** A backup that lacked both an issuer and the organiser's own added text was asked only about the
 issuer, and `--void-unknown` then dropped the text unasked. Both questions now come together
-(`a_backup_that_lacks_both_issuers_and_text_asks_about_both_at_once`). Members who are off have a test that is expected to fail.
+(`a_backup_that_lacks_both_issuers_and_text_asks_about_both_at_once`). The invites of members who were off were voided
+unasked too. Each member of a run with personal invites now keeps the last 256 issuers that it has met in a file, and the command asks
+for those. `a_backup_asks_before_it_voids_the_invites_of_members_that_are_off` failed before. A member can make issuers
+up, which costs the organiser a `--void-unknown`.

@@ -91,3 +91,9 @@ ordered snapshot is kept. We have since mended the first of these ([how](balanci
 The compiler doesn't report a `pub` item that no crate uses, and a search by name found none, since the unused ones had
 names like `orders` and `reset`. Marking every `pub` function, constant, field and variant `#[deprecated]` in a copy,
 and listing those that drew no warning, found four functions.
+
+**Again for 1.0.0-rc.2, with personal invites.** We followed the organisers' guide on loopback, and at its own address in a network
+namespace: founding, delegates, orders, a rollback, a new key, a recovery and each kind of export. Every command worked. But once the
+founder had left, as the guide allows, `invite --key` printed invites that led only to it. They now also lead to the members that its node last
+knew (`an_invite_that_is_printed_after_the_founder_has_left_leads_to_the_members_that_it_knew`). And `init` told a run with personal invites to use
+`invite --address` without `--key`, which admits nobody.

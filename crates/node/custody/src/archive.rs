@@ -246,6 +246,13 @@ impl Archive {
         Ok(self.ask(council, None).await?.into_iter().map(|(part, found)| (part, found.rollback)).collect())
     }
 
+    /// Ends once some council's leader has answered through its log, which takes a majority of its voters.
+    pub async fn until_a_council_answers(&self) {
+        // This question is answered during a census too.
+        let ask = |council| Box::pin(async move { self.ask_leader(council, &ListWaiting { council }).await });
+        while futures::future::select_ok((0..self.councils).map(ask)).await.is_err() {}
+    }
+
     /// The highest generation of any council that this reader has heard from.
     pub fn generation(&self) -> u32 {
         (0..self.councils).map(|council| self.directory.generation(council)).max().unwrap_or(0)

@@ -9,6 +9,7 @@ mod config;
 mod credit;
 mod guest;
 mod import;
+mod issuers;
 mod node;
 mod order_gossip;
 mod ordering;

@@ -207,6 +207,10 @@ impl Node {
     fn follow_orders(&self) {
         self.apply_orders();
         let node = self.clone();
+        if self.0.run.invite_only {
+            let Inner { net, dht, orders, .. } = &*self.0;
+            net.world().spawn(crate::issuers::remember(net.clone(), dht.clone(), orders.clone()));
+        }
         self.0.net.world().spawn(async move { node.0.orders.gossip(|| node.apply_orders()).await });
         if self.0.run.schedule != Schedule::default() {
             self.0.net.world().spawn(self.clone().follow_schedule());

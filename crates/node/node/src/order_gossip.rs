@@ -27,6 +27,8 @@ use crate::{ASK_TIMEOUT, address_book};
 pub(crate) const GOSSIP_FANOUT: usize = 6;
 /// As many members must have an order as must have a save.
 pub(crate) const WITNESSES: usize = 3;
+/// A node counts the members that it has met up to this many.
+pub(crate) const MET_MAX: usize = 64;
 /// The interval of anti-entropy, which takes one small call.
 const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
 /// The same for a pure client.
@@ -82,7 +84,7 @@ struct CheckOrder(Option<SignedOrder>);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Checked {
     pub stands: bool,
-    /// How many other members it has known, in touch or not, up to [`WITNESSES`].
+    /// How many other members it has known, in touch or not, up to [`MET_MAX`].
     pub others: u8,
 }
 
@@ -162,7 +164,7 @@ impl OrderGossip {
         self.net.serve::<CheckOrder, _, _>(move |_, CheckOrder(order)| {
             std::future::ready(Checked {
                 stands: order.is_none_or(|order| gossip.read(|set| set.upholds(&order))),
-                others: gossip.count_met().max(remembered).min(WITNESSES) as u8,
+                others: gossip.count_met().max(remembered).min(MET_MAX) as u8,
             })
         });
     }
@@ -172,7 +174,7 @@ impl OrderGossip {
         let mut met = self.met.lock();
         met.retain(|&peer| !self.net.is_banned(peer));
         for peer in self.dht.peers() {
-            if met.len() < WITNESSES {
+            if met.len() < MET_MAX {
                 met.insert(peer);
             }
         }

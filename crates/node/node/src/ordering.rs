@@ -1,16 +1,19 @@
 //! Giving the organiser's orders. The member who lets a guest in may be stale or cut off, so its word is never enough.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, select};
+use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_run::{ORDERS_MAX, Order, Organiser, Replacement, SignedOrder};
 use rand::seq::SliceRandom;
 
-use crate::Guest;
-use crate::order_gossip::{GOSSIP_FANOUT, WITNESSES};
+use crate::issuers::ListIssuers;
+use crate::order_gossip::{GOSSIP_FANOUT, MET_MAX, WITNESSES};
+use crate::{ASK_TIMEOUT, Guest};
 
 /// Time for a node that has just started to find the others, over slow links.
 const PATIENCE: Duration = Duration::from_secs(15);
@@ -34,6 +37,10 @@ pub enum OrderError {
         "too few members confirmed the order, so it may or may not take effect; check your connection and give it again"
     )]
     Unconfirmed,
+    #[error(
+        "the members in touch obey the order, but they are few of those they knew and no council answers, so they may be cut off; the others will get it when they are back, which `hivemesh members` shows"
+    )]
+    CutOff,
     #[error(
         "the swarm has another order that overrides this one; look at `hivemesh status`, and give it again"
     )]
@@ -59,6 +66,39 @@ impl Guest {
 
     /// Signs an order, and returns how many members it stands with. They pass it on.
     pub async fn try_give(&self, organiser: &Organiser, order: Order) -> Result<usize, OrderError> {
+        let witnesses = self.hand_out(organiser, order).await?;
+        if self.reaches_the_run().await { Ok(witnesses) } else { Err(OrderError::CutOff) }
+    }
+
+    /// Whether the members in touch are the run, and not a few that are cut off together. They are if they are most of
+    /// those that they have known. A swarm may also have shrunk, and then a council that can commit shows it.
+    pub async fn reaches_the_run(&self) -> bool {
+        let most_answer = async {
+            let (mut answered, mut known) = (BTreeSet::new(), 0);
+            loop {
+                let unasked =
+                    self.orders.likeliest_peers().into_iter().filter(|peer| !answered.contains(peer));
+                let ask = async |peer| Some((peer, self.orders.check(peer, None).await?));
+                let mut answers = FuturesUnordered::from_iter(unasked.take(MET_MAX).map(ask));
+                while let Some(answer) = answers.next().await {
+                    let Some((peer, checked)) = answer else { continue };
+                    answered.insert(peer);
+                    known = known.max(usize::from(checked.others).min(MET_MAX) + 1);
+                    // One that has just come knows few, so the first answer can't decide.
+                    if 2 * answered.len() > known && answered.len() >= known.min(WITNESSES) {
+                        return;
+                    }
+                }
+                futures::future::join(self.search(), self.net.world().sleep(ASKED_EVERY)).await;
+            }
+        };
+        let (most_answer, council_answers) =
+            (pin!(most_answer), pin!(self.archive.until_a_council_answers()));
+        self.net.world().within(PATIENCE, select(most_answer, council_answers)).await.is_some()
+    }
+
+    /// Returns how many members the order stands with, wherever they are.
+    pub(crate) async fn hand_out(&self, organiser: &Organiser, order: Order) -> Result<usize, OrderError> {
         for _ in 0..STAMPS_MAX {
             let signed = organiser.order(order, self.orders.read(|set| set.next_stamp(self.unix_ms())));
             self.orders.merge(vec![signed.clone()]);
@@ -76,9 +116,9 @@ impl Guest {
         Err(OrderError::Overridden)
     }
 
-    /// As [`Guest::try_give`], with zero for any failure.
+    /// How many members the order stands with, even if they are cut off. Zero for any other failure.
     pub async fn give(&self, organiser: &Organiser, order: Order) -> usize {
-        self.try_give(organiser, order).await.unwrap_or(0)
+        self.hand_out(organiser, order).await.unwrap_or(0)
     }
 
     /// From now on this guest talks to banned members too. A thief may have banned them all.
@@ -87,19 +127,21 @@ impl Guest {
     }
 
     /// The members that answer, by their issuers. In a large swarm it is a sample, of `others` and this guest's peers.
+    /// An issuer that they only remember has none.
     pub async fn members_by_issuer(&self, others: BTreeSet<PeerId>) -> BTreeMap<PeerId, Vec<PeerId>> {
         self.search().await;
         let known = others.into_iter().chain(self.dht.peers()).chain(self.dht.members());
         let mut members = Vec::from_iter(BTreeSet::from_iter(known));
         members.shuffle(&mut self.net.world().rng());
         let ask = async |member| {
-            self.orders.check(member, None).await?;
-            Some((self.net.issuer_of(member)?, member))
+            let met = self.net.call(member, &ListIssuers, self.net.world().now() + ASK_TIMEOUT).await;
+            Some((self.net.issuer_of(member)?, member, met.ok()?))
         };
         let asked = futures::stream::iter(members).take(MEMBERS_SAMPLED).map(ask);
         let answers: Vec<_> = asked.buffer_unordered(MEMBERS_ASKED_AT_ONCE).collect().await;
         let mut by_issuer = BTreeMap::<_, Vec<_>>::new();
-        for (issuer, member) in answers.into_iter().flatten() {
+        for (issuer, member, met) in answers.into_iter().flatten() {
+            met.into_iter().for_each(|issuer| _ = by_issuer.entry(issuer).or_default());
             by_issuer.entry(issuer).or_default().push(member);
         }
         by_issuer

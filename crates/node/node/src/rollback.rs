@@ -122,7 +122,7 @@ impl Guest {
 
     /// The councils' list will show whether the order was taken, so it needs no other confirmation.
     async fn give_to_councils(&self, organiser: &Organiser, order: Order) -> Result<(), OrderError> {
-        match self.try_give(organiser, order).await {
+        match self.hand_out(organiser, order).await {
             Ok(_) | Err(OrderError::Unconfirmed) => Ok(()),
             Err(error) => Err(error),
         }

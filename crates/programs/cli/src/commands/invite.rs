@@ -13,7 +13,7 @@ use super::local;
 use crate::control::Control;
 use crate::organiser_folder::OrganiserFolder;
 use crate::page::Invites;
-use crate::{address, files, words};
+use crate::{address, files, guest, words};
 
 const DELEGATE_FILE: &str = "delegate.key";
 /// Several times the largest planned swarm.
@@ -113,11 +113,12 @@ fn issue(folder: &OrganiserFolder, count: u16, to: &str) -> Result<Vec<MemberKey
     folder.certify((0..count).map(|_| Identity::from_seed(rand::random())), to)
 }
 
-/// With the addresses of the members that the local node can reach, if it is in this run. The founder may be long gone.
+/// With the addresses of the members that the local node can reach, or last knew, if it is in this run. The founder may be long gone.
 fn freshest(run: &Invite, node: &local::Args) -> Invite {
     let fresh =
         || Control::find(&node.home).ok()?.get::<Invites>("invite").ok()?.invite.parse::<Invite>().ok();
-    let Some(fresh) = fresh().filter(|fresh| fresh.organiser() == run.organiser()) else {
+    let remembered = || guest::freshened(&node.home.settings().ok()?.invite()?, &node.home).ok();
+    let Some(fresh) = fresh().or_else(remembered).filter(|fresh| fresh.organiser() == run.organiser()) else {
         return run.clone();
     };
     let addresses = run.addresses().iter().take(1).chain(fresh.addresses()).copied();

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use hivemesh_corpus::{Digest, Manifest};
 use hivemesh_ids::PeerId;
-use hivemesh_node::Guest;
+use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser};
 
 use super::order;
@@ -145,6 +145,8 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         if is_lost && passphrase.is_empty() {
             println!("The new key has no passphrase; `hivemesh passphrase` sets one.");
         }
+        // Those whom it shuts out may have been most of the members, and of the councils.
+        ensure!(!outcasts.is_empty() || guest.reaches_the_run().await, OrderError::CutOff);
         Ok(())
     })
 }
@@ -188,11 +190,13 @@ impl ReplaceArgs {
     /// The members whose issuers are not `known`. Only the organiser can tell a thief's from those that were invited
     /// after a backup was made.
     fn outcasts(&self, mut members: BTreeMap<PeerId, Vec<PeerId>>, known: &[PeerId]) -> Result<Vec<PeerId>> {
-        let issuers = members.len();
+        let keeps_nobody =
+            members.iter().all(|(issuer, members)| members.is_empty() || !known.contains(issuer));
         members.retain(|issuer, _| !known.contains(issuer));
-        if members.len() == issuers || !(members.is_empty() || self.void_unknown) {
-            let describe = |(issuer, members): (_, &Vec<_>)| {
-                format!("{issuer} ({})", words::plural(members.len(), "member"))
+        if keeps_nobody || !(members.is_empty() || self.void_unknown) {
+            let describe = |(issuer, members): (_, &Vec<_>)| match members.len() {
+                0 => format!("{issuer} (its members are off)"),
+                count => format!("{issuer} ({})", words::plural(count, "member")),
             };
             bail!(
                 "this folder has no record of these issuers, whose members would be shut \

@@ -275,8 +275,7 @@ fn a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address() {
 }
 
 #[test]
-#[should_panic(expected = "it voided an invite without asking")]
-fn known_bug_a_backup_asks_before_it_voids_the_invites_of_members_that_are_off() {
+fn a_backup_asks_before_it_voids_the_invites_of_members_that_are_off() {
     let workspace = Workspace::new();
     workspace.init("--invite-only");
     let founder = workspace.join("founder", "--key run --found");
@@ -288,4 +287,20 @@ fn known_bug_a_backup_asks_before_it_voids_the_invites_of_members_that_are_off()
     drop(late);
     let output = workspace.output("order --key backup replace-key");
     assert!(!output.status.success(), "it voided an invite without asking");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("its members are off"));
+    workspace.run("order --key backup replace-key --void-unknown");
+    workspace.run("order --key backup replace-key");
+}
+
+#[test]
+fn an_invite_that_is_printed_after_the_founder_has_left_leads_to_the_members_that_it_knew() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let mut founder = workspace.join("founder", "--key run --found");
+    let invite = || workspace.run("invite --key run --dir founder");
+    let _member = workspace.join("member", &format!("{} --port 0", invite()));
+    until("it remembers the member", || workspace.path("founder/store/peers").exists());
+    founder.json("leave");
+    founder.process.wait().unwrap();
+    has_peers(&workspace.join("late", &format!("{} --port 0", invite())), 1);
 }

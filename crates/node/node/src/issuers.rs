@@ -1,0 +1,86 @@
+//! Who invited the members that this node has met. A backup of the organiser's folder may lack some issuers, and a new
+//! key voids those, so `replace-key` must hear of them even while their members are off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_dht::Dht;
+use hivemesh_ids::PeerId;
+use hivemesh_net::{Class, Net, Purpose, Rpc};
+use hivemesh_run::OrderSet;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::order_gossip::OrderGossip;
+use crate::state_file::StateFile;
+
+/// Members meet different peers, so between them they remember far more.
+const ISSUERS_MAX: usize = 256;
+const NOTE_EVERY: Duration = Duration::from_secs(2);
+
+/// Each with the organiser's key of the time, the last to be found last.
+const FILE: StateFile<Vec<(PeerId, PeerId)>> = StateFile::new("issuers", 1);
+
+/// The reply leaves out those that are void or banned already.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListIssuers;
+
+impl Rpc for ListIssuers {
+    type Reply = Vec<PeerId>;
+    const METHOD: u8 = 212;
+    const CLASS: Class = Class::Control;
+    const PURPOSE: Purpose = Purpose::Dht;
+    const BYTES_MAX: usize = 8;
+    const REPLY_BYTES_MAX: usize = 8 + 32 * ISSUERS_MAX;
+}
+
+pub(crate) async fn remember(net: Net, dht: Dht, orders: Arc<OrderGossip>) {
+    let world = net.world();
+    let met = Arc::new(Mutex::new(FILE.read(world).await.unwrap_or_default()));
+    let present = {
+        let (net, orders) = (net.clone(), orders.clone());
+        move || {
+            let key = orders.read(|set| set.key().1);
+            Vec::from_iter(dht.peers().into_iter().filter_map(|peer| Some((net.issuer_of(peer)?, key))))
+        }
+    };
+    let (listed, newest) = (met.clone(), present.clone());
+    net.serve::<ListIssuers, _, _>(move |_, ListIssuers| {
+        let policy = orders.read(OrderSet::membership);
+        let mut issuers = listed.lock().clone();
+        note(&mut issuers, &newest());
+        issuers
+            .retain(|(issuer, key)| policy.organiser_keys.contains(key) || policy.admitted.contains(issuer));
+        let issuers = issuers.into_iter().map(|(issuer, _)| issuer);
+        std::future::ready(issuers.filter(|issuer| !policy.banned.contains_key(issuer)).collect())
+    });
+    loop {
+        let news = note(&mut met.lock(), &present());
+        if let Some(list) = news {
+            FILE.write_or_warn(world, &list).await;
+        }
+        world.sleep(NOTE_EVERY).await;
+    }
+}
+
+/// Returns the list if it has changed. Only an issuer that is absent makes way for another.
+fn note<T: Copy + PartialEq>(met: &mut Vec<T>, present: &[T]) -> Option<Vec<T>> {
+    let before = met.clone();
+    for issuer in present {
+        if met.contains(issuer) {
+            continue;
+        }
+        if met.len() >= ISSUERS_MAX {
+            let Some(absent) = met.iter().position(|one| !present.contains(one)) else { break };
+            met.remove(absent);
+        }
+        met.push(*issuer);
+    }
+    (*met != before).then(|| met.clone())
+}
+
+#[test]
+fn golden() {
+    hivemesh_testbed::golden::file(&FILE.format);
+    hivemesh_testbed::golden::call::<ListIssuers>();
+}
