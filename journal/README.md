@@ -163,6 +163,11 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Liars that need recomputing](bug-needs-recomputing.md): the patient owner, and one of only two trainers. Both are open.
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
+- [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
+- [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
+- [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
+- [A crash in the background](bug-background-crash.md): the node stayed down.
+- [A half-written file](bug-half-written.md): it warned for good.
 - [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
 - [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
 - [Gradients were applied over 32 versions late](bug-late-gradients.md): and what clearing the residual costs.
