@@ -1,5 +1,7 @@
 # A node in the background that crashed stayed down
 
+**How it showed.** A node that was killed had not come back after four minutes.
+
 **Cause.** Any panic ends the process, and nothing watched it.
 
 **Fix.** `hivemesh` with no arguments now starts a parent that only waits for the node, and starts it again after 1 to 16 s

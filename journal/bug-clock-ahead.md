@@ -1,5 +1,7 @@
 # A clock that jumped ahead cleared the month's count
 
+**How it showed.** In a test, 190 GB were forgotten when the clock went from May to December and back.
+
 **Cause.** A jump past a billing day can't be told from a computer that was off, so a new period began and the old count was gone.
 
 **Fix.** The ledger keeps the counts of the last three periods. A clock that comes back to one goes on from its count, plus what

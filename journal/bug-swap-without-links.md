@@ -13,7 +13,11 @@ was left. Any error in making links now leads this way, since file systems refus
 **Test.** `without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new` stops after every step, for one file of
 weights and for several. Its first form wanted all the files under their own names to change at once, which no rename can
 do. It now wants that of the files as our readers find them, and that the files which `transformers` would open are all old or
-all new. That is our reading of its rules, and nothing was run on Windows.
+all new.
+
+**On real processes,** with links refused, an export was killed at each rename and removal in turn. Before, 17 of 29 folders didn't load. Now all 35
+load as the old model or the new, in `generate`, `load_export` and `transformers`, and so do all 39 without hard links and with several files.
+For a few steps `transformers` still has the old one when ours have the new. Nothing was run on Windows itself.
 
 **What no rule can mend.** If the config or the tokenizer differs too, no one rename changes all that `transformers` reads.
 `config.json` is then missing during the swap, so that it refuses. `versions.json` is always missing for that time.

@@ -1,5 +1,7 @@
 # Copies of the text were claimed, short, or lost for good
 
+Each paragraph says how one bug showed, its cause and the fix.
+
 **A holder that lies.** A member that claimed every piece counted as a copy, for the organiser and for a volunteer who left.
 Now a claim counts for those two only once the holder has hashed the piece with a fresh number and its own id
 ([`proofs.rs`](../crates/node/corpus/src/store/proofs.rs)). `a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` and
@@ -15,6 +17,9 @@ is the first form of the test of eight caches, and failed before. With eight mor
 **Lost text that was added again** was refused as a repeat. The same text makes the same pieces, so `add-data` now puts back those that
 the organiser's folder lacks, and its running node finds them. `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again` failed before.
 The founding text isn't made again in this way, since `init` cut its end off first.
+
+**A leaver gave up too soon.** `holders_that_leave_together_wait_until_newcomers_have_the_text` then failed. When one leaver had gone, another
+heard from only two peers in one round, and said at once to keep its folder. It now waits 20 s if it has seen a peer that could make a copy.
 
 **Cost.** Two new calls. Each time that the organiser's node starts, it reads its text four times over and each holder reads its share, at
 up to 100 MB/s. A volunteer who hands over reads its cache three times, which by that pace is 30 s for a full one of 1 GB.

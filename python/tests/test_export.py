@@ -116,6 +116,14 @@ def test_an_ordinary_embedding_gives_our_logits_too(binary, exported, tmp_path):
     torch.testing.assert_close(logits, torch.tensor(expected), atol=1e-4, rtol=0)
 
 
+def test_an_export_whose_swap_was_cut_off_without_links_is_read_where_its_note_says(exported, tmp_path):
+    shutil.copytree(exported[0], tmp_path / ".export-swap/new")
+    with pytest.raises(ValueError, match="can't load"):
+        load_export(tmp_path)
+    (tmp_path / ".export-swap/turned").write_text("config.json")
+    assert torch.equal(load_export(tmp_path).head, load_export(exported[0]).head)
+
+
 def test_the_default_export_runs_in_bf16_at_nearly_the_same_loss(exported):
     folder, tokens = exported[0].with_name("compact"), ids(HELD_OUT.read_text()[:1024]).view(-1, 32)
     model = pretrained(folder, dtype="auto")

@@ -23,6 +23,8 @@ use crate::transfer::AskToTakeOver;
 const COPY_WAIT: Duration = Duration::from_secs(60);
 /// The same if none has. A full cache may still give up a common piece for a rare one.
 const SWAP_WAIT: Duration = SURVEY_EVERY;
+/// The least, once a peer has been seen that could make a copy. Peers are out of reach for a moment when their relay leaves.
+const RETURN_WAIT: Duration = Duration::from_secs(20);
 /// Of the peers that are asked, this many are waited for at once.
 const ASKS_AT_ONCE: usize = 16;
 /// In a large swarm, it also asks the members that are nearest to so many of the pieces that its peers lack.
@@ -45,13 +47,14 @@ impl StoreInner {
     pub(super) async fn hand_over(&self, waits_for_all: bool) -> bool {
         self.is_leaving.store(true, Ordering::Relaxed);
         let world = self.net.world();
-        let (mut fewest, mut since) = (usize::MAX, world.now());
+        let (mut fewest, mut since, mut least) = (usize::MAX, world.now(), Duration::ZERO);
         loop {
             let Shortage { copies_missing, patience } = self.find_shortage().await;
             if copies_missing < fewest && waits_for_all {
                 (fewest, since) = (copies_missing, world.now());
             }
-            if copies_missing == 0 || world.since(since) >= patience {
+            least = least.max(patience.min(RETURN_WAIT));
+            if copies_missing == 0 || world.since(since) >= patience.max(least) {
                 return copies_missing == 0;
             }
             world.sleep(SURVEY_EVERY_URGENT).await;
@@ -79,7 +82,7 @@ impl StoreInner {
         let (mut known, mut asked) = (BTreeSet::from_iter(unasked.clone()), FuturesUnordered::new());
         let (mut unanswered, mut lookups) = (0, if self.is_swarm_small() { 0 } else { LOOKUPS_MAX });
         // Replies that came while another peer was showing its pieces.
-        let mut waiting = Vec::new();
+        let (mut waiting, mut awaits_proof) = (Vec::new(), false);
         while !short.is_empty() {
             while asked.len() + waiting.len() < ASKS_AT_ONCE
                 && let Some(peer) = unasked.pop()
@@ -115,11 +118,15 @@ impl StoreInner {
                 *missing -= usize::from(self.is_shown(id, digest(*piece)));
             }
             short.retain(|&(_, missing)| missing > 0);
+            awaits_proof |=
+                short.iter().any(|&(piece, _)| has(&peer, piece) && !self.is_shown(id, digest(piece)));
             replies.push(peer);
         }
         let lacks_one = |peer: &&Bitfield| short.iter().any(|&(piece, _)| !has(peer, piece));
         let patience = match replies.iter().filter(lacks_one).map(|peer| peer.has_room).max() {
             Some(true) => COPY_WAIT,
+            // A challenge that a busy link has lost is repeated.
+            _ if awaits_proof => COPY_WAIT,
             // A peer that has just started may answer the next time.
             None if replies.len() + unanswered < COPIES_TO_LEAVE => Duration::ZERO,
             _ => SWAP_WAIT,
