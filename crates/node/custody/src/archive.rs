@@ -1,5 +1,6 @@
 //! Reading what a swarm has saved, without joining it.
 
+mod copies;
 mod restored;
 mod seen;
 mod snapshots;

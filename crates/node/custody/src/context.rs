@@ -84,9 +84,18 @@ impl Context {
     /// Makes one call to the council's leader, and gives it up if another leader takes over. A failure never returns at
     /// once, so a caller can retry in a loop.
     pub async fn ask_leader<R: Rpc<Reply = Option<T>>, T>(&self, council: u16, request: &R) -> Option<T> {
+        self.ask_leader_within(council, request, SLOW_CALL_TIME).await
+    }
+
+    pub async fn ask_leader_within<R: Rpc<Reply = Option<T>>, T>(
+        &self,
+        council: u16,
+        request: &R,
+        limit: Duration,
+    ) -> Option<T> {
         let (rank, leader) = (self.directory.rank(council), self.directory.leader(council));
         let pause = self.world().sleep(MEMBER_TICK);
-        let ask = async { self.directory.call(leader?, request, SLOW_CALL_TIME).await.ok()? };
+        let ask = async { self.directory.call(leader?, request, limit).await.ok()? };
         let leader_changes = async {
             while self.directory.rank(council) == rank {
                 self.world().sleep(MEMBER_TICK).await;

@@ -107,9 +107,9 @@ impl Custody {
     }
 
     /// Has this node note on `disk` that its councils have grown. Should its own disk go back to before that, it then waits
-    /// for them, and starts no second council. Call it right after the start.
-    pub async fn keep_growth_note(&self, disk: Arc<dyn Disk>) {
-        self.0.keep_growth_note(disk).await;
+    /// for them, and starts no second council. Without it, a founder that restarts before they have grown waits too.
+    pub fn keep_growth_note(&self, disk: Arc<dyn Disk>) {
+        self.0.keep_growth_note(disk);
     }
 
     /// Saves this node's parts and hands them over, with its copies and its replicas. It takes about a minute at most;
@@ -252,6 +252,13 @@ impl Custody {
                 troubles.push(format!(
                     "this node's folder has gone back to before council {council} had other voters, so it waits for \
                      them; they will call, or give it any member's `hivemesh invite`"
+                ));
+            }
+            if is_unpolled && membership.replica().is_some_and(|replica| replica.lacks_note()) {
+                troubles.push(format!(
+                    "without the organiser's folder, this node can't tell whether its own has gone back to before council \
+                     {council} had other voters, so it waits for them; if there were none, restart it with \
+                     `hivemesh join --key` and that folder"
                 ));
             }
             if self.is_split(council) {

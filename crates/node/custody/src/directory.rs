@@ -200,7 +200,7 @@ impl Directory {
         let reply = self.call(peer, &FindLeader { council, enrol, known }, CALL_TIME).await;
         let Ok(Some((leader_certificate, contact))) = reply else { return false };
         self.net.learn(contact);
-        self.learn_from(peer, leader_certificate)
+        self.learn_from(peer, leader_certificate).await
     }
 
     /// Asks who leads: the DHT, one of the `likely` peers and one other peer. Returns as soon as a new leader is

@@ -61,6 +61,9 @@ pub const LEASE: Duration = seconds(30);
 pub const CALL_TIME: Duration = seconds(5);
 /// A call that waits for a commit, or carries a council's whole state.
 pub const SLOW_CALL_TIME: Duration = seconds(12);
+/// An heir's confirmation waits for a commit, and a leader steps down if that takes over 30 s. An heir that gave up sooner would
+/// never be confirmed by a council with slow disks, since each question begins the wait again.
+pub const CONFIRMATION_AWAITED: Duration = seconds(45);
 
 // Placement.
 

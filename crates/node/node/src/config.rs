@@ -39,7 +39,7 @@ pub struct NodeConfig {
     /// The organiser's folder of the weights that the run starts from. Only founding reads it.
     pub import: Option<Arc<dyn Disk>>,
     /// A folder that won't go back in time with the node's own, such as the organiser's. A founder without one can't tell
-    /// that its disk is from before the run grew.
+    /// whether its disk is from before the run grew, so it waits if it restarts while it is the only voter.
     pub second_disk: Option<Arc<dyn Disk>>,
     /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
     pub mirror: Option<MirrorMaker>,

@@ -143,7 +143,7 @@ impl Node {
         }
         let custody = Custody::start(net.clone(), dht.clone(), custody, host.clone()).await?;
         if let Some(disk) = config.second_disk.clone() {
-            custody.keep_growth_note(disk).await;
+            custody.keep_growth_note(disk);
         }
         if founds {
             loaded.store_and_serve(&net, orders.clone()).await?;

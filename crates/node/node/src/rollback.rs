@@ -79,11 +79,18 @@ impl Guest {
         let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));
         let id = retention.ordered_id(list.now_s.max(after_s));
         self.give_to_councils(organiser, Order::Snapshot(id)).await?;
-        let safe = |list: &SnapshotList| {
-            list.get(id).filter(|snapshot| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED)
-        };
-        let list = self.watch(|list| safe(list).is_some()).await?;
-        safe(&list).ok_or(SnapshotError::Unfinished(id))
+        let is_safe = |snapshot: &SnapshotInfo| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED;
+        let deadline = self.net.world().now() + PATIENCE;
+        loop {
+            let list = self.watch(|list| list.get(id).as_ref().is_some_and(is_safe)).await?;
+            let listed = list.get(id).filter(is_safe).ok_or(SnapshotError::Unfinished(id))?;
+            // So far that is the leaders' word.
+            match self.archive.check_copies(listed).await {
+                Ok(checked) if is_safe(&checked) => return Ok(checked),
+                _ if self.net.world().now() >= deadline => return Err(SnapshotError::Unfinished(id)),
+                _ => {}
+            }
+        }
     }
 
     /// Orders a rollback, and waits until every part has been saved under its new version.

@@ -10,7 +10,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::OrganiserKeys;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{RESTART_SKIP, Witnesses};
+use super::fork::{RESTART_SKIP, SKIPPED_TO_MAX, Witnesses};
 use super::founding_key::RootCertificate;
 use super::{Endorsement, SIGNERS, Scope, Signers, Statement};
 
@@ -60,6 +60,16 @@ impl Chain {
 
     pub(crate) fn certificates(&self) -> impl Iterator<Item = &SignersCertificate> {
         self.earlier.iter().chain([&self.last])
+    }
+
+    pub fn length(&self) -> usize {
+        self.earlier.len() + 1
+    }
+
+    /// Whether a certificate that these two sign would replace the last, and leave the chain as long as it is.
+    pub fn can_be_replaced_by(&self, signers: [PeerId; SIGNERS]) -> bool {
+        self.last.endorsements.len() == SIGNERS
+            && self.earlier.last().is_some_and(|parent| signers.iter().all(|&one| parent.signers.has(one)))
     }
 
     pub fn bookmark(&self) -> Option<Bookmark> {
@@ -126,7 +136,9 @@ impl Chain {
     fn add(&mut self, next: SignersCertificate, replaces: bool) -> bool {
         let SignersCertificate { signers, endorsements } = &next;
         let skipped = signers.number.checked_sub(self.signers().number + 1);
-        let follows = (skipped == Some(0) || (skipped == Some(RESTART_SKIP) && endorsements.len() < SIGNERS))
+        let may_skip = endorsements.len() < SIGNERS && signers.number <= SKIPPED_TO_MAX;
+        let follows = skipped
+            .is_some_and(|skipped| skipped == 0 || (may_skip && skipped % RESTART_SKIP == 0))
             && signers.is_sound()
             && (replaces || self.signers().are_met_by(endorsements))
             && self.scope.verify_all(Statement::Signers(signers), endorsements);

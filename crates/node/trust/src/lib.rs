@@ -16,7 +16,7 @@ mod signers;
 mod tests;
 
 pub use chain::{Bookmark, Chain, SignersCertificate, TrustStore};
-pub use fork::{RESTART_SKIP, Rivalry};
+pub use fork::{AskFollowedSince, RESTART_SKIP, Rivalry};
 pub use founding_key::FoundingKey;
 pub use leader_certificate::{LeaderCertificate, Precedence};
 pub use ownership_certificate::OwnershipCertificate;

@@ -96,7 +96,7 @@ impl Archive {
         Ok(SnapshotReader { archive: self.clone(), id, located })
     }
 
-    async fn list_all(&self, locate: Option<SnapshotId>) -> Result<Vec<Listed>, ArchiveError> {
+    pub(super) async fn list_all(&self, locate: Option<SnapshotId>) -> Result<Vec<Listed>, ArchiveError> {
         try_join_all((0..self.councils).map(|council| self.list(council, locate))).await
     }
 

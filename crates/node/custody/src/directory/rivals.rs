@@ -28,15 +28,23 @@ impl Directory {
     }
 
     /// Like [`Self::learn`], for a certificate that `peer` has shown as that of its own leader.
-    pub fn learn_from(&self, peer: PeerId, certificate: LeaderCertificate) -> bool {
-        self.learn(certificate.clone())
-            || (self.net.member_behind(peer) == peer && self.hear_rival(peer, certificate))
+    pub async fn learn_from(&self, peer: PeerId, certificate: LeaderCertificate) -> bool {
+        let is_news = self.learn(certificate.clone());
+        if is_news || self.net.member_behind(peer) != peer {
+            return is_news;
+        }
+        let question = self.known.lock().trust.question_about(&certificate.chain);
+        let since_s = match question {
+            Some(question) => self.call(peer, &question, CALL_TIME).await.unwrap_or_default(),
+            None => None,
+        };
+        self.hear_rival(peer, certificate, since_s)
     }
 
-    fn hear_rival(&self, witness: PeerId, certificate: LeaderCertificate) -> bool {
+    fn hear_rival(&self, witness: PeerId, certificate: LeaderCertificate, since_s: Option<u64>) -> bool {
         let (council, Known { leader_certificates, trust, rivals, .. }) =
             (certificate.council(), &mut *self.known.lock());
-        match trust.hear_rival(&certificate.chain, witness) {
+        match trust.hear_rival(&certificate.chain, witness, since_s) {
             Some(Rivalry::GaveWay) => {
                 tracing::warn!(
                     council,

@@ -214,14 +214,32 @@ fn a_leader_that_confirms_no_heir_is_accused() {
     });
 }
 
-/// No owner waits for long, so none has anything to time.
 #[test]
-#[should_panic(expected = "the leader is not named")]
-fn known_bug_a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused() {
+fn a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused() {
     run(73, async |bed| {
         let (swarm, liar, usurper) = led_by_a_liar(bed).await;
         swarm.life(liar).net.serve(|_, _: crate::wire::Commit| std::future::ready(None));
         keep_ending_epochs(&swarm, liar, &usurper, 5).await;
+    });
+}
+
+/// To each member it looks like a leader that has found room elsewhere.
+#[test]
+#[should_panic(expected = "the leader is not named")]
+fn known_bug_a_leader_that_gives_out_no_parts_is_accused() {
+    run(76, async |bed| {
+        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+        swarm.wait(10).await;
+        let _held = usurper.plan_nothing();
+        let records = super::last_resort::council_state(&swarm).records;
+        let parts = records.into_iter().map(|(part, record)| (part, record.epoch)).collect();
+        swarm
+            .machine(liar)
+            .run(usurper.propose(vec![crate::state_machine::Command::Unassign { parts }]))
+            .await;
+        swarm.wait(300).await;
+        assert!(swarm.served().is_empty());
+        assert!(accusations(&swarm).1 >= 2, "the leader is not named");
     });
 }
 

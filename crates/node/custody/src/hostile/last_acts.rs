@@ -19,7 +19,7 @@ use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{List, Listed};
 use crate::snapshots::{Change, Target};
 use crate::state_machine::{Command, Copies, EPOCH_LEAP_MAX, LaterSave, PartRecord};
-use crate::wire::{Certify, Poll, RaftCall, RaftCallReply, StoreCopies, StoreReply};
+use crate::wire::{AskHeld, Certify, Poll, RaftCall, RaftCallReply, StoreCopies, StoreReply};
 
 /// With no other order.
 async fn roll_back(swarm: &mut Swarm, id: SnapshotId, states: &States) {
@@ -291,5 +291,58 @@ fn a_council_of_three_goes_on_when_a_voter_returns_far_behind_and_another_dies()
         swarm.bed.heal();
         swarm.grow(3).await;
         swarm.save_all(180).await;
+    });
+}
+
+/// A council that is founded anew reads from the saves whether the standing rollback has been obeyed.
+#[test]
+fn a_leader_cannot_have_an_honest_owner_label_its_saves_as_from_before_a_rollback() {
+    run(433, async |bed| {
+        let (mut swarm, id, states) = with_snapshot(bed).await;
+        roll_back(&mut swarm, id, &states).await;
+        let (liar, _usurper) = usurp(&swarm).await;
+        swarm.wait(15).await;
+        let has_no_replica = |node: usize| swarm.life(node).custody.status().replicas.is_empty();
+        let part = swarm.parts().find(|&part| has_no_replica(swarm.owner(part))).unwrap();
+        let (owner, epoch) = (swarm.owner(part), council_state(&swarm).records[&part].epoch);
+        let tasks = vec![PartTask { part, epoch, rollback: 0, kind: TaskKind::Run }];
+        let member = swarm.life(owner).custody.member();
+        let (life, partners) = (member.context.life, member.memberships[0].partners());
+        let assignment = Some((u64::MAX, Assignment { life, tasks, partners, ..Assignment::default() }));
+        let rank = member.context.directory.rank(0).unwrap();
+        let poll =
+            Poll { council: 0, rank, leader_certificate: None, echo: None, assignment, contacts: Vec::new() };
+        call(&swarm, liar, owner, &poll).await;
+        for _ in 0..2 {
+            let before = swarm.saved(part);
+            swarm.until("it is saved", 30, |swarm| swarm.saved(part) > before).await;
+        }
+        let label = council_state(&swarm).records[&part].saved.as_ref().unwrap().label;
+        assert_eq!((label.version.epoch, label.rollback), (epoch, 1));
+    });
+}
+
+/// The leader goes on listing copies that their holders no longer have, as it could after days without repair.
+#[test]
+fn a_leader_cannot_overstate_the_copies_of_a_snapshot() {
+    run(434, async |bed| {
+        let (swarm, id, _) = with_snapshot(bed).await;
+        let (leader, node) = (swarm.voters()[0], reader(&swarm));
+        let listed = async || {
+            let list = swarm.machine(node).run(swarm.life(node).archive.checked_snapshots()).await;
+            list.unwrap().unwrap().get(id).unwrap()
+        };
+        assert!(listed().await.is_complete() && listed().await.copies >= 5);
+        let located =
+            call(&swarm, node, leader, &List { council: 0, locate: Some(id) }).await.unwrap().located;
+        let holders = located[0].1.iter().flat_map(|copies| &copies.holders).map(|&peer| swarm.index(peer));
+        let holders: Vec<_> = holders.filter(|&holder| holder != leader).collect();
+        let empty = |&holder: &usize| {
+            swarm.life(holder).net.serve(|_, _: AskHeld| std::future::ready(Default::default()));
+        };
+        holders[1..].iter().for_each(empty);
+        assert!(listed().await.copies <= 2, "the leader is believed");
+        empty(&holders[0]);
+        assert!(!listed().await.is_complete(), "the leader is believed");
     });
 }

@@ -22,3 +22,20 @@ fn a_newcomers_made_up_revision_does_not_keep_a_small_council_from_electing() {
         swarm.save_all(200).await;
     });
 }
+
+#[test]
+fn a_signer_that_holds_back_a_restarted_council_does_so_only_until_it_is_banned() {
+    run(75, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.grow(2).await;
+        swarm.settle(60).await;
+        swarm.life(1).net.serve(|_, _: AskConfiguration| std::future::ready((0, 1 << 50)));
+        swarm.kill(&[0]);
+        swarm.restart(0).await;
+        swarm.wait(150).await;
+        assert!(swarm.leaders().is_empty(), "it may be right, and its word is all that there is");
+
+        swarm.shun(&[0], &[1]);
+        swarm.until("the council has a leader", 120, |swarm| !swarm.leaders().is_empty()).await;
+    });
+}

@@ -1,7 +1,8 @@
 //! A note, kept outside the node's own folder, that its councils have had other voters.
 //!
 //! A disk that has gone back to when its node was the only voter looks just like that of a node which has been alone all
-//! along, and neither hears from anybody who knows better. Only something that did not go back can tell them apart.
+//! along, and neither hears from anybody who knows better. Only something that did not go back can tell them apart, so
+//! a founder that lacks it waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,24 +19,11 @@ type Note = BTreeMap<u16, (u32, u64)>;
 
 const NOTE: Format<Note> = Format::new("growth note", 1);
 /// The folder may be on a drive that is unplugged now and then.
-const WRITE_RETRY: Duration = Duration::from_secs(10);
+const RETRY: Duration = Duration::from_secs(10);
 
 impl Member {
-    /// Returns once the note has been read.
-    pub async fn keep_growth_note(self: &Arc<Self>, disk: Arc<dyn Disk>) {
-        let name = format!("grown-{:.16}", self.context.id());
-        let loaded = disk.load(&name, &NOTE).await;
-        if let Ok(note) = &loaded {
-            let has_grown = |council| note.as_ref().is_some_and(|note| note.contains_key(&council));
-            for membership in self.memberships.iter().filter(|one| !has_grown(one.council)) {
-                self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council));
-            }
-        }
-        let note = loaded.unwrap_or_else(|error| {
-            tracing::warn!(name, %error, "can't read the note in the organiser's folder");
-            None
-        });
-        self.world().spawn(self.clone().keep_noting(disk, name, note.unwrap_or_default()));
+    pub fn keep_growth_note(self: &Arc<Self>, disk: Arc<dyn Disk>) {
+        self.world().spawn(self.clone().keep_noting(disk));
     }
 
     /// Only the note makes that safe. The members that this node meets may all be out of date.
@@ -47,12 +35,23 @@ impl Member {
         }
     }
 
-    async fn keep_noting(self: Arc<Self>, disk: Arc<dyn Disk>, name: String, mut note: Note) {
+    async fn keep_noting(self: Arc<Self>, disk: Arc<dyn Disk>) {
+        let name = format!("grown-{:.16}", self.context.id());
+        let mut note: Note = loop {
+            match disk.load(&name, &NOTE).await {
+                Ok(note) => break note.unwrap_or_default(),
+                Err(error) => tracing::info!(name, %error, "can't read the note in the organiser's folder"),
+            }
+            self.world().sleep(RETRY).await;
+        };
+        for membership in self.memberships.iter().filter(|one| !note.contains_key(&one.council)) {
+            self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council));
+        }
         let mut written = note.clone();
         loop {
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
-                noted.into_iter().for_each(|noted| replica.compare_with_note(noted));
+                replica.compare_with_note(noted);
                 note.extend(
                     noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
                 );
@@ -63,7 +62,7 @@ impl Member {
                     Ok(()) => written.clone_from(&note),
                     Err(error) => {
                         tracing::info!(name, %error, "can't write the note in the organiser's folder");
-                        pause = WRITE_RETRY;
+                        pause = RETRY;
                     }
                 }
             }

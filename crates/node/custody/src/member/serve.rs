@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Contact, Rpc};
-use hivemesh_trust::LeaderCertificate;
+use hivemesh_trust::{AskFollowedSince, LeaderCertificate};
 
 use super::Member;
 use crate::limits::VOTERS_OUTVOTING;
@@ -35,6 +35,9 @@ impl Member {
         );
         self.on(|member, from, AskConfiguration { council }| async move {
             member.membership(council).map_or((0, 0), |membership| membership.newest_configuration(from))
+        });
+        self.on(|member, _, AskFollowedSince { council, history }| async move {
+            member.membership(council)?.followed_since_s(history)
         });
         self.on(|member, _, AskCouldVote| async move { member.could_vote() });
         self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });

@@ -14,8 +14,6 @@ use super::Member;
 use crate::wire::AskCouldVote;
 
 const PEERS_ASKED: usize = 30;
-/// One member may lie.
-const SUCCESSORS_MIN: usize = 2;
 /// It leaves time to answer the leader's call.
 const ANSWER_AWAITED: Duration = Duration::from_secs(3);
 
@@ -24,7 +22,7 @@ impl Member {
         !self.preferences.lock().is_leaving && self.context.store.is_writable()
     }
 
-    /// Whether members besides these could take this one's place.
+    /// Whether a member besides these could take this one's place. A false yes only keeps this one a voter until it goes.
     pub(super) async fn could_others_vote(&self, besides: &[PeerId]) -> bool {
         let (directory, net) = (&self.context.directory, &self.context.directory.net);
         let is_other = |&peer: &PeerId| {
@@ -37,7 +35,6 @@ impl Member {
         let peers = peers.choose_multiple(&mut self.world().rng(), PEERS_ASKED);
         let ask = async |peer| directory.call(peer, &AskCouldVote, ANSWER_AWAITED).await.unwrap_or(false);
         let answers: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
-        answers.filter(|&could| std::future::ready(could)).take(SUCCESSORS_MIN).count().await
-            == SUCCESSORS_MIN
+        answers.any(std::future::ready).await
     }
 }

@@ -2,6 +2,7 @@
 //! it has one. The owner and the holder only read from here.
 
 mod find_leader;
+mod followed;
 mod replica_slot;
 
 use std::sync::Arc;
@@ -30,6 +31,7 @@ pub struct CouncilMembership {
     context: Arc<Context>,
     leader: Mutex<LeaderView>,
     slot: Mutex<ReplicaSlot>,
+    followed: Mutex<Option<followed::Followed>>,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -62,6 +64,7 @@ impl CouncilMembership {
             context,
             leader: Mutex::default(),
             slot: Mutex::default(),
+            followed: Mutex::default(),
             file_lock: Arc::default(),
         })
     }

@@ -166,6 +166,7 @@ impl CouncilMembership {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
+        self.load_followed().await?;
         if let Some(state) = replica::read(disk, self.council).await? {
             self.start_replica(state).await;
         }
@@ -289,6 +290,9 @@ impl CouncilMembership {
         let (now, generation) = (self.world().now(), directory.generation(self.council));
         let was_polled = self.last_poll().is_some();
         self.note_first_council();
+        if was_polled {
+            self.note_followed();
+        }
         let slot = &mut *self.slot.lock();
         let fence =
             directory.with_leader_certificate(self.council, |certificate| summary_of(&certificate.chain));

@@ -9,7 +9,7 @@ use hivemesh_world::history::Event;
 
 use super::PartOwner;
 use super::part::{OwnedPart, OwnershipProof};
-use crate::limits::{MEMBER_TICK, RESTORE_RETRY};
+use crate::limits::{CONFIRMATION_AWAITED, MEMBER_TICK, RESTORE_RETRY};
 use crate::wire::{ConfirmOwner, Confirmed, Countersign};
 
 /// A replica's signature that an epoch is this node's, and where it says that the part's present branch begins.
@@ -56,7 +56,8 @@ impl PartOwner {
         loop {
             self.world().record(Event::Loaded { part: question.part });
             let (rank, leader) = (directory.rank(council), directory.leader(council));
-            if let Some((leader, reply)) = leader.zip(self.context.ask_leader(council, question).await)
+            if let Some((leader, reply)) =
+                leader.zip(self.context.ask_leader_within(council, question, CONFIRMATION_AWAITED).await)
                 && let Some(confirmation) = self.verify_confirmation(question, leader, reply)
             {
                 return confirmation;

@@ -5,6 +5,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use super::PartOwner;
 use super::draft::Draft;
 use super::due::{SaveJob, SizeClass};
+use super::ignored_save::IgnoredSave;
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
 use crate::receipt::{CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Origin, Owner, Save, SaveBatch};
@@ -66,7 +67,9 @@ impl PartOwner {
             if self.await_record(council, generation, leader, drafts, &refused).await {
                 // That is true too when the parts have only been taken away.
                 if drafts.iter().any(|draft| self.owns(draft.part(), draft.version())) {
-                    self.council(council).ignored_saves = Default::default();
+                    let state = &mut *self.council(council);
+                    state.ignored_saves.iter_mut().for_each(IgnoredSave::forget_earlier);
+                    (state.ignored_saves[size as usize], state.wasted_work) = Default::default();
                 }
                 return CommitOutcome::Decided { released };
             }

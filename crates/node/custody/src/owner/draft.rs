@@ -80,7 +80,7 @@ impl PartOwner {
     async fn draft_saved(&self, job: &SaveJob) -> Option<Draft> {
         let (part, epoch, taken) = (job.part, job.epoch_start, self.world().now());
         let saved = self.intact_save(job).await?;
-        let rollback = self.ordered(self.with_part(part, epoch, |owned| owned.rollback)?);
+        let rollback = self.ordered(self.with_part(part, epoch, |owned| owned.last_rollback())?);
         // A council accepts only versions of the present epoch, so an heir names the weights as it first served them.
         let state = saved.checkpoint.clone().into_state();
         let state = PartState { version: version_in(epoch, Some(state.version)), ..state };
@@ -133,7 +133,7 @@ impl PartOwner {
                 epoch.same_epoch(state.version) && (job.is_repair || owned.is_unsaved(state.version));
             let base = owned.saved.as_ref().map(|saved| saved.checkpoint.bytes.clone());
             let repeated = owned.to_repeat.as_ref().map(|draft| draft.copy.checkpoint.clone());
-            Some((repeated, base, owned.saved_taken.filter(|_| is_wanted)?, owned.rollback))
+            Some((repeated, base, owned.saved_taken.filter(|_| is_wanted)?, owned.last_rollback()))
         })??;
         let rollback = self.ordered(rollback);
         let claims = self.claims(part, taken.saturating_duration_since(base_taken));

@@ -14,14 +14,14 @@ use crate::wire::CheckSaves;
 
 /// An honest leader steps down after 30 s without a commit, and an owner gives back a part whose save has been
 /// refused for a minute (`commit.rs`). So only a leader that lies keeps a save waiting for this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub(super) const PATIENCE: Duration = Duration::from_secs(120);
 /// An attempt to commit takes far less. After a longer gap, the owner itself may have been asleep.
 const ATTEMPT_MAX: Duration = Duration::from_secs(45);
 
 /// A save whose parts were taken away sooner than this may have been recorded, as a handover's is.
 const WAIT_COUNTED_MIN: Duration = Duration::from_secs(10);
 /// What earlier saves waited is forgotten after so long without an attempt.
-const REMEMBERED: Duration = Duration::from_secs(600);
+pub(super) const REMEMBERED: Duration = Duration::from_secs(600);
 
 /// Adds up the waits of the saves that one leader has left unrecorded, since it last recorded one. The end of an
 /// epoch doesn't begin the count again, because the leader can end epochs whenever it likes.
@@ -47,6 +47,11 @@ impl IgnoredSave {
     /// The wait for a handover ends with the loss of its parts whether or not it was recorded, so it isn't added.
     pub fn end_handover(&mut self) {
         self.0.iter_mut().for_each(|wait| wait.present = None);
+    }
+
+    /// The leader has recorded one of this owner's saves. One of the other size that it still keeps waiting stays counted.
+    pub fn forget_earlier(&mut self) {
+        self.0.iter_mut().for_each(|wait| wait.earlier = Duration::ZERO);
     }
 
     /// Call it before each attempt to commit, with the leader if that has just polled this node.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use hivemesh_trust::Chain;
 
 use super::{CouncilParts, PartOwner};
-use crate::limits::{LEADER_MISSED, LEASE};
+use crate::limits::{LEADER_MISSED, LEASE, MEMBER_DEAD};
 
 /// An owner that wakes refuses calls for this long while it asks for a new lease: two round trips, and one to spare.
 const RENEWAL_AWAITED: Duration = Duration::from_secs(3);
@@ -41,7 +41,11 @@ struct Connectivity {
 impl PartOwner {
     /// A leader has answered the report that this node made at that time.
     pub fn extend_lease(&self, council: u16, reported: Instant) {
-        self.council(council).lease.grant(reported);
+        let state = &mut *self.council(council);
+        if state.lease.granted.is_none_or(|before| self.world().since(before) >= MEMBER_DEAD) {
+            state.wasted_work = Default::default();
+        }
+        state.lease.grant(reported);
     }
 
     /// Whether this node has parts, and has been back in touch since a leader last renewed their lease.

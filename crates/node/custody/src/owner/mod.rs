@@ -15,6 +15,7 @@ mod replicate;
 mod save;
 mod setback;
 mod start;
+mod wasted_work;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,6 +35,7 @@ use ignored_save::IgnoredSave;
 use lease::Lease;
 use part::OwnedPart;
 use replicate::FailedTransfers;
+use wasted_work::WastedWork;
 
 pub struct PartOwner {
     context: Arc<Context>,
@@ -66,6 +68,7 @@ struct CouncilParts {
     led_since: Option<((u32, u64), Instant)>,
     ignored_saves: [IgnoredSave; SizeClass::ALL.len()],
     ignored_starts: IgnoredSave,
+    wasted_work: WastedWork,
     /// When each of these parts was last given back with steps that could not be saved.
     given_back_unsaved: BTreeMap<PartId, Instant>,
 }

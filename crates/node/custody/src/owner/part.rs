@@ -122,6 +122,12 @@ impl OwnedPart {
         }
     }
 
+    /// A leader can't take a part back to before a rollback that its last save has been through. A council that is founded
+    /// anew would obey that order again.
+    pub fn last_rollback(&self) -> u64 {
+        self.rollback.max(self.saved.as_ref().map_or(0, |saved| saved.checkpoint.label.rollback))
+    }
+
     pub fn has_loaded(&self) -> bool {
         !matches!(self.phase, PartPhase::Loading { .. })
     }

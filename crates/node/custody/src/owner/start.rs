@@ -8,6 +8,7 @@ use futures::future::join;
 use hivemesh_ids::{PartId, Version};
 
 use super::part::{OwnedPart, PartPhase, SavedCheckpoint, version_in};
+use super::wasted_work::Reign;
 use super::{CouncilParts, PartOwner};
 use crate::limits::RESTORE_RETRY;
 use crate::scheduler::{PartTask, TaskKind};
@@ -57,6 +58,10 @@ impl PartOwner {
             self.would_lose_steps(part, owned) && self.context.host.version(part) != owned.submitted
         };
         let dropped = old.iter().filter(loses_steps).count();
+        if old.iter().filter(loses_steps).any(|(_, owned)| matches!(owned.phase, PartPhase::Running)) {
+            let reign = self.reign(council);
+            self.council(council).wasted_work.note_loss(self.world().now(), reign);
+        }
         for (part, owned) in old {
             if may_linger && matches!(owned.phase, PartPhase::Running) {
                 self.council(council).lingering.push((part, owned.epoch_start.generation));
@@ -96,15 +101,26 @@ impl PartOwner {
         Some(())
     }
 
-    /// A leader that confirms no heir is never asked to record a save, so the wait for it counts in the same way.
+    fn reign(&self, council: u16) -> Reign {
+        (
+            self.context.directory.rank(council).unwrap_or_default(),
+            self.context.orders.lock().rollback_number(),
+        )
+    }
+
+    /// A leader that confirms no heir, or ends each epoch at once, is never asked to record a save. So that counts too.
     pub(super) fn time_confirmations(self: &Arc<Self>, council: u16) {
         let leader = self.context.directory.leader(council).filter(|_| self.membership(council).is_led());
+        let reign = self.reign(council);
         let complaint = {
-            let CouncilParts { parts, ignored_starts, .. } = &mut *self.council(council);
-            if !parts.values().any(|owned| owned.is_installed && !owned.has_loaded()) {
-                return ignored_starts.begin_save();
-            }
-            ignored_starts.note_attempt(self.world().now(), council, leader)
+            let CouncilParts { parts, ignored_starts, wasted_work, .. } = &mut *self.council(council);
+            let unconfirmed = if parts.values().any(|owned| owned.is_installed && !owned.has_loaded()) {
+                ignored_starts.note_attempt(self.world().now(), council, leader)
+            } else {
+                ignored_starts.begin_save();
+                None
+            };
+            unconfirmed.or_else(|| wasted_work.complaint(council, reign, leader?))
         };
         let Some(complaint) = complaint else { return };
         let (this, generation) = (self.clone(), self.context.directory.generation(council));

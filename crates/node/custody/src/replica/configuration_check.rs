@@ -4,6 +4,7 @@
 //! A founder whose disk goes back to the run's first seconds finds itself the only voter, and would elect itself at
 //! once.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -51,19 +52,34 @@ impl Replica {
         configuration.voters().any(|(_, one)| one != me).then(|| (self.generation, configuration.revision()))
     }
 
-    /// Takes the newest [`Self::shared_configuration`] that this node has had in any life.
-    pub fn compare_with_note(&self, noted: (u32, u64)) {
+    /// Takes the newest [`Self::shared_configuration`] that this node has had in any life, if it has had one.
+    pub fn compare_with_note(&self, noted: Option<(u32, u64)>) {
         let is_alone = self.has_no_voter_but(self.directory.net.id());
         let raft = &self.state.lock().raft;
-        let is_outgrown = is_alone && !raft.is_sure() && noted > (self.generation, raft.revision_at_end());
+        let is_outgrown =
+            is_alone && !raft.is_sure() && noted > Some((self.generation, raft.revision_at_end()));
         self.outgrown.store(is_outgrown, Ordering::Relaxed);
+        self.knows_its_past.store(true, Ordering::Relaxed);
     }
 
     pub fn is_outgrown(&self) -> bool {
         self.outgrown.load(Ordering::Relaxed)
     }
 
+    /// Whether it is the run's founder, has restarted as its only voter so far, and has no other disk to say if that is so.
+    pub fn lacks_note(&self) -> bool {
+        let is_alone = self.has_no_voter_but(self.directory.net.id());
+        let raft = &self.state.lock().raft;
+        let is_first = raft.state().is_some_and(|(_, state)| state.authority.chain.has_only_its_founder());
+        is_alone
+            && is_first
+            && self.generation == 0
+            && !raft.is_sure()
+            && !self.knows_its_past.load(Ordering::Relaxed)
+    }
+
     pub fn note_founded(&self) {
+        self.knows_its_past.store(true, Ordering::Relaxed);
         self.state.lock().raft.note_founded();
     }
 
@@ -78,8 +94,7 @@ impl Replica {
 
     pub(super) async fn check_configuration(self: Arc<Self>) {
         let (directory, question) = (&self.directory, AskConfiguration { council: self.council });
-        let (mut newest, mut rumours) = (0, 0);
-        let mut silences = 0;
+        let (mut believed, mut rumours, mut silences) = (BTreeMap::new(), 0, 0);
         while !self.state.lock().raft.is_sure() {
             self.world().sleep(CONFIGURATION_CHECK_DELAY).await;
             if !self.state.lock().raft.needs_configuration_check() {
@@ -104,12 +119,19 @@ impl Replica {
                 .await;
             let mut rumoured = 0;
             for (peer, revision) in claims {
-                let most = if self.is_borne_out(peer) { &mut newest } else { &mut rumoured };
-                *most = revision.max(*most);
+                if !self.is_borne_out(peer) {
+                    rumoured = revision.max(rumoured);
+                } else if believed.len() < CONFIGURATION_CHECK_PEERS || believed.contains_key(&peer) {
+                    let most = believed.entry(peer).or_default();
+                    *most = revision.max(*most);
+                }
             }
+            // A signer may lie, and only the organiser can say that it has.
+            believed.retain(|&peer, _| !directory.net.is_banned(peer));
+            let newest = believed.values().copied().max().unwrap_or(0);
             rumours += usize::from(rumoured > 0);
             let has_asked = answers.is_empty() || answers.iter().any(Result::is_ok);
-            if (has_asked || silences >= SILENT_ATTEMPTS_MAX) && !self.is_outgrown() {
+            if (has_asked || silences >= SILENT_ATTEMPTS_MAX) && !self.is_outgrown() && !self.lacks_note() {
                 self.state.lock().raft.note_newest_revision(if rumours <= RUMOURS_HEEDED {
                     newest.max(rumoured)
                 } else {

@@ -120,12 +120,15 @@ impl Replica {
             let present = council_state.authority.chain.signers();
             let newcomers =
                 || signers.peers.iter().copied().filter(|&peer| !present.has(peer)).collect::<Vec<_>>();
-            may_succeed(present, &signers, configuration, leaving).then(newcomers)
+            let replaces = council_state.authority.chain.can_be_replaced_by([from, self.directory.net.id()]);
+            may_succeed(present, &signers, configuration, leaving).then(|| (newcomers(), replaces))
         });
+        let (newcomers, replaces) = newcomers.await?;
+        (replaces || self.state.lock().chain_growth.may_grow(self.world().now())).then_some(())?;
         let question = &AskConfiguration { council: self.council };
         let answers =
             async |peer| self.directory.call(peer, question, CALL_TIME).await.is_ok() && self.is_member(peer);
-        let answered = join_all(newcomers.await?.into_iter().map(answers)).await;
+        let answered = join_all(newcomers.into_iter().map(answers)).await;
         answered
             .iter()
             .all(|&answered| answered)

@@ -61,7 +61,7 @@ pub struct LeaderState {
     /// dropped, which tells them that the outcome is unknown.
     waiters: VecDeque<(u64, oneshot::Sender<()>)>,
     /// Resolves when the scheduler's last commands have been applied. It plans no more until then.
-    planned: Option<oneshot::Receiver<()>>,
+    pub(super) planned: Option<oneshot::Receiver<()>>,
     /// When members may next be asked what they hold, in time as leader. `None` while a search is under way.
     next_search: Option<Duration>,
 }

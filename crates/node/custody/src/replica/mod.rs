@@ -24,6 +24,7 @@
 #[cfg(any(test, feature = "hostile"))]
 pub mod attack;
 mod barred_suspects;
+mod chain_growth;
 mod commit;
 mod configuration_check;
 mod cross_checks;
@@ -57,6 +58,7 @@ use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{CreateReplica, RaftCall};
 use crate::{Outage, ReplicaStatus};
 use barred_suspects::BarredSuspects;
+use chain_growth::ChainGrowth;
 use leader::LeaderState;
 pub use review::OpenReview;
 use validation::Candidacy;
@@ -77,6 +79,8 @@ pub struct Replica {
     outlived: AtomicBool,
     /// Its log makes it the only voter, but a note on another disk says that the council has had others since.
     outgrown: AtomicBool,
+    /// It was founded in this life, or that other disk has been read.
+    knows_its_past: AtomicBool,
 }
 
 /// When each replica of the configuration last sent a message, and how far it then trusted its log.
@@ -95,6 +99,7 @@ struct ReplicaState {
     candidacy: Candidacy,
     /// The number of the newest signers' certificate that has been passed on to the directory.
     chain_shared: u64,
+    chain_growth: ChainGrowth,
     /// The peers that have lied to this replica. It takes no more messages from them.
     liars: BTreeSet<PeerId>,
     suspects: BarredSuspects,
@@ -157,11 +162,12 @@ impl Replica {
             leader: None,
             candidacy: Candidacy::default(),
             chain_shared: 0,
+            chain_growth: ChainGrowth::new(world.now()),
             liars: BTreeSet::new(),
             suspects: BarredSuspects::new(world.now()),
             first_leaps: BTreeMap::new(),
         });
-        let (has_writes, snapshot_check, stopped, outlived, outgrown) = Default::default();
+        let (has_writes, snapshot_check, stopped, outlived, outgrown, knows_its_past) = Default::default();
         let scope = layout.scope(council, generation);
         let replica = Arc::new(Self {
             council,
@@ -176,6 +182,7 @@ impl Replica {
             stopped,
             outlived,
             outgrown,
+            knows_its_past,
         });
         replica.with(|_| ());
         let writer = replica.clone();
@@ -238,7 +245,7 @@ impl Replica {
 
     /// Explains why the council has no leader. Only a voter can, since nobody sends a learner RequestVote.
     pub fn outage(&self) -> Option<Outage> {
-        if self.is_outgrown() {
+        if self.is_outgrown() || self.lacks_note() {
             return None;
         }
         let ReplicaState { raft, heard, .. } = &*self.state.lock();

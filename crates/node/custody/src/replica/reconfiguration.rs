@@ -11,13 +11,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
-use hivemesh_trust::{Chain, Endorsement, RESTART_SKIP, Signers, SignersCertificate, Statement};
+use hivemesh_trust::{Chain, Endorsement, Signers, SignersCertificate, Statement};
+use rand::Rng as _;
 
 use super::leader::LeaderState;
 use super::{Heard, Replica};
 use crate::consensus::{ConfChange, Configuration, RaftNode, is_met_after};
 use crate::limits::{CALL_TIME, MEMBER_LATE, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
 use crate::scheduler::VoterPlan;
+use crate::snapshots::calendar::own_date_s;
 use crate::state_machine::{Authority, Command, CouncilState};
 use crate::wire::Certify;
 
@@ -67,13 +69,13 @@ impl Replica {
                 && known.number >= present.number
                 && known.has(self.directory.net.id())
         });
-        let must_skip =
-            present.number < leader_state.number_wanted && present.sole.contains(&self.directory.net.id());
+        let skips = leader_state.number_wanted > 0 && present.sole.contains(&self.directory.net.id());
+        let must_skip = skips && present.number < leader_state.number_wanted;
         if (wanted != *present || must_skip || is_outnumbered == Some(true))
             && !std::mem::replace(&mut leader_state.certifying, true)
         {
-            let next =
-                Signers { number: present.number + 1 + if must_skip { RESTART_SKIP } else { 0 }, ..wanted };
+            let number = if skips { self.dated_number(present) } else { present.number + 1 };
+            let next = Signers { number, ..wanted };
             self.world().spawn(self.clone().certify_signers(
                 leader_state.leader_certificate.term,
                 authority.chain.clone(),
@@ -102,6 +104,15 @@ impl Replica {
             tracing::debug!(council = self.council, ?conf_change, "changing the configuration");
             raft.propose_conf_change(&conf_change);
         }
+    }
+
+    /// Each certificate that a restarted voter signs alone tells the date, so that the last tells when the council grew. Its
+    /// own clock may have gone back with its disk, and by then it has members to ask.
+    fn dated_number(&self, present: &Signers) -> u64 {
+        let (directory, world) = (&self.directory, self.world());
+        let date_s = directory.calendar.known_s(world, Duration::MAX).unwrap_or(own_date_s(world));
+        let known = directory.with_chain(self.council, |known| known.signers().number);
+        present.number_after_restart(known.unwrap_or(0), date_s, world.rng().random())
     }
 
     /// False if it only puts learners in the places of silent voters, which must not wait.

@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::Replica;
 use crate::WaitingPart;
-use crate::limits::{COPIES_MIN, SLOW_CALL_TIME};
+use crate::limits::{CONFIRMATION_AWAITED, COPIES_MIN, SLOW_CALL_TIME};
 use crate::scheduler::Scheduler;
 use crate::state_machine::{Command, CouncilState, PartRecord, SignedCommand};
 use crate::wire::{
@@ -45,11 +45,10 @@ impl Replica {
 
     /// The first signature for an ownership certificate. `None` unless the epoch is still the caller's.
     pub async fn confirm_owner(self: &Arc<Self>, peer: PeerId, asked: ConfirmOwner) -> Option<Confirmed> {
-        self.propose_and_answer(
-            |_, _| Vec::new(),
-            |_, council_state| self.confirmation(council_state, peer, &asked),
-        )
-        .await?
+        let applied = self.with(|state| Some(state.leader_state.as_mut()?.submit(Vec::new())));
+        self.world().within(CONFIRMATION_AWAITED, applied??).await?.ok()?;
+        let state = self.state.lock();
+        self.confirmation(state.raft.state().filter(|_| state.leader_state.is_some())?.1, peer, &asked)
     }
 
     pub async fn waiting(self: &Arc<Self>) -> Option<(u32, Vec<WaitingPart>)> {

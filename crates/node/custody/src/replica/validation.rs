@@ -227,11 +227,12 @@ impl Replica {
 
     /// Makes a leader certificate from the votes once the election is won, and a new one whenever the signers change.
     pub(super) fn renew_leader_certificate(&self, state: &mut ReplicaState) {
-        let ReplicaState { raft, candidacy, chain_shared, .. } = state;
+        let ReplicaState { raft, candidacy, chain_shared, chain_growth, .. } = state;
         let Some((_, council_state)) = raft.state() else { return };
         let own = &council_state.authority.chain;
         if std::mem::replace(chain_shared, own.signers().number) != own.signers().number {
             self.directory.learn_chain(own);
+            chain_growth.note(own.length(), self.world().now());
         }
         let Some(term) = raft.term_elected() else { return candidacy.leader_certificate = None };
         self.start_candidacy(candidacy, term);

@@ -5,7 +5,7 @@
 
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Identity, Signature};
-use hivemesh_trust::{Endorsement, Scope, Statement};
+use hivemesh_trust::{Endorsement, SIGNERS, Scope, Statement};
 use serde::{Deserialize, Serialize};
 
 use super::{Command, Save};
@@ -66,6 +66,10 @@ impl SignedCommand {
     pub fn is_genuine(&self, scope: Scope) -> bool {
         if let Command::Seconded { now_s, changes, endorsements } = &self.command {
             return scope.verify_all(Statement::Command(&statement(*now_s, changes)), endorsements);
+        }
+        // Only a sole signer has a reason to keep the last certificate. Anybody else would just lengthen the chain.
+        if let Command::CertifyAppended(certificate) = &self.command {
+            return certificate.endorsements.len() < SIGNERS;
         }
         let Some(signer) = self.command.author() else { return true };
         let is_authors = |signature| {

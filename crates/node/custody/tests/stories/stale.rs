@@ -333,28 +333,42 @@ fn stale_holders_keep_their_older_copies_while_they_lack_the_last_save() {
     });
 }
 
-/// The founder returns with its first disk, and some newcomers reach it while the old swarm can't. Returns those.
-async fn split_by_the_founder(bed: Testbed, restarts_first: bool, newcomers: usize) -> (Swarm, Vec<usize>) {
+/// The founder returns with its first disk and an equally old organiser's folder, and some newcomers reach it while the old
+/// swarm can't. Returns those.
+async fn split_by_the_founder(bed: Testbed, restarts_first: usize, newcomers: usize) -> (Swarm, Vec<usize>) {
+    split_with(bed, restarts_first, [7, newcomers], 0.0).await
+}
+
+/// The founder's clock is wrong by `offset_s` when it returns.
+async fn split_with(
+    bed: Testbed,
+    restarts_first: usize,
+    [members, newcomers]: [usize; 2],
+    offset_s: f64,
+) -> (Swarm, Vec<usize>) {
     let mut swarm = Swarm::new(bed, 16);
     swarm.grow(1).await;
     swarm.serve_all(10).await;
     let first_disk = copy_disks(&swarm, &[0]);
-    if restarts_first {
-        go_back(&mut swarm, &first_disk).await;
+    for _ in 0..restarts_first {
+        swarm.kill(&[0]);
+        swarm.restart(0).await;
         swarm.serve_all(25).await;
     }
-    let mut swarm = swarm.trained_by(7).await;
+    let mut swarm = swarm.trained_by(members).await;
     swarm.kill(&[0]);
-    swarm.settle(120).await;
+    swarm.settle(180).await;
     swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
 
-    (1..8).for_each(|node| swarm.machine(node).pause(false));
+    (1..=members).for_each(|node| swarm.machine(node).pause(false));
     swarm.isolate(&[0]);
+    swarm.organiser_folder.iter().for_each(|folder| folder.wipe());
+    swarm.machine(0).set_clock(offset_s, 0.0);
     go_back(&mut swarm, &first_disk).await;
     swarm.grow(newcomers).await;
-    let half: Vec<_> = [0].into_iter().chain(8..8 + newcomers).collect();
+    let half: Vec<_> = [0].into_iter().chain(members + 1..=members + newcomers).collect();
     swarm.isolate(&half);
-    (1..8).for_each(|node| swarm.machine(node).resume());
+    (1..=members).for_each(|node| swarm.machine(node).resume());
     swarm.until("both halves have leaders", 120, |swarm| swarm.leaders().len() == 2).await;
     swarm.wait(60).await;
     (swarm, half)
@@ -365,7 +379,7 @@ fn a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_th
     for newcomers in [0, 1, 3, 9] {
         println!("{newcomers} newcomers");
         run(212, async |bed| {
-            let (swarm, half) = split_by_the_founder(bed, false, newcomers).await;
+            let (swarm, half) = split_by_the_founder(bed, 0, newcomers).await;
             let reader = *half.last().unwrap();
             let ask = async |node, part| {
                 let saved = swarm.machine(node).run(swarm.life(node).archive.saved(part)).await.unwrap();
@@ -399,22 +413,64 @@ fn a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_th
     }
 }
 
-/// Neither chain has skipped more than the other.
+/// The two halves meet, and every part must go on from the first one's saves.
+async fn merge_into_the_first(swarm: Swarm) {
+    let mut true_saves = Vec::new();
+    for part in swarm.parts() {
+        let saved = swarm.machine(1).run(swarm.life(1).archive.saved(part)).await.unwrap();
+        true_saves.push(saved.unwrap().unwrap().version);
+    }
+    swarm.bed.heal();
+    swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+    swarm.settle(180).await;
+    swarm.save_all(40).await;
+    swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
+    swarm.save_all(40).await;
+    for (part, save) in swarm.parts().zip(true_saves) {
+        assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
+    }
+}
+
 #[test]
-#[should_panic(expected = "until one leads")]
-fn known_bug_two_councils_that_have_restarted_equally_often_merge() {
-    run(213, async |bed| {
-        let (swarm, _) = split_by_the_founder(bed, true, 3).await;
-        swarm.bed.heal();
-        swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+fn two_councils_that_have_restarted_equally_often_merge() {
+    run(213, async |bed| merge_into_the_first(split_by_the_founder(bed, 1, 3).await.0).await);
+}
+
+#[test]
+fn the_first_council_stays_although_its_founder_had_restarted_more_often() {
+    run(216, async |bed| merge_into_the_first(split_by_the_founder(bed, 2, 7).await.0).await);
+}
+
+#[test]
+fn a_second_council_gives_way_although_the_founders_clock_has_gone_back_with_its_disk() {
+    run(217, async |bed| merge_into_the_first(split_with(bed, 1, [7, 3], -3600.0).await.0).await);
+}
+
+#[test]
+fn a_second_council_gives_way_although_the_first_ones_members_have_all_restarted() {
+    run(218, async |bed| {
+        let (mut swarm, _) = split_by_the_founder(bed, 1, 3).await;
+        for node in 1..8 {
+            swarm.kill(&[node]);
+            swarm.restart(node).await;
+            swarm.wait(20).await;
+        }
+        swarm.wait(60).await;
+        merge_into_the_first(swarm).await;
     });
 }
 
-/// Both began with a restart from the same disk, so nothing shows which came first.
+/// A few members that come back from a forgotten trial must not undo a larger run, so the organiser is left to choose.
+#[test]
+#[should_panic(expected = "until one leads")]
+fn known_bug_a_second_council_that_has_grown_to_twice_the_first_merges_with_it() {
+    run(213, async |bed| merge_into_the_first(split_with(bed, 0, [4, 9], 0.0).await.0).await);
+}
+
 #[test]
 fn a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves() {
     run(213, async |bed| {
-        let (swarm, _) = split_by_the_founder(bed, true, 3).await;
+        let (swarm, _) = split_with(bed, 0, [4, 9], 0.0).await;
         swarm.bed.heal();
         swarm.wait(120).await;
         assert!(swarm.leaders().iter().all(|&(leader, _)| swarm.has_trouble(leader, "has split in two")));

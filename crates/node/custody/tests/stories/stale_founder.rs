@@ -1,7 +1,5 @@
 //! A founder's disk goes back to when it was the only voter. The checker excuses nothing here.
 
-use std::sync::Arc;
-
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{SimDisk, Testbed, run};
 
@@ -13,7 +11,7 @@ async fn founded(bed: Testbed, councils: u16, has_folder: bool) -> (Swarm, OldDi
     let mut swarm = Swarm::new(bed, 16);
     swarm.config.councils = councils;
     swarm.councils_may_overlap = councils > 1;
-    swarm.organiser_folder = has_folder.then(|| Arc::new(SimDisk::apart()) as _);
+    swarm.organiser_folder = has_folder.then(SimDisk::apart);
     swarm.grow(1).await;
     swarm.serve_all(10).await;
     let first_disk = copy_disks(&swarm, &[0]);
@@ -56,12 +54,36 @@ fn a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one() {
     }
 }
 
+#[test]
+fn a_founder_without_the_organisers_folder_starts_no_second_council() {
+    run(220, async |bed| {
+        let (swarm, first_disk) = founded(bed, 1, false).await;
+        return_apart(swarm, &first_disk).await;
+    });
+}
+
+#[test]
+fn a_lone_founder_without_the_organisers_folder_says_why_it_waits_and_goes_on_once_it_has_it() {
+    run(223, async |bed| {
+        let (mut swarm, first_disk) = founded(bed, 1, false).await;
+        go_back(&mut swarm, &first_disk).await;
+        swarm.wait(90).await;
+        assert!(swarm.leaders().is_empty() && swarm.has_trouble(0, "hivemesh join --key"));
+        swarm.organiser_folder = Some(SimDisk::apart());
+        swarm.kill(&[0]);
+        swarm.restart(0).await;
+        swarm.serve_all(25).await;
+    });
+}
+
 /// Nothing that it has or hears differs from what a founder would that had been alone all along.
 #[test]
 #[should_panic(expected = "began from None, but")]
-fn known_bug_a_founder_without_the_organisers_folder_starts_no_second_council() {
+fn known_bug_a_founder_whose_organisers_folder_has_gone_back_too_starts_no_second_council() {
     run(220, async |bed| {
-        let (swarm, first_disk) = founded(bed, 1, false).await;
+        let (swarm, first_disk) = founded(bed, 1, true).await;
+        // No later note lasts.
+        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
         return_apart(swarm, &first_disk).await;
     });
 }

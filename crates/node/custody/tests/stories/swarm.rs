@@ -11,9 +11,8 @@ use hivemesh_custody::{
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{AccessPolicy, Certificate, Identity, Net, NetConfig};
-use hivemesh_testbed::{Machine, Nat, Testbed};
+use hivemesh_testbed::{Machine, Nat, SimDisk, Testbed};
 use hivemesh_trust::FoundingKey;
-use hivemesh_world::Disk;
 use parking_lot::Mutex;
 
 use super::checker::{EventChecker, Histories, PartHistory};
@@ -30,7 +29,7 @@ pub struct Swarm {
     /// Whether only keys that the organiser has certified are members.
     pub invite_only: bool,
     /// The first node's second disk.
-    pub organiser_folder: Option<Arc<dyn Disk>>,
+    pub organiser_folder: Option<SimDisk>,
     /// Councils place their parts independently, so two that have few each may choose the same nodes. If this is set,
     /// `settle` is content when each council's experts are on different nodes.
     pub councils_may_overlap: bool,
@@ -92,7 +91,7 @@ impl Swarm {
             orders: SnapshotOrders::default(),
             histories: Histories::default(),
             invite_only: false,
-            organiser_folder: None,
+            organiser_folder: Some(SimDisk::apart()),
             councils_may_overlap: false,
             training: Arc::default(),
             tenure: Mutex::default(),
@@ -168,7 +167,7 @@ impl Swarm {
                 Archive::new(net.clone(), dht.clone(), config.parts, config.councils, config.organiser);
             let custody = Custody::start(net.clone(), dht, config, host.clone()).await.unwrap();
             if let Some(disk) = second_disk {
-                custody.keep_growth_note(disk).await;
+                custody.keep_growth_note(Arc::new(disk));
             }
             Life { custody, host, archive, net }
         });

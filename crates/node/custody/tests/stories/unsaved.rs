@@ -236,10 +236,8 @@ fn saves_go_on_and_nobody_is_accused_when_a_leaders_answers_come_too_late() {
     });
 }
 
-/// To an heir it looks just like a leader that confirms nobody on purpose.
 #[test]
-#[should_panic(expected = "an honest leader is accused")]
-fn known_bug_a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accused() {
+fn a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accused() {
     run(250, async |bed| {
         let mut swarm = with_slow_disks(bed).await;
         swarm.grow(3).await;
@@ -247,6 +245,7 @@ fn known_bug_a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accuse
             swarm.wait(30).await;
             swarm.assert_no_leader_is_accused();
         }
+        swarm.serve_all(120).await;
     });
 }
 

@@ -74,3 +74,18 @@ fn two_foundings_with_one_key_one_invite_and_one_address_never_mix() {
         assert!(matches!(machine.run(start).await, Some(Err(JoinError::OtherFounding))));
     });
 }
+
+/// The invite is made before either founding, and a newcomer that reaches only one swarm can't know of the other.
+#[test]
+#[should_panic(expected = "one invite leads to two swarms")]
+fn known_bug_an_invite_from_before_the_founding_leads_to_one_swarm_only() {
+    run(8, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        let (_, first) = swarm.guest().await;
+        swarm.members[0].machine.power_loss();
+        swarm.members[0].machine.disk().wipe();
+        swarm.members[0].restart().await;
+        let (_, second) = swarm.guest().await;
+        assert!(first.net.founding() == second.net.founding(), "one invite leads to two swarms");
+    });
+}

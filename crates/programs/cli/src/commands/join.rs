@@ -114,7 +114,9 @@ fn choose(args: &Args) -> Result<Choices> {
     settings.host_only = args.host_only.unwrap_or(settings.host_only);
     settings.no_port_mapping = args.no_port_mapping.unwrap_or(settings.no_port_mapping);
     settings.back_off = args.back_off.unwrap_or(settings.back_off);
-    settings.organiser_folder = folder.as_ref().map(|folder| folder.dir.clone());
+    // The key may have been taken out of its folder, which still has the note of the run's growth.
+    let without_key = settings.organiser_folder.take().filter(|dir| dir.is_dir());
+    settings.organiser_folder = folder.as_ref().map(|folder| folder.dir.clone()).or(without_key);
     Ok(Choices { settings, folder, invite })
 }
 
@@ -144,7 +146,8 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
         config.machine = volunteer::machine_id(invite.organiser());
         config.import = subfolder(folder.as_ref(), WEIGHTS)?;
-        config.second_disk = subfolder(folder.as_ref(), ".")?;
+        config.second_disk =
+            settings.organiser_folder.as_ref().map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as _);
         let plan = NodePlan {
             config,
             address: SocketAddr::new(args.bind, wished),

@@ -23,7 +23,7 @@ pub fn list(args: Args) -> Result<()> {
         args.target.invite()?.context("no node has run here; give the run's invite with --invite")?;
     let (list, retention) = guest::block_on(async {
         let guest = guest::connect(&invite).await?;
-        let list = guest.archive.snapshots().await;
+        let list = guest.archive.checked_snapshots().await;
         guest.net.close();
         Ok((list?, guest.run.snapshots))
     })?;

@@ -1,0 +1,85 @@
+//! A leader abuses its council's chain of certificates.
+
+use hivemesh_testbed::run;
+use hivemesh_trust::{Endorsement, Signers, SignersCertificate, Statement};
+
+use super::claims::call;
+use super::last_resort::{council_state, usurp};
+use super::swarm::Swarm;
+use crate::codec::encode;
+use crate::state_machine::Command;
+use crate::wire::Certify;
+
+#[test]
+fn a_leader_that_shrinks_a_council_of_four_does_not_come_to_sign_alone() {
+    run(440, async |bed| {
+        let swarm = Swarm::invited(bed, 4, 12).await;
+        let (liar, usurper) = usurp(&swarm).await;
+        let (kept, id) = (swarm.voters(), |node| swarm.life(node).net.id());
+        let has_three_voters = || swarm.life(kept[1]).custody.status().replicas[0].voters.len() == 3;
+        for _ in 0..100 {
+            if has_three_voters() {
+                break;
+            }
+            let keep = async { usurper.keep_only(&[id(liar), id(kept[1]), id(kept[2])]) };
+            swarm.machine(liar).run(keep).await;
+            swarm.bed.sleep(std::time::Duration::from_millis(100)).await;
+        }
+        assert!(has_three_voters());
+        let present = council_state(&swarm).authority.chain.signers().clone();
+        let certify = |mut sole: Vec<_>| {
+            sole.sort();
+            let signers = Signers { number: present.number + 1, sole, ..present.clone() };
+            Certify { council: 0, generation: 0, signers }
+        };
+        swarm.life(kept[1]).custody.member().preferences.lock().is_leaving = true;
+        let asked = [Vec::new(), vec![id(liar), id(kept[2])], vec![id(liar), id(kept[3])]].map(certify);
+        let signed =
+            futures::future::join_all(asked.iter().map(|one| call(&swarm, liar, kept[1], one))).await;
+        assert_eq!(Vec::from_iter(signed.iter().map(Option::is_some)), [true, false, false]);
+    });
+}
+
+/// Those who remain must be able to go on when the next one leaves or dies, and nobody knows which of them lies.
+#[test]
+#[should_panic(expected = "the leader signs alone")]
+fn known_bug_the_leader_of_a_swarm_of_three_does_not_come_to_sign_alone_when_a_member_leaves() {
+    run(441, async |bed| {
+        let swarm = Swarm::invited(bed, 3, 12).await;
+        let leaver = swarm.voters()[1];
+        swarm.machine(leaver).run(swarm.life(leaver).custody.leave()).await;
+        assert!(!council_state(&swarm).authority.has_sole_signer(), "the leader signs alone");
+    });
+}
+
+/// A chain that outgrows a call can be shown to nobody.
+#[test]
+fn a_leader_cannot_lengthen_the_chain_with_certificates_that_could_replace_the_last() {
+    run(442, async |bed| {
+        let swarm = Swarm::invited(bed, 12, 12).await;
+        let (liar, usurper) = usurp(&swarm).await;
+        swarm.wait(10).await;
+        let honest = swarm.voters()[1];
+        let chain = |node: usize| {
+            let replica = swarm.life(node).custody.member().memberships[0].replica().unwrap();
+            replica.council_state().unwrap().authority.chain
+        };
+        let before = encode(&chain(honest)).len();
+        for round in 0..20 {
+            let (scope, present) = (chain(liar).scope, chain(liar).signers().clone());
+            let signers = Signers { number: present.number + 1, ..present };
+            let asked = Certify { council: 0, generation: 0, signers: signers.clone() };
+            let Some(signature) = call(&swarm, liar, honest, &asked).await else {
+                assert!(round > 0);
+                break;
+            };
+            let own = scope.endorse(swarm.life(liar).net.identity(), Statement::Signers(&signers));
+            let endorsements = vec![own, Endorsement { signer: swarm.life(honest).net.id(), signature }];
+            let append = Command::CertifyAppended(SignersCertificate { signers, endorsements });
+            swarm.machine(liar).run(usurper.propose(vec![append])).await;
+        }
+        let after = encode(&chain(honest)).len();
+        assert!(after < 2 * before, "it has grown from {before} to {after} bytes");
+        swarm.save_all(60).await;
+    });
+}
