@@ -22,12 +22,20 @@ had shrunk by then, so we never reached the case in which only the leader knows 
 **Cost.** One new call, which only a voter that leaves a council of three makes. That voter stays until its successor
 votes, if there is one.
 
-**What is left,** all by reading.
+**Five more,** first found by reading. Each test failed before its fix.
 
-- In a swarm of four or fewer, a leader can still come to sign alone when a member leaves.
-- A long enough chain of certificates no longer fits in a call, and the council then needs `order recover`. Our run with 2,600
-  was too slow to finish.
-- A leader can give owners a rollback number that is too low. After a census, the standing rollback is then obeyed again.
-- A leader can still leave holes in snapshots, and overstate their copies.
+| the attack | fix | test |
+| --- | --- | --- |
+| In a swarm of four, a leader came to sign alone when a voter left. | The leaver refuses if even one member could take its place. A false yes only keeps it a voter until it goes. | `a_leader_that_shrinks_a_council_of_four_does_not_come_to_sign_alone` |
+| Twenty appended certificates took the chain from 1 KB to 13 KB, and a call holds 1 MB. | Followers take that command only from a sole signer. A leader could also lengthen the chain by having newcomers sign, so beyond 32 certificates they let it gain one in 20 minutes. That second attack was not run. | `a_leader_cannot_lengthen_the_chain_with_certificates_that_could_replace_the_last` |
+| Told a low rollback number, an owner labelled its saves as from before the rollback, which a census would obey again. | A label's number is never below that of the save before. | `a_leader_cannot_have_an_honest_owner_label_its_saves_as_from_before_a_rollback` |
+| A snapshot was listed as complete on five peers, though its holders no longer had a part. | `snapshots` and `order snapshot` ask the holders of the newest complete one. Holes were never hidden, since a second replica confirms the count of parts. | `a_leader_cannot_overstate_the_copies_of_a_snapshot` |
+| A signer's false revision kept a restarted founder from campaigning, even after its ban. | Its word ends with the ban. Until then it can't be told from the truth. | `a_signer_that_holds_back_a_restarted_council_does_so_only_until_it_is_banned` |
+
+`snapshots` and `order snapshot` now call up to about 256 holders. In a council with more, what they check is a sample. An honest council with
+a long chain, most of whose replicas have just changed or restarted, may wait 20 minutes to change its signers again.
+
+**What is left.** When a member leaves a swarm of three, the other two each sign alone. We could have them sign together, but
+that only moves the step to when the next one leaves: the last member of a swarm must go on by itself, and nobody is there to check it.
 
 `scripts/rollback-drill.py` passed with the first five fixes, on 14 processes with 12 kills.

@@ -15,4 +15,4 @@ told that the council is full, which `status` then says.
 which failed before, and `a_snapshots_copy_is_found_on_a_member_that_was_let_go_when_the_swarm_grew`.
 
 **Cost.** A leader polls its former members until their last copies expire. Anyone can claim to have copies, so 1,024
-false members can still fill the second half of the list.
+false members can still fill the second half of the list, in a run with an open invite. One member's pure clients are not enrolled.

@@ -11,11 +11,9 @@ An heir's wait to have its epoch confirmed is timed in the same way.
 
 **Cost.** None in bytes or time. An honest leader whose saves keep waiting for over 10 s has those waits added up too.
 
-**Still open.** A leader that ends epochs every few seconds, or gives out no parts, makes nobody wait and is not accused.
-
 **Tests.** `a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs`,
 `a_leader_that_confirms_no_heir_is_accused`, and
-`known_bug_a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused`.
+`a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused`.
 
 **Tried against it.** Seed 960328 passes now: three owners accuse its leader after two minutes, and another is elected.
 An earlier build still failed it. There the part that saved nothing had begun no epoch since the liar took the lead, a minute
@@ -28,5 +26,18 @@ added to the others, since it ends with the loss of the parts either way.
 The tests are `saves_go_on_and_nobody_is_accused_when_a_leaders_answers_come_too_late` and
 `owners_and_heirs_that_reach_no_follower_do_not_accuse_the_leader`.
 
-An heir still accuses so slow a leader, since only the leader can confirm it, and a liar could be just as slow:
-`known_bug_a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accused`. Syncs of 5.5 s accused nobody.
+An heir still accused so slow a leader, and was never confirmed: both sides gave a confirmation up after 12 s, and each new
+question began the wait again. Both now wait 45 s, which is longer than a leader stays without a commit. The test is
+`a_leader_whose_council_is_too_slow_to_confirm_an_heir_is_not_accused`.
+
+**Ending epochs at once.** A leader that did so every few seconds made nobody wait. An owner now counts how often a running part
+is taken with unsaved steps, and accuses after six times in 2 minutes or more without a save (`owner/wasted_work.rs`). The count
+begins again with a new leader or rollback, and whenever the polls show that the leader may have taken the owner for dead.
+
+A recorded save also ended the wait of the owner's save of the other size, so by reading a leader could record the small parts
+and never a shard. It no longer does; that has no test.
+
+**Still open.** To each member, a leader that gives it no parts, or doesn't hear it, looks like an honest one that has room elsewhere,
+or a bad link. An accusation for that would name honest leaders under partitions, so it leads until it is banned:
+`known_bug_a_leader_that_gives_out_no_parts_is_accused`. One that records each save just within 2 minutes is no different
+from a council with slow disks, and what it records is saved.

@@ -43,9 +43,29 @@ then broke no promise, where saved versions had fallen 247 times, and a lone fou
 A lying founder can act out a stale one exactly, so no rule that merges can keep it out. Now only a young council gives way:
 one with at most 24 certificates since its last sole signer's. That also keeps an old one from dropping days of work by itself.
 
-**What is left.** All of this needs a founder without the note: its organiser's folder is gone, or went back with the node's,
-or the node died within half a second of the council's growing. Another node that has been a council's only voter has no note
-either. If the founder had restarted as often before the true council grew, or the second council is old or has twice as many
-signers as the first has members, they don't merge. `status` then says that the council has split, and `order recover` is
-allowed. A blackout during a merge may adopt the second council's copies, which was not tried. A lying founder that has
-restarted while alone, and misleads seven real members, can take a young council's place.
+**The second pass.** Three holes were left, each with a test that was expected to fail and now passes.
+
+- *No folder.* A run's founder that restarts as its only voter so far, and can't read the organiser's folder, now waits and says
+  why. It goes on when the old swarm calls, or when it is started with the folder. The folder counts even if the key has been
+  taken out of it. The test is `a_founder_without_the_organisers_folder_starts_no_second_council`. On real processes a lone
+  founder hosted again after 24 s, with or without the key, and waited with that warning when the folder was moved away.
+- *As many restarts on each side.* Counting restarts was the wrong measure: by reading, the true council even gave way if it
+  had restarted more often. A skip now leads to a number that tells the date, by the members' calendars once there are some. The
+  half that grew later gives way. The tests are `two_councils_that_have_restarted_equally_often_merge` and the three after it.
+- *A lying founder.* Each member writes down since when it has followed its chain. Only those who have followed the rival since
+  before the own council grew count as witnesses. The founder then still signed alone, so a lie gains it nothing that it
+  didn't have. The test is `a_lying_founder_cannot_take_the_place_of_a_young_council`.
+
+That costs one call, made only during a split, one small file for each council, and 6 bytes in a certificate after a restart.
+A chain with an undated skip no longer gives way, and nor does one whose witnesses' clocks were far ahead.
+
+In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one.
+
+**What is left.** If the organiser's folder goes back with the node's, the founder has and hears just what a lone one does that was
+switched off for as long. So either both wait for an order or neither does, and a lone founder must resume. The same holds if the node
+died within half a second of the council's growing, and for another node that has been a council's only voter, which has no note.
+
+A second council that is old, or has twice as many signers as the first has members, still doesn't give way. We chose that: a few members
+who return from a forgotten trial would otherwise undo a large run, and the opposite rule would let a lying founder's chain displace a small true
+one. `status` says that the council has split, and `order recover` is allowed. A blackout during a merge may adopt the second council's
+copies, which was not tried.
