@@ -277,6 +277,10 @@ impl Swarm {
         &self.0.context.record
     }
 
+    pub(crate) fn organiser_folder(&self) -> &SimDisk {
+        &self.0.context.organiser_folder
+    }
+
     pub fn organiser(&self) -> &Organiser {
         &self.0.context.organiser
     }
