@@ -56,7 +56,13 @@ one with at most 24 certificates since its last sole signer's. That also keeps a
   before the own council grew count as witnesses. The founder then still signed alone, so a lie gains it nothing that it
   didn't have. The test is `a_lying_founder_cannot_take_the_place_of_a_young_council`.
 
-That costs one call, made only during a split, one small file for each council, and 6 bytes in a certificate after a restart.
+Other seeds showed two more. Once two members had given way and become signers of the first council, what they had signed in the
+second was grafted onto the first one's chain. Its higher number then made every voter drop its replica. Two signers' certificate
+may no longer be far beyond its parent: `what_two_members_signed_in_the_second_council_counts_for_nothing_in_the_first`. And the
+dates left a reader short of witnesses, as the old members stopped being signers. So the first signers are asked too, and a newcomer
+takes over the third earliest date that the signers tell it.
+
+That costs eight small calls when a member joins a council, one small file for each council, and 6 bytes in a certificate after a restart.
 A chain with an undated skip no longer gives way, and nor does one whose witnesses' clocks were far ahead.
 
 In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one.

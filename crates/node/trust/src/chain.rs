@@ -14,6 +14,10 @@ use super::fork::{RESTART_SKIP, SKIPPED_TO_MAX, Witnesses};
 use super::founding_key::RootCertificate;
 use super::{Endorsement, SIGNERS, Scope, Signers, Statement};
 
+/// Two signers never skip numbers, so a certificate of theirs that is this far beyond its parent is of another history. They
+/// may have come from there when a split council merged. It is far less than lies between two dates.
+const PAIRS_GAP_MAX: u64 = 64 * RESTART_SKIP;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignersCertificate {
     pub signers: Signers,
@@ -108,8 +112,10 @@ impl Chain {
         if self.last.endorsements.len() < SIGNERS && self.signers().sole.is_empty() {
             return None;
         }
-        let chosen = self.earlier.last()?.signers.choose(endorsements)?;
-        (chosen.len() == SIGNERS || self.signers().are_met_by(&chosen)).then_some(chosen)
+        let parent = &self.earlier.last()?.signers;
+        let chosen = parent.choose(endorsements)?;
+        let is_near = self.signers().number.saturating_sub(parent.number) + 1 < PAIRS_GAP_MAX;
+        (if chosen.len() == SIGNERS { is_near } else { self.signers().are_met_by(&chosen) }).then_some(chosen)
     }
 
     /// Whether a certificate with these endorsements must be added by [`Self::append`].
@@ -260,6 +266,7 @@ impl TrustStore {
         let follows = |(parent, certificate): (&Signers, &SignersCertificate)| {
             let SignersCertificate { signers, endorsements } = certificate;
             parent.number < signers.number
+                && (endorsements.len() < SIGNERS || signers.number - parent.number < PAIRS_GAP_MAX)
                 && parent.are_met_by(endorsements)
                 && (known.is_some_and(|known| known.certificates().any(|one| one == certificate))
                     || signers.is_sound()

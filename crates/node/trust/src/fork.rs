@@ -9,7 +9,7 @@
 //! must be more than half as many as the own chain has signers, and a council that has run for long gives way to nobody,
 //! or a few members of a forgotten trial could undo a large run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Class, Purpose, Rpc};
@@ -76,6 +76,13 @@ impl Chain {
     pub fn history(&self) -> Option<(u32, u64)> {
         let born = self.certificates().filter(is_sole_made).last()?;
         self.signers().sole.is_empty().then_some((self.scope.generation, born.signers.number))
+    }
+
+    /// The present signers, and those with whom the council first grew, who have followed it for longest.
+    pub fn likely_witnesses(&self) -> BTreeSet<PeerId> {
+        let born =
+            self.certificates().filter(is_sole_made).last().into_iter().flat_map(|one| &one.signers.peers);
+        born.chain(&self.signers().peers).copied().collect()
     }
 
     pub fn has_signed_alone(&self, peer: PeerId) -> bool {
@@ -145,7 +152,7 @@ impl TrustStore {
         let needed = (own.is_young() && own.gives_way_to(&rival)).then(|| own.signers().peers.len() / 2 + 1);
         let rival = Self::new(self.organiser.clone()).learn(&rival)?;
         let witnesses = self.witnesses.entry(council).or_default();
-        if witnesses.len() < WITNESSES_MAX || witnesses.contains_key(&witness) {
+        if witnesses.len() < WITNESSES_MAX * (1 + usize::from(is_older)) || witnesses.contains_key(&witness) {
             witnesses.insert(witness, (name, is_older));
         }
         let shown = || witnesses.values().filter(|&&(shown, _)| shown == name);
@@ -207,6 +214,19 @@ mod tests {
         let rival = |witnesses| Rivalry::Rival { witnesses };
         assert_eq!(heard, [rival(1), rival(1), rival(2), Rivalry::GaveWay]);
         assert_eq!((trust.learn(&again), trust.newest(0)), (None, Some(&first)));
+    }
+
+    /// Two members have given way, and become signers of the first council, while the second still has a leader.
+    #[test]
+    fn what_two_members_signed_in_the_second_council_counts_for_nothing_in_the_first() {
+        let (first, mut again) = (grown(0, 2..9), grown(1, 2..5));
+        let signers = Signers { number: again.signers().number + 1, ..again.signers().clone() };
+        let endorsements =
+            [2, 3].map(|one| again.scope.endorse(&key(one), Statement::Signers(&signers))).into();
+        assert!(again.extend(SignersCertificate { signers, endorsements }));
+        let spliced = Chain { earlier: first.certificates().cloned().collect(), ..again.clone() };
+        let mut trust = following(&first);
+        assert_eq!((trust.learn(&again), trust.learn(&spliced), trust.newest(0)), (None, None, Some(&first)));
     }
 
     /// The founder has once restarted alone. It signs a chain without that, which twenty members have followed since this date.

@@ -1,6 +1,7 @@
 //! Finding out that a council has split in two, and leaving the half that began from an old disk. `fork.rs` in the
 //! `trust` crate has the rule.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -14,7 +15,7 @@ use crate::limits::{CALL_TIME, POLL_EVERY};
 const RIVAL_GONE_AFTER: Duration = Duration::from_secs(30);
 
 pub(super) struct Rival {
-    signers: Vec<PeerId>,
+    signers: BTreeSet<PeerId>,
     witnesses: usize,
     shown: Instant,
 }
@@ -56,7 +57,7 @@ impl Directory {
                 return true;
             }
             Some(Rivalry::Rival { witnesses }) => {
-                let signers = certificate.chain.signers().peers.clone();
+                let signers = certificate.chain.likely_witnesses();
                 if rivals.insert(council, Rival { signers, witnesses, shown: self.world().now() }).is_none() {
                     self.world().spawn(self.clone().question_rival(council));
                 }

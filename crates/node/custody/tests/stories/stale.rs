@@ -460,6 +460,25 @@ fn a_second_council_gives_way_although_the_first_ones_members_have_all_restarted
     });
 }
 
+#[test]
+fn a_member_that_slept_through_the_merge_leaves_the_second_council_after_the_first_ones_members_have_gone() {
+    run(224, async |bed| {
+        let (mut swarm, _) = split_by_the_founder(bed, 0, 3).await;
+        swarm.kill(&[10]);
+        swarm.bed.heal();
+        swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+        swarm.settle(180).await;
+        swarm.grow(4).await;
+        for old in 1..8 {
+            swarm.wait(40).await;
+            swarm.machine(old).run(swarm.life(old).custody.leave()).await;
+            swarm.kill(&[old]);
+        }
+        swarm.restart(10).await;
+        swarm.until("it hosts", 120, |swarm| !swarm.life(10).custody.status().owned.is_empty()).await;
+    });
+}
+
 /// A few members that come back from a forgotten trial must not undo a larger run, so the organiser is left to choose.
 #[test]
 #[should_panic(expected = "until one leads")]
