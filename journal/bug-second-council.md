@@ -65,7 +65,8 @@ takes over the third earliest date that the signers tell it.
 That costs eight small calls when a member joins a council, one small file for each council, and 6 bytes in a certificate after a restart.
 A chain with an undated skip no longer gives way, and nor does one whose witnesses' clocks were far ahead.
 
-In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one.
+In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one. Those last name this known issue if
+owners begin from the initial weights, and must still merge and go on from the first council's saves.
 
 **What is left.** If the organiser's folder goes back with the node's, the founder has and hears just what a lone one does that was
 switched off for as long. So either both wait for an order or neither does, and a lone founder must resume. The same holds if the node

@@ -147,6 +147,8 @@ impl TrustStore {
         };
         let own = self.known(rival.scope)?;
         let (born, name) = own.parting_from(&rival)?;
+        // A date counts only for the history that it was told of.
+        let since_s = since_s.filter(|_| rival.history().is_some_and(|(_, born)| born == name));
         let is_older = own.has_only_its_founder()
             || since_s.is_some_and(|since_s| since_s <= born / RESTART_SKIP / SKIPS_PER_S);
         let needed = (own.is_young() && own.gives_way_to(&rival)).then(|| own.signers().peers.len() / 2 + 1);

@@ -12,14 +12,14 @@ use hivemesh_world::{Attack, Offence};
 
 use crate::draw::{Draw, Extras, draw};
 use crate::fault_budget::FaultBudget;
+use crate::history::events;
 use crate::known_issues::{
     self, FALSE_WEIGHTS, PATIENT_OWNER, STRANDED_COUNCIL, TWO_TRAINERS, UNSAVING_OWNER,
 };
 use crate::limits::{HEALING_MAX, POLL_EVERY};
-use crate::history::events;
-use crate::sequel::OrganiserFolder;
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
+use crate::sequel::OrganiserFolder;
 use crate::{CouncilGrowth, Sequel, Swarm, downloads, logging};
 
 /// The meters are sampled, and the model is scored, as often as in the lab.
@@ -286,7 +286,8 @@ impl Outcome {
     fn allow_second_council(&mut self) {
         let (saved, owns) = (&self.report.verdict.promises.saved, events(&self.record, "own"));
         let Some(first) = saved.examples.first() else { return };
-        let began_again = |own: &&serde_json::Value| own["parent"].is_null() && own["t"].as_f64() >= Some(first.t - 1.0);
+        let began_again =
+            |own: &&serde_json::Value| own["parent"].is_null() && own["t"].as_f64() >= Some(first.t - 1.0);
         if saved.examples.iter().all(|one| one.what.contains("from initial weights")) {
             self.known_violations = saved.violations.min(owns.iter().filter(began_again).count() as u64);
             self.allowances.push(known_issues::met(known_issues::SECOND_COUNCIL));
