@@ -1,7 +1,5 @@
 //! Councils with few voters to spare. Those that stop must say what mends it.
 
-use std::sync::Arc;
-
 use hivemesh_testbed::{SimDisk, Testbed, run};
 
 use crate::deaths::kill_voters;
@@ -31,7 +29,7 @@ fn known_bug_five_voters_can_spare_one_after_a_blackout() {
 /// The founder dies as the only voter, and more members come.
 async fn without_the_only_voter(bed: Testbed) -> Swarm {
     let mut swarm = Swarm::new(bed, 16);
-    swarm.organiser_folder = Some(Arc::new(SimDisk::apart()));
+    swarm.organiser_folder = Some(SimDisk::apart());
     swarm.grow(2).await;
     swarm.settle(60).await;
     swarm.kill(&[0]);
@@ -56,7 +54,7 @@ fn a_founder_that_loses_its_disk_as_the_only_voter_goes_on_with_no_order() {
 fn a_founder_with_an_empty_disk_does_not_begin_again_on_the_word_of_a_member_that_is_out_of_date() {
     run(253, async |bed| {
         let mut swarm = Swarm::new(bed, 16);
-        swarm.organiser_folder = Some(Arc::new(SimDisk::apart()));
+        swarm.organiser_folder = Some(SimDisk::apart());
         swarm.grow(2).await;
         swarm.settle(60).await;
         swarm.kill(&[1]);
