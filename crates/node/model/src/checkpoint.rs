@@ -76,6 +76,11 @@ impl Checkpoint {
 }
 
 impl ModelSpec {
+    /// The weights that an owner of this checkpoint would serve. No checkpoint means the initial weights.
+    pub fn weights_in(&self, part: PartId, checkpoint: Option<&[u8]>) -> Result<Quantized, CheckpointError> {
+        Ok(self.base(part, checkpoint)?.weights)
+    }
+
     /// The hash of a checkpoint's weights, if an owner could carry on from it.
     pub fn verify(&self, part: PartId, checkpoint: &[u8]) -> Result<Fingerprint, CheckpointError> {
         Ok(Checkpoint::decode(self, part, checkpoint)?.weights.fingerprint())

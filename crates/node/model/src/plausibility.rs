@@ -6,6 +6,7 @@ use hivemesh_ids::PartId;
 use crate::checkpoint::{Checkpoint, CheckpointError};
 use crate::expert::Expert;
 use crate::hyperparameters::{self, Hyperparameters, WEIGHT_DECAY};
+use crate::layout::Weight;
 use crate::matrix::{dot, root_mean_square};
 use crate::optimizer::Age;
 use crate::{ModelSpec, Quantized};
@@ -16,11 +17,19 @@ const STEP_LENGTH_USUAL: f32 = 3.0;
 /// allows for that once a part has been unsaved for the time below.
 const STEP_LENGTH_MAX: f32 = 6.6;
 const LONGEST_STEPS_AFTER_S: f32 = 60.0;
+/// The head's bias is one column, which has nothing to whiten, so its steps are no longer than its learning rate.
+const BIAS_STEP_SHARE: f32 = 0.5;
 /// The least share of a turnaround that a step stands for. An age at its limit doesn't show that a step was taken.
 const STEP_SHARE_MIN: f64 = 1.0 / 32.0;
 /// Quantization, and served weights that catch up with the master weights, move a matrix by up to this share of its
 /// size.
 const ROUNDING: f32 = 0.03;
+/// Steps that all went one way could carry a matrix further than noise does, but honest ones seldom do. So however many
+/// there were, it may move only this many times its size, or its part's if that is more. An owner may claim a higher rate
+/// as it waits, and this grows with the time too, so honest work that does go further is only held back.
+const GROWTH_MAX: f32 = 4.0;
+/// Weights that begin near zero have no size to go by, so they may always move as far as in this many turnarounds.
+const GROWTH_FREE_FOR: f64 = 8.0;
 /// From this age, in turnarounds, a part's past says how fast it ages.
 const PACE_KNOWN_FROM: f64 = 8.0;
 /// The pace, in turnarounds a second, that is assumed of a younger one: that of nodes on one fast network.
@@ -71,13 +80,32 @@ impl ModelSpec {
             (turnarounds / plausible).max(seconds / (f64::from(elapsed_s) + LENIENCE_S)) / AGEING_SLACK;
         let (from, to) = (old.weights.values(), new.weights.values());
         let moved: Vec<f32> = from.iter().zip(&to).map(|(from, to)| to - from).collect();
+        let believed = turnarounds.min(plausible).max(STEP_SHARE_MIN);
+        let bounds = self.save_bounds(part, &from, (old.age, believed), elapsed_s, rate_scale);
+        let shares = bounds.map(|(own, bound)| root_mean_square(&moved[own]) / bound);
+        Ok(shares.fold(ageing as f32, f32::max))
+    }
+
+    /// As [`Self::movement_bounds`], for a save that claims `elapsed_s`.
+    pub(crate) fn save_bounds(
+        &self,
+        part: PartId,
+        weights: &[f32],
+        (age, turnarounds): (Age, f64),
+        elapsed_s: f32,
+        rate_scale: f32,
+    ) -> impl Iterator<Item = (std::ops::Range<usize>, f32)> {
         let longer =
             (elapsed_s / LONGEST_STEPS_AFTER_S).min(1.0) * (STEP_LENGTH_MAX / STEP_LENGTH_USUAL - 1.0);
-        let believed = turnarounds.min(plausible).max(STEP_SHARE_MIN);
-        let movement_bounds =
-            self.movement_bounds(part, &from, old.age, believed, rate_scale * (1.0 + longer));
-        let shares = movement_bounds.map(|(own, bound)| root_mean_square(&moved[own]) / bound);
-        Ok(shares.fold(ageing as f32, f32::max))
+        let paths = self.movement_bounds(part, weights, age, turnarounds, rate_scale * (1.0 + longer));
+        let free = self.movement_bounds(part, weights, age, GROWTH_FREE_FOR, 1.0);
+        let (whole, growth) = (root_mean_square(weights), rate_scale * (1.0 + elapsed_s / LENIENCE_S as f32));
+        paths.zip(free).zip(self.blocks(part)).map(move |(((own, path), (_, free)), block)| {
+            let size = root_mean_square(&weights[own.clone()]);
+            let share = if matches!(block.weight, Weight::HeadBias) { BIAS_STEP_SHARE } else { 1.0 };
+            let path = share * path + (1.0 - share) * ROUNDING * size;
+            (own, path.min(growth * (share * free).max(GROWTH_MAX * whole.max(size))))
+        })
     }
 
     /// For each of the part's matrices: its place among the `weights`, and the root mean square by which it can move.
@@ -263,16 +291,46 @@ mod tests {
         }
     }
 
-    /// So many honest steps in one direction would go as far, and the checkpoint doesn't show which steps were taken.
     #[test]
-    #[should_panic(expected = "noise passes")]
-    fn known_bug_noise_is_refused_after_a_minute_of_training_that_could_not_be_saved() {
+    fn noise_is_refused_after_a_minute_of_training_that_could_not_be_saved() {
         let spec = Arc::new(ModelSpec::tiny());
         let base = train(&mut TrainablePart::initial(&spec, PART), &spec, 0..4);
         let mut noise = noise_for(&spec, &base);
         noise.age.turnarounds += 240.0;
         noise.age.seconds += 60.0;
         assert!(spec.movement(PART, Some(&base), &noise.encode(), 60.0, 1.0).unwrap() > 1.0, "noise passes");
+    }
+
+    #[test]
+    fn noise_is_refused_in_every_part_with_the_most_that_an_owner_claims_at_once() {
+        let spec = ModelSpec::tiny();
+        let has_a_size = |&part: &PartId| root_mean_square(&spec.initial_weights(part).values()) > 0.0;
+        for part in spec.shard_parts().chain([PART]).filter(has_a_size) {
+            let mut noise = Checkpoint::initial(&spec, part);
+            let weights = noise.weights.values();
+            let size = 30.0 * root_mean_square(&weights);
+            noise.weights = Quantized::requantize(&vec![size; weights.len()]);
+            (noise.age.turnarounds, noise.age.seconds) = (900.0, 120.0);
+            assert!(
+                spec.movement(part, None, &noise.encode(), 120.0, 1.0).unwrap() > 1.0,
+                "{}",
+                spec.part_name(part)
+            );
+        }
+    }
+
+    #[test]
+    fn noise_is_refused_in_the_heads_bias_after_its_first_steps() {
+        let spec = ModelSpec::tiny();
+        let is_bias = |&part: &PartId| matches!(spec.blocks(part)[0].weight, Weight::HeadBias);
+        let part = spec.shard_parts().find(is_bias).unwrap();
+        let moved_by = |size: f32| {
+            let mut saved = Checkpoint::of(part, &vec![size; spec.shard_len(part)], 0.0);
+            (saved.age.turnarounds, saved.age.seconds) = (2.0, 4.0);
+            spec.movement(part, None, &saved.encode(), 4.0, 1.0).unwrap()
+        };
+        // No two turnarounds' steps go further than 2, and a tenth of that makes noise of 6.
+        assert!(moved_by(2.0) <= 0.9 && moved_by(6.0) > 1.0);
     }
 
     /// A leader checks nobody's receipts for its own parts, so an heir may begin from any checkpoint that decodes.
@@ -295,6 +353,28 @@ mod tests {
                 left.age
             );
         }
+    }
+
+    /// With few trainers nothing bounds one of them. See `journal/bug-shard-owners.md`.
+    #[test]
+    #[should_panic(expected = "an honest owner is accused")]
+    fn known_bug_a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let mut expert = TrainablePart::initial(&spec, PART);
+        let (saved, input) = (train(&mut expert, &spec, 0..100), rows(&spec, 999));
+        let target = Vec::from_iter(expert.forward(&input).iter().map(|output| -2.0 * output));
+        for _ in 0..20 {
+            let error =
+                Vec::from_iter(expert.forward(&input).iter().zip(&target).map(|(output, to)| output - to));
+            expert.backward(&input, &error);
+            let elapsed = Duration::from_secs(1);
+            expert.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 2.0 });
+        }
+        let quantize = |rows: &[f32]| Quantized::new(rows, spec.expert_width, Bits::Eight);
+        let answer = Served::Expert { input: quantize(&input), output: quantize(&expert.forward(&input)) };
+        let is_excused = spec.disagreement(PART, &saved, &answer, true).unwrap() <= 0.5
+            || spec.is_drift(PART, &saved, &answer, 20).unwrap();
+        assert!(is_excused, "an honest owner is accused");
     }
 
     #[test]

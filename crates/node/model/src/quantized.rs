@@ -157,6 +157,25 @@ impl Quantized {
         root_mean_square(&values) / size.max(f32::MIN_POSITIVE)
     }
 
+    /// The root mean squares of these weights and of their difference from `other`'s, in a few groups that `draw` chooses.
+    /// It costs the same for any number. Both must have passed [`Self::check_weights`].
+    pub fn sample_beside(&self, other: &Self, draw: usize) -> (f32, f32) {
+        const GROUPS: usize = 32;
+        let stride = self.bytes.len().div_ceil(2 + GROUP_SIZE).div_ceil(GROUPS).max(1);
+        let sample = |weights: &Self| {
+            let mut values = Vec::new();
+            for group in weights.bytes.chunks(2 + GROUP_SIZE).skip(draw % stride).step_by(stride) {
+                let scale = bf16::from_le_bytes([group[0], group[1]]).to_f32();
+                values.extend(group[2..].iter().map(|&code| f32::from(code as i8) * scale));
+            }
+            values
+        };
+        let mut values = sample(self);
+        let size = root_mean_square(&values);
+        add_scaled(&mut values, -1.0, &sample(other));
+        (size, root_mean_square(&values))
+    }
+
     /// How many numbers it has, if it is one row at 8 bits, as a part's weights are.
     pub(crate) fn eight_bit_row_len(&self) -> Result<usize, DequantizeError> {
         let width = self.width as usize;
