@@ -33,9 +33,9 @@ impl PastRates {
     }
 
     /// What an owner may claim for a checkpoint, least first. It makes the first claim that is enough, so that a leader
-    /// who is elected meanwhile is seldom asked to believe much. The present one has led for `led`.
-    pub fn claims(&self, present: f32, unsaved: Duration, led: Duration, now: Instant) -> Vec<Training> {
-        let most_s = u32::try_from(unsaved.min(CREDIT_MAX + led).as_secs()).unwrap_or(u32::MAX);
+    /// who is elected meanwhile is seldom asked to believe much. The present one has `watched` the part for so long.
+    pub fn claims(&self, present: f32, unsaved: Duration, watched: Duration, now: Instant) -> Vec<Training> {
+        let most_s = u32::try_from(unsaved.min(CREDIT_MAX + watched).as_secs()).unwrap_or(u32::MAX);
         let least_s = most_s.min(CREDIT_MAX.as_secs() as u32);
         let longer = |&elapsed_s: &u32| (elapsed_s < most_s).then(|| most_s.min(elapsed_s.saturating_mul(2)));
         let highest = self.highest(present, now, RATE_REMEMBERED / 2);

@@ -27,13 +27,15 @@ use crate::limits::{SLOW_CALL_TIME, TICK};
 use crate::opinions::Opinion;
 use crate::retrieve::{FetchError, Retriever};
 use crate::state_machine::Copies;
-use crate::wire::{CheckSaves, Discard, GiveUp, ListWaiting, PartLocation, SaveToCheck, Survey};
+use crate::wire::{CheckSaves, Complain, Discard, GiveUp, ListWaiting, PartLocation, SaveToCheck, Survey};
 use crate::{PartState, PartSurvey, Saved, SnapshotId, WaitingPart};
 
 /// A reader waits this long for a council, which outlasts an election.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(40);
 /// Attempts to fetch one part. One of them may be spent waiting for room in the window.
 const ARCHIVE_ATTEMPTS: usize = 5;
+/// More shards than a council has.
+const COMPLAINED_OF_MAX: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -129,6 +131,26 @@ impl Archive {
             }
         }
         Err(error)
+    }
+
+    /// Tells the councils that these shards' owners have long answered none of this trainer's pulls.
+    pub async fn complain(&self, shards: Vec<PartId>) {
+        let tell = async |council| {
+            let theirs = shards.iter().copied().filter(|&part| council_of(part, self.councils) == council);
+            let complaint = Complain { council, shards: theirs.take(COMPLAINED_OF_MAX).collect() };
+            if complaint.shards.is_empty() {
+                return;
+            }
+            for _ in 0..2 {
+                if let Some(leader) = self.directory.leader(council)
+                    && self.directory.call(leader, &complaint, SLOW_CALL_TIME).await == Ok(true)
+                {
+                    return;
+                }
+                self.directory.search(council, &[], true).await;
+            }
+        };
+        futures::future::join_all((0..self.councils).map(tell)).await;
     }
 
     /// The saved checkpoint, verified. `None` if the part is still at its initial weights.

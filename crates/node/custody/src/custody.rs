@@ -112,8 +112,8 @@ impl Custody {
         self.0.keep_growth_note(disk);
     }
 
-    /// Saves this node's parts and hands them over, with its copies and its replicas. It takes about a minute at most;
-    /// going with something left behind is no worse than a crash, so long as the folder is kept.
+    /// Saves this node's parts and hands them over, with its copies and its replicas. It takes about a minute at most,
+    /// unless it [is holding back](Self::is_holding_back). Going with something left behind is no worse than a crash, so long as the folder is kept.
     pub async fn hand_over(&self) -> LeftBehind {
         self.0.leave().await
     }
@@ -121,6 +121,11 @@ impl Custody {
     /// The same. Returns whether nothing was left behind.
     pub async fn leave(&self) -> bool {
         self.hand_over().await == LeftBehind::default()
+    }
+
+    /// Whether steps wait to be saved until other nodes believe them, which may take many minutes.
+    pub fn is_holding_back(&self) -> bool {
+        self.0.owner.is_holding_back()
     }
 
     pub fn set_disk_limit(&self, bytes: Option<u64>) {
@@ -271,8 +276,17 @@ impl Custody {
             status.replicas.extend(
                 membership.replica().filter(|_| membership.has_replica()).map(|replica| replica.status()),
             );
-            let Notices { waiting_count, waiting, lost_count, lost, abandoned, unplaced, in_review, .. } =
-                membership.notices();
+            let Notices {
+                waiting_count,
+                waiting,
+                lost_count,
+                lost,
+                abandoned,
+                unplaced,
+                short,
+                in_review,
+                ..
+            } = membership.notices();
             status.unplaced += unplaced;
             status.waiting.extend(waiting);
             status.lost.extend(lost);
@@ -286,6 +300,19 @@ impl Custody {
                 troubles.push(format!(
                     "most of council {council}'s voters have restarted, so its record may be out of date; {in_review} of its \
                      parts wait while it asks its members for later saves, up to a minute for those who are away"
+                ));
+            }
+            if short > 0 {
+                troubles.push(format!(
+                    "for over a minute, the last saves of {short} of council {council}'s parts have been on fewer than three \
+                     running members; keep this node running, and raise its disk limit if you can"
+                ));
+            }
+            let slowdown = context.directory.slowdown();
+            if slowdown > 1 && membership.replica().is_some_and(|replica| replica.leads()) {
+                troubles.push(format!(
+                    "this node leads council {council} and is behind with its messages, so it takes {slowdown} times as long \
+                     to notice that a member has gone; give it more of the processor"
                 ));
             }
             if waiting_count > 0 {

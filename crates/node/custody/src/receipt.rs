@@ -97,15 +97,16 @@ impl Voucher {
 
 /// A leader's check of receipts. It keeps time for each part, so that an owner can't claim more than has passed.
 pub struct ReceiptCheck {
-    /// When this leader took office. It can't tell how long a part had been unsaved by then.
+    /// When this leader took office, and for how long it had by then seen each part go unsaved.
     began: Instant,
+    unsaved: BTreeMap<PartId, Duration>,
     /// When each part's last save was accepted, and the unclaimed time that was then left.
     credits: BTreeMap<PartId, (Instant, Duration)>,
 }
 
 impl ReceiptCheck {
-    pub fn new(now: Instant) -> Self {
-        Self { began: now, credits: BTreeMap::new() }
+    pub fn new(now: Instant, unsaved: BTreeMap<PartId, Duration>) -> Self {
+        Self { began: now, unsaved, credits: BTreeMap::new() }
     }
 
     /// Whether other holders have checked each of the batch's new saves against what the council's state has as saved.
@@ -149,8 +150,13 @@ impl ReceiptCheck {
     }
 
     fn credit_after(&self, part: PartId, elapsed_s: u32, now: Instant) -> Option<Duration> {
-        let (then, credit) = self.credits.get(&part).copied().unwrap_or((self.began, FIRST_CREDIT));
-        let waited = now.saturating_duration_since(then);
+        let (waited, credit) = match self.credits.get(&part) {
+            Some(&(then, credit)) => (now.saturating_duration_since(then), credit),
+            None => {
+                let before = self.unsaved.get(&part).copied().unwrap_or_default();
+                (before + now.saturating_duration_since(self.began), FIRST_CREDIT)
+            }
+        };
         let left =
             credit.saturating_add(waited * CLOCK_SLACK).checked_sub(Duration::from_secs(elapsed_s.into()))?;
         Some(left.min(CREDIT_MAX + waited))

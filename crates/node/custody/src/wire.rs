@@ -85,6 +85,8 @@ calls! {
     153: CheckItems [LIST] => Option<Vec<Standing>> [SMALL], Call, Custody;
     154: CheckListing [LIST] => Opinion [SMALL], Call, Custody;
     182: AskCouldVote [SMALL] => bool [SMALL], Control, Custody;
+    215: KeepSpare [8 * SMALL] => bool [SMALL], Call, Custody;
+    216: Complain [SMALL] => bool [SMALL], Call, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -329,6 +331,24 @@ pub struct Audit {
     pub remembered: Vec<(PartId, Version)>,
     /// What the caller keeps of versions that their parts went on without.
     pub abandoned: Vec<(PartId, Version)>,
+    /// The copies that it has from a [`KeepSpare`].
+    pub spares: Vec<(PartId, Digest)>,
+}
+
+/// Leader to member: fetch this save from its holders, and keep it. The reply says whether it is synced.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeepSpare {
+    pub part: PartId,
+    pub copies: Copies,
+    pub voucher: Voucher,
+    pub contacts: Vec<Contact>,
+}
+
+/// Trainer to leader: the owners of these shards have long answered none of my pulls. The reply says whether it leads.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Complain {
+    pub council: u16,
+    pub shards: Vec<PartId>,
 }
 
 /// Holder to a replica, before it takes a copy on an owner's word or drops one on a leader's.

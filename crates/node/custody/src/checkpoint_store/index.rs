@@ -8,7 +8,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::bundle::Bundle;
 use super::tombstones::Tombstones;
-use crate::checkpoint::{Digest, Label};
+use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::receipt::Voucher;
 use crate::wire::{PartCopy, SaveStatus};
 
@@ -46,6 +46,8 @@ struct IndexedCopy {
 struct BundleFile {
     sender: PeerId,
     bytes: u64,
+    /// Including those that have been dropped.
+    copies: usize,
     verified: Instant,
     vouchers: Vec<Voucher>,
 }
@@ -68,8 +70,16 @@ impl CopyIndex {
             copies.retain(|old| (old.sender, old.label) != (sender, held.label) || old.serial > held.serial);
             copies.push(held);
         }
-        self.files
-            .insert(file, BundleFile { sender, bytes, verified: now, vouchers: bundle.vouchers.clone() });
+        self.files.insert(
+            file,
+            BundleFile {
+                sender,
+                bytes,
+                copies: bundle.copies.len(),
+                verified: now,
+                vouchers: bundle.vouchers.clone(),
+            },
+        );
     }
 
     /// Drops the sender's copies that are not the last save and that the council can no longer accept: those of an
@@ -165,6 +175,35 @@ impl CopyIndex {
         let used: BTreeSet<&str> = self.copies.values().flatten().map(|held| &*held.file).collect();
         let empty = self.files.extract_if(.., |name, _| !used.contains(&**name)).map(|(name, _)| name);
         empty.filter(|name| !self.unreadable.contains_key(name)).collect()
+    }
+
+    /// The file of which most is taken up by copies that have been dropped, if any is.
+    pub fn most_wasteful(&self) -> Option<Arc<str>> {
+        let mut kept = BTreeMap::<&Arc<str>, usize>::new();
+        self.copies.values().flatten().for_each(|held| *kept.entry(&held.file).or_default() += 1);
+        let waste = |(name, kept): (&Arc<str>, usize)| {
+            let file = self
+                .files
+                .get(name)
+                .filter(|file| kept < file.copies && !self.unreadable.contains_key(name))?;
+            Some((file.bytes * (file.copies - kept) as u64 / file.copies as u64, name.clone()))
+        };
+        kept.into_iter().filter_map(waste).max().map(|(_, name)| name)
+    }
+
+    pub fn is_in(&self, name: &str, Checkpoint { part, label, .. }: &Checkpoint) -> bool {
+        self.copies.get(part).into_iter().flatten().any(|held| &*held.file == name && held.label == *label)
+    }
+
+    /// Returns whether the file is still known.
+    pub fn note_rewritten(&mut self, name: &str, copies: usize, bytes: u64) -> bool {
+        self.files.get_mut(name).map(|file| (file.copies, file.bytes) = (copies, bytes)).is_some()
+    }
+
+    pub fn unnumbered(&self, sender: PeerId) -> impl Iterator<Item = (PartId, Digest)> + '_ {
+        let all = self.copies.iter().flat_map(|(&part, copies)| copies.iter().map(move |held| (part, held)));
+        all.filter(move |(_, held)| (held.sender, held.serial) == (sender, 0))
+            .map(|(part, held)| (part, held.label.digest))
     }
 
     pub fn branch_of(&self, part: PartId, label: Label) -> Version {

@@ -1,6 +1,7 @@
 //! The checkpoints on this node's disk, its own and other owners'.
 
 mod bundle;
+mod compaction;
 mod index;
 mod read_failures;
 mod tombstones;
@@ -136,6 +137,11 @@ impl CheckpointStore {
         self.state.lock().index.labels().collect()
     }
 
+    /// The copies from this sender that came with no attempt to save.
+    pub fn unnumbered(&self, sender: PeerId) -> Vec<(PartId, Digest)> {
+        self.state.lock().index.unnumbered(sender).collect()
+    }
+
     pub fn holds_any(&self, is_wanted: impl Fn(PartId) -> bool) -> bool {
         self.state.lock().index.labels().any(|(part, _)| is_wanted(part))
     }
@@ -197,7 +203,7 @@ impl CheckpointStore {
             && index.bytes(None) + *promised_bytes + *snapshot_bytes + bytes <= *limit_bytes;
         fits.then(|| {
             *promised_bytes += bytes;
-            bundle.name(rng.random())
+            bundle.name(rng.random(), bytes)
         })
     }
 
@@ -245,6 +251,13 @@ impl CheckpointStore {
             (is_inherited || index.has_lost(part, digest, generation)).then_some((part, digest))
         };
         statuses.iter().filter(|status| status.listed).filter_map(lacked).collect()
+    }
+
+    pub async fn keep_compacting(self: Arc<Self>) {
+        loop {
+            self.world.sleep(compaction::LOOK_EVERY).await;
+            self.compact().await;
+        }
     }
 
     /// Keeps reading old files again, slowly, to find corruption while other copies are still good.
@@ -300,10 +313,14 @@ impl CheckpointStore {
         bundle
     }
 
-    /// What is intact in a file, and the file's size. A file with anything else in it is kept for good.
+    /// What is intact in a file, and the file's size. A file with anything else in it is kept for good,
+    /// unless its writing was cut off.
     async fn read(&self, name: &str) -> io::Result<(Option<Bundle>, u64)> {
         let Some(file) = self.world.disk().read(name).await? else { return Ok((None, 0)) };
         let bytes = file.len() as u64;
+        if bundle::is_torn(name, &file) && self.world.disk().remove(name).await.is_ok() {
+            return Ok((None, 0));
+        }
         let (bundle, is_whole) = hashing(&self.world, file.len(), move || Bundle::read(&file)).await;
         if !is_whole {
             self.state.lock().index.note_unreadable(name, bytes);

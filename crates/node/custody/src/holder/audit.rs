@@ -151,6 +151,9 @@ impl CopyHolder {
                     .map(|(part, copies)| (part, copies.label.version))
                     .collect(),
                 abandoned: self.abandoned(council),
+                spares: (self.spares().into_iter())
+                    .filter(|&(part, _)| context.layout.council_of(part) == council)
+                    .collect(),
             };
             let statuses = context.ask_leader(council, &audit).await?;
             if context.directory.generation(council) != generation {
@@ -161,11 +164,10 @@ impl CopyHolder {
             // Just after a start, or if this disk lacks a save, the other holders may have lost theirs too. An old copy
             // here may then be the best.
             if context.uptime() >= AUDIT_EVERY && audit.missing.is_empty() && missing.is_empty() {
-                self.world().spawn(self.clone().drop_obsolete(
-                    council,
-                    context.store.obsolete(&statuses, mark),
-                    mark,
-                ));
+                let dropping =
+                    self.clone().drop_obsolete(council, context.store.obsolete(&statuses, mark), mark);
+                // An abandoned copy that the organiser has discarded is reported until it has gone.
+                if audit.abandoned.is_empty() { self.world().spawn(dropping) } else { dropping.await }
             }
             self.note_later_saves(council, &statuses);
             let abandoned = self.find_abandoned(&statuses);

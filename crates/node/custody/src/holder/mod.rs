@@ -5,6 +5,7 @@
 
 mod audit;
 mod snapshots;
+mod spares;
 mod store;
 mod successors;
 
@@ -33,6 +34,8 @@ pub struct CopyHolder {
     audits: Vec<Mutex<AuditState>>,
     /// Each is held while this node copies parts of snapshots for that council.
     snapshot_copying: Vec<tokio::sync::Mutex<()>>,
+    /// The same for a spare copy of a save.
+    spare_copying: Vec<tokio::sync::Mutex<()>>,
     /// A call of a few bytes has a whole file read, or a whole checkpoint rebuilt. They are apart, so that no number
     /// of readers holds up a save.
     reading: Turns,
@@ -49,6 +52,7 @@ impl CopyHolder {
             storing: Turns::of_bytes(4 * file_bytes),
             audits: memberships.iter().map(|_| Mutex::default()).collect(),
             snapshot_copying: memberships.iter().map(|_| Default::default()).collect(),
+            spare_copying: memberships.iter().map(|_| Default::default()).collect(),
             context,
             memberships,
             snapshots,

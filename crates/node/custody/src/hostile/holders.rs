@@ -115,3 +115,30 @@ fn only_the_owner_can_put_a_copy_on_a_disk_and_only_a_few() {
         assert!(has_copy(&swarm, holder, part, saved).await);
     });
 }
+
+#[test]
+fn copies_for_a_snapshot_that_their_holder_only_claims_are_made_again() {
+    run(606, async |bed| {
+        let swarm = Swarm::invited(bed, 10, 12).await;
+        let (leader, reader) = (swarm.voters()[0], swarm.voters()[1]);
+        let list = swarm.machine(reader).run(swarm.life(reader).archive.snapshots()).await.unwrap().unwrap();
+        let id = swarm.config.retention.ordered_id(list.now_s);
+        let orders = crate::SnapshotOrders { snapshot: Some(id), ..swarm.orders };
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_orders(orders));
+        swarm.wait(30).await;
+        swarm.rest().await;
+        let has = |node, part: PartId| {
+            !swarm.machine(node).disk().names(&format!("snapshot-{id}-{}-", part.0)).is_empty()
+        };
+        let liar = swarm.up().into_iter().find(|&node| node != leader && has(node, PartId(0))).unwrap();
+        // It goes on listing its copies, and can show none of them.
+        swarm.life(liar).net.serve(|_, _: crate::wire::Challenge| async { None });
+        swarm.life(liar).net.serve(|_, _: crate::wire::FetchCheckpoint| async { None });
+        let are_repaired = |swarm: &Swarm| {
+            let others =
+                |part| swarm.up().into_iter().filter(|&node| node != liar && has(node, part)).count();
+            swarm.parts().all(|part| others(part) >= crate::snapshots::SNAPSHOT_COPIES)
+        };
+        swarm.until("five others have each part", 400, are_repaired).await;
+    });
+}

@@ -52,7 +52,7 @@ fn a_leader_cannot_have_an_honest_owner_vouch_for_a_rollback_that_was_never_orde
             offers.send(store).unwrap();
             std::future::ready(StoreReply::Refused)
         });
-        let tasks = vec![PartTask { part, epoch, rollback: u64::MAX, kind: TaskKind::Run }];
+        let tasks = vec![PartTask { part, epoch, rollback: u64::MAX, kind: TaskKind::Run, unsaved_s: 0 }];
         let others = swarm.voters().into_iter().take(4).map(|voter| swarm.life(voter).net.id());
         let (life, partners) = (swarm.life(owner).custody.life(), others.collect());
         let assignment = Some((u64::MAX, Assignment { life, tasks, partners, ..Assignment::default() }));

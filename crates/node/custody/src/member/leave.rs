@@ -19,8 +19,10 @@ use crate::membership::CouncilMembership;
 use crate::snapshots::calendar::own_date_s;
 use crate::wire::{AskRecorded, AskToVouch, HeldCopies, Recorded};
 
-/// A node that leaves goes after this long, whatever is left.
+/// A node that leaves goes after this long, whatever is left, unless steps are being held back.
 const LEAVE_TIME: Duration = Duration::from_secs(60);
+/// It waits this long for those. Holders believe the highest rate that an organiser can order after 24 minutes.
+const HELD_BACK_AWAITED: Duration = Duration::from_secs(3600);
 /// Once its leaders have let it go, it looks for the other copies for this long. A leader needs less to notice that a
 /// holder has died, and to take its word back.
 const CONFIRM_TIME: Duration = Duration::from_secs(12);
@@ -39,7 +41,12 @@ impl Member {
     pub async fn leave(&self) -> LeftBehind {
         self.preferences.lock().is_leaving = true;
         let dropped_before = self.owner.dropped_unsaved();
-        let is_confirmed = match self.world().within(LEAVE_TIME, self.hand_over()).await {
+        let is_confirmed = tokio::select! {
+            biased;
+            is_confirmed = self.hand_over() => Some(is_confirmed),
+            () = self.run_out_of_time() => None,
+        };
+        let is_confirmed = match is_confirmed {
             Some(is_confirmed) => is_confirmed,
             // Its leaders may be keeping it for the sake of a part of which it has nothing.
             None => self.is_all_elsewhere().await,
@@ -47,6 +54,17 @@ impl Member {
         LeftBehind {
             needs_folder: !is_confirmed,
             unsaved_parts: self.owner.dropped_unsaved() - dropped_before + self.owner.unsaved_parts(),
+        }
+    }
+
+    async fn run_out_of_time(&self) {
+        let (world, began) = (self.world(), self.world().now());
+        let mut deadline = began + LEAVE_TIME;
+        while world.now() < deadline {
+            if self.owner.is_holding_back() && world.since(began) < HELD_BACK_AWAITED {
+                deadline = world.now() + LEAVE_TIME;
+            }
+            world.sleep(CONFIRM_EVERY).await;
         }
     }
 

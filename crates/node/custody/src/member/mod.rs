@@ -79,6 +79,7 @@ impl Member {
         self.serve();
         let world = self.world();
         world.spawn(self.context.store.clone().keep_scrubbing());
+        world.spawn(self.context.store.clone().keep_compacting());
         world.spawn(self.clone().keep_ticking());
         world.spawn(self.clone().watch_gathering());
         self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_reviewing(one.clone())));
@@ -116,12 +117,13 @@ impl Member {
         }
     }
 
-    /// Only a replica that leads does anything.
+    /// Only a replica that leads plans anything.
     async fn keep_planning_snapshots(self: Arc<Self>) {
         loop {
             self.world().sleep(SNAPSHOTS_PLANNED_EVERY).await;
             let orders = *self.context.orders.lock();
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
+                replica.watch_saves();
                 replica.tend_snapshots(&self.context.config, orders);
             }
         }

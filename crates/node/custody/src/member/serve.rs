@@ -15,8 +15,9 @@ use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
     AskConfiguration, AskCouldVote, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify,
-    CheckReplica, CheckSaves, Commit, CompareSnapshot, ConfirmOwner, Countersign, CreateReplica, Discard,
-    DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search, Survey,
+    CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign, CreateReplica,
+    Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search,
+    Survey,
 };
 
 impl Member {
@@ -45,6 +46,9 @@ impl Member {
 
     fn serve_as_holder(self: &Arc<Self>) {
         self.on(|member, from, request| async move { member.holder.store(from, request).await });
+        self.on(
+            |member, from, request| async move { member.holder.keep_spare(from, request).await.is_some() },
+        );
         self.on(|member, from, request| async move { member.holder.answer_fetch(from, request).await });
         self.on(
             |member, from, challenge| async move { member.holder.answer_challenge(from, challenge).await },
@@ -135,6 +139,9 @@ impl Member {
         });
         self.on(|member, from, Enrol { council, has_copies }| async move {
             member.replica_for_member(council, from)?.answer_enrol(from, has_copies)
+        });
+        self.on(|member, from, Complain { council, shards }| async move {
+            member.replica(council).and_then(|replica| replica.hear_complaint(from, shards)).is_some()
         });
         self.on(|member, from, audit: Audit| async move {
             member.replica_for_member(audit.council, from)?.audit(from, audit).await

@@ -178,9 +178,11 @@ impl PartOwner {
     /// What this node may claim for a part whose base was taken so long ago, least first. There is always one.
     fn claims(&self, part: PartId, unsaved: Duration) -> Vec<Training> {
         let (context, now) = (&self.context, self.world().now());
-        let led = self.led_for(context.layout.council_of(part));
+        let council = context.layout.council_of(part);
+        let before_s = self.council(council).parts.get(&part).map_or(0, |owned| owned.unsaved_s);
+        let watched = self.led_for(council) + Duration::from_secs(before_s.into());
         let rate = context.orders.lock().rate_scale;
-        context.past_rates.lock().claims(rate, unsaved, led, now)
+        context.past_rates.lock().claims(rate, unsaved, watched, now)
     }
 }
 

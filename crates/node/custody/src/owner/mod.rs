@@ -129,6 +129,12 @@ impl PartOwner {
         self.councils.iter().map(of_council).sum()
     }
 
+    /// Whether any of them only waits for its holders to believe how far it has moved.
+    pub fn is_holding_back(&self) -> bool {
+        let is_held_back = |owned: &OwnedPart| owned.hindrance() == Some(setback::Hindrance::HeldBack);
+        self.councils.iter().any(|council| council.lock().parts.values().any(is_held_back))
+    }
+
     /// How often, in this life, a part was taken away with such steps.
     pub fn dropped_unsaved(&self) -> usize {
         self.councils.iter().map(|council| council.lock().dropped_unsaved).sum()

@@ -22,6 +22,8 @@ pub struct OwnedPart {
     pub rollback: u64,
     /// What the leader last told this node to do with it.
     pub task: TaskKind,
+    /// See [`PartTask::unsaved_s`](crate::scheduler::PartTask).
+    pub unsaved_s: u32,
     pub phase: PartPhase,
     /// The host has its weights. It is still loading until the council has confirmed the epoch.
     pub is_installed: bool,
@@ -100,6 +102,7 @@ impl OwnedPart {
             epoch_start,
             rollback,
             task,
+            unsaved_s: 0,
             phase,
             is_installed: false,
             branch_start: Version::default(),

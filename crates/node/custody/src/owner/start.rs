@@ -31,7 +31,7 @@ impl PartOwner {
         }
         let mut old = std::mem::take(&mut self.council(council).parts);
         let mut parts = BTreeMap::new();
-        for PartTask { part, epoch, rollback, kind: task } in tasks {
+        for PartTask { part, epoch, rollback, kind: task, unsaved_s } in tasks {
             let (epoch, is_start) =
                 (Version { generation, epoch, step: 0 }, matches!(task, TaskKind::Start(_)));
             let goes_on = |_: &PartId, owned: &mut OwnedPart| {
@@ -40,7 +40,7 @@ impl PartOwner {
                 owned.epoch_start == epoch && !loads_wrong_save
             };
             if let Some((_, owned)) = old.extract_if(part..=part, goes_on).next() {
-                parts.insert(part, OwnedPart { rollback, task, ..owned });
+                parts.insert(part, OwnedPart { rollback, task, unsaved_s, ..owned });
             } else if is_start && self.context.layout.council_of(part) == council {
                 // To begin an epoch twice would give its versions other weights, so the part is given back.
                 let was_begun = self.council(council).begun.get(&part) >= Some(&epoch);
@@ -50,7 +50,7 @@ impl PartOwner {
                         _task: self.world().spawn_owned(self.clone().start(part, epoch).map(drop)),
                     },
                 };
-                parts.insert(part, OwnedPart::new(epoch, rollback, task, phase));
+                parts.insert(part, OwnedPart { unsaved_s, ..OwnedPart::new(epoch, rollback, task, phase) });
             }
         }
         // The commit of a handover's last save also ends the epoch, and this news may come before its answer.

@@ -1,7 +1,7 @@
 //! What a replica does while it leads. On each tick it polls the members, asks the scheduler for decisions, and
 //! proposes the commands that have gathered as one entry.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -110,7 +110,7 @@ impl Replica {
     /// Creates or drops the leader state as Raft's role changes, reports the `effects` of applied entries, and wakes
     /// those who waited for them.
     pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState, mut effects: Vec<Effect>) {
-        let ReplicaState { raft, leader_state, candidacy, .. } = state;
+        let ReplicaState { raft, leader_state, candidacy, last_saves, .. } = state;
         let term = raft.established_term();
         if let Some(closed) =
             leader_state.take_if(|leader_state| Some(leader_state.leader_certificate.term) != term)
@@ -135,8 +135,12 @@ impl Replica {
             tracing::info!(council = self.council, generation = self.generation, term, "leading a council");
             self.directory.learn(leader_certificate.clone());
             self.directory.announce(self.council, Some(&leader_certificate));
+            let (now, parts) = (self.world().now(), council_state.records.keys());
+            let unsaved: BTreeMap<_, _> =
+                parts.map(|&part| (part, last_saves.unsaved_for(council_state, part, now))).collect();
             *leader_state = Some(LeaderState {
-                scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt),
+                scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt)
+                    .having_seen(&unsaved),
                 leader_certificate,
                 certifying: false,
                 number_wanted: match council_state.authority.chain.signers() {
@@ -152,7 +156,7 @@ impl Replica {
                 behind: BTreeSet::new(),
                 snapshots: Snapshots::default(),
                 announced: None,
-                receipts: ReceiptCheck::new(self.world().now()),
+                receipts: ReceiptCheck::new(now, unsaved),
                 ticks: 0,
                 next_entry: Vec::new(),
                 entry_bytes: 0,
@@ -254,6 +258,11 @@ impl Replica {
         leader_state.scheduler.observe(configuration, council_state);
         for peers in [&mut leader_state.shown, &mut leader_state.behind] {
             peers.retain(|&peer| leader_state.scheduler.is_listed(peer));
+        }
+        if leader_state.scheduler.hears_a_majority(configuration) {
+            for due in leader_state.scheduler.plan_spares(council_state) {
+                self.world().spawn(self.clone().ask_for_spare(leader_state.leader_certificate.term, due));
+            }
         }
         leader_state.scheduler.update_assignments(configuration, council_state);
         for due_poll in leader_state.scheduler.take_due_polls() {

@@ -28,6 +28,7 @@ mod chain_growth;
 mod commit;
 mod configuration_check;
 mod cross_checks;
+mod last_saves;
 mod leader;
 mod reconfiguration;
 mod requests;
@@ -35,6 +36,7 @@ mod review;
 mod seconding;
 mod snapshot_check;
 mod snapshots;
+mod spares;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,6 +61,7 @@ use crate::wire::{CreateReplica, RaftCall};
 use crate::{Outage, ReplicaStatus};
 use barred_suspects::BarredSuspects;
 use chain_growth::ChainGrowth;
+use last_saves::LastSaves;
 use leader::LeaderState;
 pub use review::OpenReview;
 use validation::Candidacy;
@@ -105,6 +108,7 @@ struct ReplicaState {
     suspects: BarredSuspects,
     /// For each leader that has sent a doubt: the highest epoch before its first, and when that came.
     first_leaps: BTreeMap<PeerId, (u32, Instant)>,
+    last_saves: LastSaves,
 }
 
 impl ReplicaState {
@@ -166,6 +170,7 @@ impl Replica {
             liars: BTreeSet::new(),
             suspects: BarredSuspects::new(world.now()),
             first_leaps: BTreeMap::new(),
+            last_saves: LastSaves::default(),
         });
         let (has_writes, snapshot_check, stopped, outlived, outgrown, knows_its_past) = Default::default();
         let scope = layout.scope(council, generation);
@@ -199,6 +204,14 @@ impl Replica {
             world.spawn_owned(replica.clone().watch_for_divergence()),
         ];
         RunningReplica { replica, _tasks }
+    }
+
+    /// Call it every second or so.
+    pub fn watch_saves(&self) {
+        let ReplicaState { raft, last_saves, .. } = &mut *self.state.lock();
+        if let Some((_, council_state)) = raft.state() {
+            last_saves.observe(council_state, self.world().now());
+        }
     }
 
     pub fn has_stopped(&self) -> bool {

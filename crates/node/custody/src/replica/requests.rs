@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
-use super::Replica;
+use super::{Replica, ReplicaState};
 use crate::WaitingPart;
 use crate::limits::{CONFIRMATION_AWAITED, COPIES_MIN, SLOW_CALL_TIME};
 use crate::scheduler::Scheduler;
@@ -88,9 +88,31 @@ impl Replica {
         self.propose_and_answer(|_, _| vec![Command::Discard(order)], |_, _| ()).await
     }
 
+    /// It is only noted, so it needn't wait for the log. `None` unless this replica leads.
+    pub fn hear_complaint(&self, from: PeerId, shards: Vec<PartId>) -> Option<()> {
+        let ReplicaState { raft, leader_state: Some(leader_state), last_saves, .. } = &mut *self.state.lock()
+        else {
+            return None;
+        };
+        let (_, council_state) = raft.state()?;
+        let member = self.directory.net.member_behind(from);
+        for part in shards.into_iter().collect::<BTreeSet<_>>() {
+            let unsaved_for = last_saves.unsaved_for(council_state, part, self.world().now());
+            if let Some(owner) =
+                leader_state.scheduler.hear_complaint(council_state, (member, part), unsaved_for)
+            {
+                tracing::warn!(part = part.0, %owner, "a shard's owner answers no pulls, so its shards go to others");
+            }
+        }
+        Some(())
+    }
+
     pub async fn audit(self: &Arc<Self>, holder: PeerId, audit: Audit) -> Option<Vec<SaveStatus>> {
-        if let Some(leader_state) = &mut self.state.lock().leader_state {
+        if let ReplicaState { raft, leader_state: Some(leader_state), .. } = &mut *self.state.lock() {
             leader_state.scheduler.hear_abandoned(holder, &audit.abandoned);
+            if self.directory.net.member_behind(holder) == holder {
+                leader_state.scheduler.hear_spares(raft.state()?.1, holder, &audit.spares);
+            }
         }
         let command = Command::ReportLostCopies { holder, copies: audit.missing.clone() };
         let strike = SignedCommand { command, signature: audit.signature };
@@ -130,7 +152,10 @@ impl Replica {
             let records: Vec<_> = asked()
                 .map(|(&part, record)| {
                     let owner = record.owner.map(|owner| owner.peer);
-                    let copies = record.saved.clone().map(|saved| scheduler.likeliest_first(saved));
+                    let copies = record
+                        .saved
+                        .as_ref()
+                        .map(|saved| scheduler.likeliest_first(scheduler.with_spares(part, saved)));
                     // What a search or a review has found may never have been confirmed, and a later epoch may have
                     // served without it. So it is not shown under its own version.
                     let is_restored = record.rewound || (record.salvaged && !record.is_imported());

@@ -66,7 +66,11 @@ impl Replica {
                     witness.is_some_and(|(_, held)| held == *item)
                         && manifest.is_some_and(|manifest| has(*witness, &manifest.header))
                 }
-                Change::Expire(id) => rules.has_expired(*id) && !rules.is_newest_full(*id),
+                Change::Expire(id) => {
+                    rules.has_expired(*id)
+                        && !rules.is_newest_full(*id)
+                        && (rules.is_outlived(*id) || rules.is_crowded_out(*id) || rules.is_last_one_short())
+                }
                 Change::RollBack { .. } => false,
             }
         };

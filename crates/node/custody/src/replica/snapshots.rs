@@ -5,25 +5,33 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::channel::oneshot;
+use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{Endorsement, Statement};
+use rand::Rng as _;
 
 use super::{Replica, ReplicaState};
-use crate::limits::{AUDIT_EVERY, SAVE_RETRY};
+use crate::checkpoint::hashing;
+use crate::limits::{AUDIT_EVERY, SAVE_RETRY, SLOW_CALL_TIME};
 use crate::receipt::Voucher;
-use crate::retrieve::transfer_time;
+use crate::retrieve::{Retriever, transfer_time};
 use crate::snapshots::calendar::recent_date_s;
 use crate::snapshots::wire::{Keep, Kept, List, Listed, Proposal, Second, Seconded};
 use crate::snapshots::{
     Change, Elsewhere, Item, Planner, Rules, SNAPSHOT_COPIES, SnapshotOrders, View, statement,
 };
-use crate::state_machine::{Command, CouncilState};
-use crate::wire::Recorded;
+use crate::state_machine::{Command, Copies, CouncilState};
+use crate::wire::{Challenge, Recorded};
 use crate::{Archive, CustodyConfig};
 
 /// The other councils are asked this often while a snapshot's time is up.
 const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
+/// The holders of one checkpoint are challenged this often, or so seldom that fetching it takes 2% of the slowest
+/// planned link.
+const CHALLENGE_EVERY: Duration = Duration::from_secs(20);
+const CHALLENGE_BYTES_PER_S: f64 = 25_000.0;
 /// A holder may know no replica but the leader's, so it is told how to reach these.
 const REPLICAS_NAMED: usize = 2;
 
@@ -38,6 +46,8 @@ pub struct Snapshots {
     /// These run while changes are seconded and committed, and while the other councils are asked.
     changing: Option<oneshot::Receiver<()>>,
     asking: Option<oneshot::Receiver<()>>,
+    /// This runs during a challenge, and the pause after it.
+    challenging: Option<oneshot::Receiver<()>>,
     /// What those last said, and when.
     elsewhere: Option<(Elsewhere, Instant)>,
 }
@@ -115,6 +125,14 @@ impl Replica {
         if has_expired && view.councils > 1 && is_idle(&mut snapshots.asking) {
             snapshots.asking = Some(self.start(self.clone().ask_elsewhere(term)));
         }
+        if !council_state.catalog.snapshots.is_empty()
+            && is_idle(&mut snapshots.challenging)
+            && let Some((item, holders)) = snapshots.planner.plan_challenge(&view, &mut self.world().rng())
+        {
+            let bytes = config.checkpoint_bytes_of(item.part);
+            snapshots.challenging =
+                Some(self.start(self.clone().challenge(term, item, holders, bytes).map(drop)));
+        }
         if is_idle(&mut snapshots.changing) {
             let proposals = snapshots.planner.plan_changes(&view);
             snapshots.changing = (!proposals.is_empty())
@@ -152,6 +170,38 @@ impl Replica {
             drop(running);
         });
         ended
+    }
+
+    /// Fetches the checkpoint from one of the holders, and asks each for a hash of it under a fresh key.
+    async fn challenge(
+        self: Arc<Self>,
+        term: u64,
+        item: Item,
+        holders: Vec<PeerId>,
+        bytes: usize,
+    ) -> Option<()> {
+        let (directory, world) = (&self.directory, self.world());
+        world.sleep(CHALLENGE_EVERY.max(Duration::from_secs_f64(bytes as f64 / CHALLENGE_BYTES_PER_S))).await;
+        let copies = Copies { label: item.label, holders };
+        let checkpoint = Retriever::new(directory.clone()).retrieve(item.part, &copies, bytes).await.ok()?;
+        let challenge = Challenge { part: item.part, digest: item.label.digest, nonce: world.rng().random() };
+        let ask = async |&holder: &PeerId| {
+            let (answer, bytes) =
+                (directory.call(holder, &challenge, SLOW_CALL_TIME).await, checkpoint.bytes.clone());
+            let expected = hashing(world, bytes.len(), move || challenge.answer(holder, &bytes)).await;
+            let has_failed =
+                answer.map_or(!directory.net.is_silent(holder), |answer| answer != Some(expected));
+            has_failed.then_some(holder)
+        };
+        let failed = Vec::from_iter(join_all(copies.holders.iter().map(ask)).await.into_iter().flatten());
+        // If most have failed, it is this node's link.
+        (2 * failed.len() <= copies.holders.len()).then_some(())?;
+        self.with_leader_state(term, |leader_state| {
+            let now = leader_state.scheduler.time_as_leader();
+            failed
+                .into_iter()
+                .for_each(|peer| leader_state.snapshots.planner.note_failed_challenge(peer, item, now));
+        })
     }
 
     async fn ask_elsewhere(self: Arc<Self>, term: u64) {
@@ -224,7 +274,13 @@ impl Replica {
         let state = self.state.lock();
         let (_, council_state) = state.raft.state()?;
         for (&part, record) in council_state.records.iter().filter(|(part, _)| parts.contains(part)) {
-            recorded.saves.extend(record.saved.clone().map(|saved| (part, (saved, record.lineage.clone()))));
+            let with_spares = |saved: &Copies| match &state.leader_state {
+                Some(leader_state) => leader_state.scheduler.with_spares(part, saved),
+                None => saved.clone(),
+            };
+            recorded.saves.extend(
+                record.saved.as_ref().map(|saved| (part, (with_spares(saved), record.lineage.clone()))),
+            );
             for item in council_state.catalog.snapshots.values().filter_map(|manifest| manifest.item(part)) {
                 let holders = state.leader_state.iter().flat_map(|led| led.snapshots.planner.stayers(&item));
                 recorded.items.insert((item.id, part), (item.label, holders.take(SNAPSHOT_COPIES).collect()));

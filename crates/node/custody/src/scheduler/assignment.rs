@@ -44,6 +44,8 @@ pub struct Notices {
     pub gathering: Option<Gathering>,
     /// How many parts no member has room for.
     pub unplaced: u32,
+    /// How many saves have long had under three copies, of parts that nobody runs.
+    pub short: u32,
     /// How many parts wait for members to say whether they know of later saves.
     pub in_review: u32,
 }
@@ -55,6 +57,8 @@ pub struct PartTask {
     /// The last rollback that the part has been through, which its checkpoints must say.
     pub rollback: u64,
     pub kind: TaskKind,
+    /// How long the leader had seen the part go unsaved when it took office. It believes that much more training.
+    pub unsaved_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

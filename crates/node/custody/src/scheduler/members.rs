@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId, Version};
 
+use super::complaints::Complaints;
+use super::spares::Spares;
 use super::{Assignment, MemberReport};
 use crate::config::Layout;
 use crate::limits::{
@@ -36,6 +38,8 @@ pub struct MemberTable {
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
     pub distrusted: BTreeSet<PeerId>,
+    pub spares: Spares,
+    pub complaints: Complaints,
 }
 
 pub struct MemberInfo {

@@ -3,6 +3,8 @@
 //! - `members.rs` is the failure detector.
 //! - `owners.rs` gives parts to owners and rebalances them, by the rule in `placement.rs`.
 //! - `partners.rs` chooses the holders of each owner's copies.
+//! - `spares.rs` has more copies made of a save that its owner is not repairing.
+//! - `complaints.rs` takes shards from an owner that answers no pulls.
 //! - `voter_planner.rs` chooses voters and learners.
 //! - `assignment.rs` has what a poll carries each way.
 //!
@@ -10,6 +12,7 @@
 //! state machine checks.
 
 mod assignment;
+mod complaints;
 mod members;
 mod owners;
 mod partners;
@@ -17,6 +20,7 @@ mod past_owners;
 mod placement;
 mod review;
 mod salvage;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod voter_planner;
@@ -30,6 +34,7 @@ use hivemesh_ids::{PartId, PeerId, Version};
 pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
 pub use review::{KnownMembers, Review, STRANGERS_AWAITED, Verdict};
 pub use salvage::SearchResults;
+pub use spares::DueSpare;
 pub use voter_planner::VoterPlan;
 
 use crate::config::Layout;
@@ -68,6 +73,8 @@ pub struct Scheduler {
     dispensable: BTreeSet<PeerId>,
     /// The holders of the later saves that a review waits for.
     awaited: BTreeMap<PartId, Vec<PeerId>>,
+    /// For [`PartTask::unsaved_s`].
+    unsaved_s: BTreeMap<PartId, u32>,
 }
 
 /// A poll that is due.
@@ -95,7 +102,15 @@ impl Scheduler {
             revisions: 0,
             dispensable: BTreeSet::new(),
             awaited: BTreeMap::new(),
+            unsaved_s: BTreeMap::new(),
         }
+    }
+
+    /// The same, for a leader that has seen its parts go unsaved for this long as a follower.
+    pub fn having_seen(self, unsaved: &BTreeMap<PartId, Duration>) -> Self {
+        let in_seconds =
+            |(&part, time): (&PartId, &Duration)| (part, time.as_secs().try_into().unwrap_or(u32::MAX));
+        Self { unsaved_s: unsaved.iter().map(in_seconds).collect(), ..self }
     }
 
     /// Time is counted in ticks and not by the clock, so a leader that was paused or starved doesn't find everybody
@@ -132,6 +147,10 @@ impl Scheduler {
 
     pub fn has_heard_from(&self, peer: PeerId) -> bool {
         self.members.all.get(&peer).is_some_and(|member| member.report.is_some())
+    }
+
+    pub fn stays(&self, peer: PeerId) -> bool {
+        self.members.stays(peer)
     }
 
     pub fn distrust(&mut self, suspects: &[PeerId]) {
@@ -334,6 +353,7 @@ impl Scheduler {
             abandoned: abandoned.take(NOTICES_MAX).collect(),
             gathering: self.gathering(),
             unplaced: self.owners.unplaced(),
+            short: self.long_short(),
             in_review: council_state.records.values().filter(|record| record.is_in_review()).count() as u32,
         }
     }
@@ -383,9 +403,9 @@ impl Scheduler {
                 && ring.len() >= COPIES_MIN
                 && (record.salvaged || copies < self.layout.copies_wanted(part).min(ring.len()));
             let kind = match self.owners.heir(part) {
-                _ if !self.owners.is_running(part) => {
-                    TaskKind::Start(record.saved.clone().map(|saved| self.on_offer(saved)))
-                }
+                _ if !self.owners.is_running(part) => TaskKind::Start(
+                    record.saved.as_ref().map(|saved| self.on_offer(self.with_spares(part, saved))),
+                ),
                 Some(heir) => TaskKind::HandTo(heir),
                 None if self.owners.is_moving(part) => TaskKind::Release,
                 None if short => {
@@ -398,6 +418,7 @@ impl Scheduler {
                 epoch: record.epoch,
                 rollback: record.rollback,
                 kind,
+                unsaved_s: self.unsaved_s.get(&part).copied().unwrap_or(0),
             });
         }
 

@@ -137,7 +137,7 @@ impl OwnerPlanner {
         let mut records: Vec<_> =
             council_state.records.iter().rev().filter(|(_, record)| !record.in_census).collect();
         records.sort_by_cached_key(|&(&part, record)| {
-            !self.layout.is_shard(part) && copies(record, members) == Some(0)
+            !self.layout.is_shard(part) && is_out_of_reach(part, record, members)
         });
         let mut unplaced = 0;
         for (&part, record) in records {
@@ -146,7 +146,8 @@ impl OwnerPlanner {
             // A shard may displace an expert, since training needs it. So may a part that is short of copies, since
             // only an owner can repair it.
             let mut place = || {
-                let is_urgent = is_shard || (needs_repair(record, members) && hosts.0.len() >= COPIES_MIN);
+                let is_urgent =
+                    is_shard || (needs_repair(part, record, members) && hosts.0.len() >= COPIES_MIN);
                 let host = hosts.choose(part, is_shard, holders, |_| true);
                 let host = host.or_else(|| is_urgent.then(|| hosts.displace(is_shard))?);
                 unplaced += u32::from(host.is_none());
@@ -159,11 +160,18 @@ impl OwnerPlanner {
                     imports -= usize::from(record.is_imported());
                 }),
                 // An owner that has only restarted gets its part back, since it most likely still has a copy.
-                Some(owner) if members.has_ended(owner) && hosts.has_room(owner.peer, is_shard) => {
+                Some(owner)
+                    if members.has_ended(owner)
+                        && hosts.has_room(owner.peer, is_shard)
+                        && !(is_shard && members.is_shunned(owner.peer)) =>
+                {
                     Some(owner.peer)
                 }
                 Some(owner) if members.has_ended(owner) => {
                     self.heir(part).filter(|&heir| hosts.has_room(heir, is_shard)).or_else(place)
+                }
+                Some(owner) if members.withholds(owner.peer, part, record.epoch) => {
+                    hosts.choose(part, is_shard, holders, |peer| !members.is_shunned(peer))
                 }
                 Some(owner) if self.is_stuck(part, record, members) => {
                     let other = |peer| peer != owner.peer;
@@ -242,7 +250,8 @@ impl OwnerPlanner {
         let leaving = record.owner.is_some_and(|owner| !members.stays(owner.peer));
         self.starting.get(&part).is_some_and(|wait| {
             let late = members.now - wait.since >= OWNER_PATIENCE;
-            if record.saved.as_ref().is_none_or(|saved| on_offer(&saved.holders)) { late } else { leaving }
+            let saved = record.saved.as_ref().map(|saved| members.with_spares(part, saved));
+            if saved.is_none_or(|saved| on_offer(&saved.holders)) { late } else { leaving }
         })
     }
 
@@ -309,7 +318,7 @@ impl OwnerPlanner {
             match planned.filter(|(_, record, ..)| record.saved.is_none() || out < out_max || must_go) {
                 // A part that is short of copies keeps its owner, since nobody would repair it otherwise. Another
                 // part goes in its place.
-                Some((_, record, None, _)) if needs_repair(record, members) => {}
+                Some((part, record, None, _)) if needs_repair(part, record, members) => {}
                 Some((part, record, heir, is_rationed)) => {
                     if is_rationed {
                         self.next_move_for_speed =
@@ -335,7 +344,10 @@ impl OwnerPlanner {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.weight)
                 / f32::from(report.councils_served.max(1)),
-            capacity: if report.rating == 0 && spares_slow { CAPACITY_SLOW } else { report.capacity() },
+            capacity: match (report.rating == 0 && spares_slow) || members.is_shunned(peer) {
+                true => CAPACITY_SLOW,
+                false => report.capacity(),
+            },
             parts_max: report.parts_max.unwrap_or(u32::MAX),
             room: report.room,
             part_bytes: self.layout.memory_bytes.into(),
@@ -378,11 +390,17 @@ fn copies(record: &PartRecord, members: &MemberTable) -> Option<usize> {
     Some(record.saved.as_ref()?.holders.iter().filter(|&&holder| !members.is_dead(holder)).count())
 }
 
-/// Whether the part must be saved again, which only an owner can do: it is short of copies, or it has gone back and
+/// Whether the part must be saved again, which only an owner can do: it is short of recorded copies, or it has gone back and
 /// its readers wait for the next save.
-fn needs_repair(record: &PartRecord, members: &MemberTable) -> bool {
-    let copies = copies(record, members);
-    copies != Some(0) && (record.salvaged || copies.is_some_and(|copies| copies < COPIES_MIN))
+fn needs_repair(part: PartId, record: &PartRecord, members: &MemberTable) -> bool {
+    !is_out_of_reach(part, record, members)
+        && (record.salvaged || copies(record, members).is_some_and(|copies| copies < COPIES_MIN))
+}
+
+fn is_out_of_reach(part: PartId, record: &PartRecord, members: &MemberTable) -> bool {
+    let are_away =
+        |saved| members.with_spares(part, saved).holders.iter().all(|&holder| members.is_dead(holder));
+    record.saved.as_ref().is_some_and(are_away)
 }
 
 impl Grants {

@@ -152,6 +152,11 @@ impl Catalog {
         ended.into_iter().flatten().copied()
     }
 
+    /// Whether some that have expired may be missing from those.
+    pub fn has_forgotten(&self) -> bool {
+        self.ended().count() >= ENDED_MAX
+    }
+
     /// Whether the snapshot still takes saves. Afterwards they would be of another time than its other parts.
     pub fn is_taking(&self, id: SnapshotId, now_s: u64) -> bool {
         matches!(&self.dates, Dates::Seconded { taking, .. } if taking.get(&id).is_some_and(|&until_s| now_s < until_s))

@@ -26,6 +26,46 @@ impl Rules<'_> {
         self.retention.expiry_s(id) <= self.now_s && !self.orders.needs(id)
     }
 
+    /// Whether the swarm has run for as long as the snapshot was to be kept.
+    ///
+    /// A date that has jumped looks just like a swarm that was off. Both leave a gap among the ids of the automatic
+    /// snapshots, so the time in such gaps doesn't count. A gap is forgotten with the snapshots around it. A run that takes
+    /// none has only the date to go by.
+    pub fn is_outlived(&self, id: SnapshotId) -> bool {
+        let (catalog, tiers) = (&self.council_state.catalog, self.retention.tiers.iter());
+        let Some(every_s) = tiers.map(|tier| tier.every_s).min() else { return self.has_expired(id) };
+        let known = catalog.ended().chain(catalog.snapshots.keys().copied()).map(|other| other.0);
+        let mut dates_s: Vec<u64> = known.filter(|date_s| (id.0..=self.now_s).contains(date_s)).collect();
+        dates_s.push(self.now_s);
+        dates_s.sort_unstable();
+        let is_forgetting = catalog.has_forgotten() && catalog.ended().all(|ended| ended > id);
+        let first_s =
+            catalog.ended().next().filter(|_| is_forgetting).map_or(0, |first| first.0.min(self.now_s));
+        // A snapshot that is taken late bears a date from before the gap ended.
+        let gap_s = |pair: &[u64]| match pair[1] - pair[0] {
+            length_s if length_s > every_s && pair[0] >= first_s => length_s.saturating_add(every_s),
+            _ => 0,
+        };
+        let gaps_s = dates_s.windows(2).map(gap_s).fold(0, u64::saturating_add);
+        self.has_expired(id) && self.retention.expiry_s(id).saturating_add(gaps_s) <= self.now_s
+    }
+
+    /// Whether keeping it could keep later ones from being taken, for want of places in the catalog.
+    pub fn is_crowded_out(&self, id: SnapshotId) -> bool {
+        let all = self.council_state.catalog.snapshots.keys();
+        let is_rival = |&&other: &&SnapshotId| {
+            other > id && self.retention.is_ordered(other) == self.retention.is_ordered(id)
+        };
+        all.filter(is_rival).count() >= SNAPSHOTS_MAX + SNAPSHOTS_MAX / 4
+    }
+
+    /// Whether the last snapshot that has stopped taking saves lacks parts, as it does when the disks are full.
+    pub fn is_last_one_short(&self) -> bool {
+        let catalog = &self.council_state.catalog;
+        let finished = self.later(SnapshotId(0)).filter(|one| !catalog.is_taking(one.header.id, self.now_s));
+        finished.last().is_some_and(|manifest| !self.is_full(manifest))
+    }
+
     /// The snapshots that came after this one.
     pub fn later(&self, id: SnapshotId) -> impl Iterator<Item = &Manifest> {
         let all = self.council_state.catalog.snapshots.values();

@@ -12,6 +12,20 @@ impl Swarm {
         nodes.into_iter().for_each(|node| self.machine(node).set_clock(ahead_s, 0.0));
     }
 
+    /// A resting swarm that takes a snapshot every 30 s, and so forgets a jump of the date within hours.
+    pub async fn forgetful(bed: hivemesh_testbed::Testbed) -> Self {
+        let mut swarm = Self::new(bed, 8);
+        swarm.config.retention.tiers = vec![Tier { every_s: 30, keep_s: 30 }];
+        let swarm = swarm.trained_by(7).await;
+        swarm.rest().await;
+        swarm
+    }
+
+    /// A catalog remembers the last 256 snapshots that have expired.
+    pub async fn come_to_believe_the_date(&self) {
+        self.wait(260 * 30).await;
+    }
+
     fn set_disk_limits(&self, bytes: Option<u64>) {
         self.up().into_iter().for_each(|node| self.life(node).custody.set_disk_limit(bytes));
     }
@@ -28,9 +42,10 @@ impl Swarm {
 #[test]
 fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_the_others() {
     run(410, async |bed| {
-        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let mut swarm = Swarm::forgetful(bed).await;
         let (id, states) = swarm.take_snapshot().await;
         swarm.set_clocks(0..4, YEAR_S);
+        swarm.come_to_believe_the_date().await;
         swarm.wait(200).await;
         assert_eq!(swarm.snapshots().await.get(id), None);
         swarm.set_clocks(0..4, 0.0);
@@ -50,9 +65,10 @@ fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_th
 #[test]
 fn an_id_whose_copies_have_all_expired_is_not_taken_again_when_the_date_goes_back() {
     run(411, async |bed| {
-        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let mut swarm = Swarm::forgetful(bed).await;
         let (id, _) = swarm.take_snapshot().await;
         swarm.set_clocks(0..7, YEAR_S);
+        swarm.come_to_believe_the_date().await;
         swarm.wait(150).await;
         swarm.set_clocks(0..7, 0.0);
         swarm.wait(150).await;
@@ -160,5 +176,41 @@ fn snapshots_are_taken_of_fast_saves_on_slow_links_with_wrong_clocks_and_nobody_
             .until("all go back", 60, |swarm| swarm.parts().all(|part| swarm.history(part).rollbacks == 1))
             .await;
         assert!(swarm.up().into_iter().all(|node| swarm.life(node).net.world().take_suspicions().is_empty()));
+    });
+}
+
+#[test]
+fn no_snapshot_is_lost_while_every_calendar_is_a_year_ahead() {
+    run(605, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.retention.tiers = vec![Tier { every_s: 120, keep_s: 1200 }];
+        let mut swarm = swarm.trained_by(7).await;
+        swarm.take_snapshot().await;
+        swarm.wait(250).await;
+        let mut before = Vec::new();
+        for snapshot in swarm.snapshots().await.snapshots {
+            swarm.fill_snapshot(snapshot.id, 30).await;
+            before.push((snapshot.id, swarm.read_snapshot(snapshot.id).await));
+        }
+        assert!(before.len() >= 3);
+        // No process is left that saw the date jump.
+        swarm.kill(&swarm.up());
+        swarm.set_clocks(0..7, YEAR_S);
+        for node in 0..7 {
+            swarm.restart(node).await;
+        }
+        swarm.wait(400).await;
+        swarm.set_clocks(0..7, 0.0);
+        swarm.wait(100).await;
+        for (id, states) in &before {
+            assert!(swarm.snapshots().await.get(*id).is_some(), "a wrong date has expired a snapshot");
+            assert_eq!(&swarm.read_snapshot(*id).await, states);
+        }
+        // An automatic one still goes, once the swarm has run for as long as it was to be kept.
+        swarm.wait(1700).await;
+        let kept = swarm.snapshots().await;
+        assert!(
+            before.iter().all(|(id, _)| kept.get(*id).is_some() == swarm.config.retention.is_ordered(*id))
+        );
     });
 }

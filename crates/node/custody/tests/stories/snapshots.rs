@@ -226,10 +226,11 @@ fn no_one_machines_calendar_destroys_a_snapshot_or_stops_the_next() {
 #[test]
 fn a_holder_keeps_its_copy_though_the_council_and_all_its_peers_say_that_it_has_expired() {
     run(137, async |bed| {
-        let mut swarm = Swarm::training(bed, 7, 8).await;
+        let mut swarm = Swarm::forgetful(bed).await;
         let (id, _) = swarm.take_snapshot().await;
         let honest = swarm.snapshot_holders(id, PartId(0))[0];
         (0..7).filter(|&node| node != honest).for_each(|node| swarm.machine(node).set_clock(YEAR_S, 0.0));
+        swarm.come_to_believe_the_date().await;
         swarm.wait(130).await;
         assert_eq!(swarm.snapshots().await.get(id), None);
         assert_eq!(swarm.snapshot_holders(id, PartId(0)), [honest]);

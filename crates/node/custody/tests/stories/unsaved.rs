@@ -112,12 +112,44 @@ fn a_part_that_is_held_back_is_handed_over_only_with_all_its_steps() {
 }
 
 #[test]
-fn an_owner_with_work_that_is_held_back_does_not_say_that_it_has_handed_over() {
+fn an_owner_that_leaves_waits_until_work_that_is_held_back_is_saved() {
     run(244, async |bed| {
         let swarm = Swarm::training(bed, 8, 18).await;
         let (part, owner) = swarm.ordinary_part();
-        swarm.stray((part, owner), 10.0).await;
+        let step = swarm.stray((part, owner), 10.0).await;
+        let has_handed_over = swarm.machine(owner).run(swarm.life(owner).custody.leave()).await;
+        assert_eq!((has_handed_over, swarm.saved(part).unwrap().step), (Some(true), step));
+    });
+}
+
+#[test]
+fn an_owner_with_work_that_is_held_back_for_good_does_not_say_that_it_has_handed_over() {
+    run(244, async |bed| {
+        let swarm = Swarm::training(bed, 5, 6).await;
+        let (part, owner) = swarm.ordinary_part();
+        swarm.stray((part, owner), f32::INFINITY).await;
         assert_eq!(swarm.machine(owner).run(swarm.life(owner).custody.leave()).await, Some(false));
+    });
+}
+
+#[test]
+fn work_that_is_held_back_is_saved_though_no_leader_lasts_for_long() {
+    run(603, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        // Holders believe that rate after 515 s.
+        let step = swarm.stray((part, owner), 5.0).await;
+        for _ in 0..4 {
+            swarm.wait(130).await;
+            let leader = swarm.voters()[0];
+            if leader != owner {
+                swarm.kill(&[leader]);
+                swarm.wait(20).await;
+                swarm.restart(leader).await;
+            }
+        }
+        swarm.save_step(part, step, 100).await;
+        swarm.assert_no_leader_is_accused();
     });
 }
 

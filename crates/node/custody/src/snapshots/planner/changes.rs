@@ -6,7 +6,7 @@ use super::inheriting::SURVIVORS_KNOWN_AFTER;
 use super::{Planner, View};
 use crate::snapshots::catalog::Target;
 use crate::snapshots::wire::Proposal;
-use crate::snapshots::{CHANGES_MAX, Change, Header, Item, Rollback, SNAPSHOT_COPIES, SnapshotId};
+use crate::snapshots::{CHANGES_MAX, Change, Header, Item, Rollback, SnapshotId};
 use crate::state_machine::{Copies, PartRecord};
 
 /// The run's last snapshot waits this long for steps that are not saved. An owner may claim to have some for ever.
@@ -102,7 +102,7 @@ impl Planner {
             return is_due.then_some(Target::Initial);
         }
         let item = manifest.item(part)?;
-        let holders: Vec<_> = self.holders_of(&item).take(SNAPSHOT_COPIES).collect();
+        let holders = self.likeliest_holders(&item);
         let is_stranded = |saved: &Copies| {
             record.salvaged
                 && saved.label == item.label

@@ -165,12 +165,11 @@ impl Planner {
 
     /// The member's copies that no snapshot needs. A lying leader may have filled every disk with them.
     fn surplus(&self, view: &View<'_>, peer: PeerId, holder: &SnapshotHolder) -> Vec<(Item, Vec<PeerId>)> {
-        let stays = |other: &PeerId| self.members.get(other).is_some_and(|one| !one.status.leaving);
         let spare = |&item: &Item| {
             if view.catalog().snapshots.get(&item.id)?.item(item.part)? != item {
                 return Some((item, Vec::new()));
             }
-            let mut before: Vec<_> = self.holders_of(&item).filter(stays).collect();
+            let mut before: Vec<_> = self.stayers(&item).collect();
             before.sort_by_cached_key(|&other| item.rank(other));
             before.truncate(SNAPSHOT_COPIES);
             (before.len() == SNAPSHOT_COPIES
@@ -219,6 +218,7 @@ impl Planner {
                 && plan.may_fetch(peer)
                 && holder.is_past_backoff(view.time_as_leader)
                 && holder.holdings.is_some()
+                && self.is_reliable(peer)
                 && !taken.contains(&peer)
         };
         let cost = |&(peer, holder): &(&PeerId, &SnapshotHolder)| {

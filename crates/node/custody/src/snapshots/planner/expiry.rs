@@ -55,7 +55,10 @@ impl Planner {
                     || view.is_newest_full(id)
                     || has_last_copies()
             };
+            let needs_its_room =
+                || view.is_last_one_short() && self.members.values().any(|one| !one.has_room);
             view.has_expired(id)
+                && (view.is_outlived(id) || view.is_crowded_out(id) || needs_its_room())
                 && (view.later(id).any(is_successor) || (view.knows_members() && !is_needed()))
         };
         catalog.snapshots.iter().filter(may_go).map(|(&id, _)| id).collect()

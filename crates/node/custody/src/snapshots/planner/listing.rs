@@ -30,7 +30,7 @@ impl Planner {
         if let Some(manifest) = locate.and_then(|id| catalog.snapshots.get(&id)) {
             located.extend(manifest.header.unsaved.iter().map(|&part| (part, None)));
             located.extend(manifest.items().map(|item| {
-                let holders = self.holders_of(&item).take(SNAPSHOT_COPIES).collect();
+                let holders = self.likeliest_holders(&item);
                 (item.part, Some(Copies { label: item.label, holders }))
             }));
         }
@@ -48,8 +48,12 @@ impl Planner {
     }
 
     fn summary(&self, manifest: &Manifest) -> Summary {
-        let copies =
-            || manifest.items().map(|item| self.holders_of(&item).count()).filter(|&count| count > 0);
+        let copies = || {
+            manifest
+                .items()
+                .filter(|item| self.holders.contains_key(item))
+                .map(|item| self.holders_of(&item).filter(|&peer| self.counts(peer, &item)).count().max(1))
+        };
         Summary {
             id: manifest.header.id,
             rate_scale: f32::from_bits(manifest.header.rate_scale_bits),

@@ -1,6 +1,7 @@
 //! What a council's leader does about snapshots. Nothing here does I/O, and none of it is replicated:
 //! the next leader asks the members again what they hold.
 
+mod challenges;
 mod changes;
 mod copying;
 mod doubt;
@@ -17,7 +18,7 @@ use hivemesh_ids::{PartId, PeerId};
 pub use expiry::Elsewhere;
 
 use super::wire::{Holdings, Kept, Proposal};
-use super::{Catalog, Change, Header, Item, Rules, SnapshotId};
+use super::{Catalog, Change, Header, Item, Rules, SNAPSHOT_COPIES, SnapshotId};
 use crate::checkpoint::Label;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
 use crate::state_machine::CouncilState;
@@ -35,6 +36,8 @@ pub struct Planner {
     /// Saves that their holders have been asked to keep, and that the catalog doesn't have yet.
     asked: BTreeMap<(SnapshotId, PartId), Label>,
     doubt: doubt::Doubt,
+    /// It outlasts a member's restart.
+    failures: BTreeMap<PeerId, challenges::Failures>,
 }
 
 /// What the leader's polls say of a running member.
@@ -164,7 +167,10 @@ impl Planner {
                 holder.vouched.insert(item, header);
             }
             holder.has_room = has_room;
-            holdings.into_iter().for_each(|holdings| self.replace_holdings(peer, holdings));
+            if let Some(holdings) = holdings {
+                self.forgive_reported(peer, &holdings.items.iter().collect());
+                self.replace_holdings(peer, holdings);
+            }
         }
         if !asked.iter().all(|item| self.holders_of(item).any(|holder| holder == peer)) {
             self.members.entry(peer).and_modify(|holder| holder.failed = Some(now));
@@ -196,10 +202,18 @@ impl Planner {
         self.holders.get(item).into_iter().flatten().copied()
     }
 
-    /// The holders that are not leaving.
+    /// As many as a reader or an owner is told of.
+    fn likeliest_holders(&self, item: &Item) -> Vec<PeerId> {
+        let mut holders: Vec<_> = self.holders_of(item).collect();
+        holders.sort_by_key(|&peer| !self.counts(peer, item));
+        holders.truncate(SNAPSHOT_COPIES);
+        holders
+    }
+
+    /// The holders that are not leaving, and have failed no challenge.
     pub fn stayers(&self, item: &Item) -> impl Iterator<Item = PeerId> {
         let stays = |peer: &PeerId| self.members.get(peer).is_some_and(|holder| !holder.status.leaving);
-        self.holders_of(item).filter(stays)
+        self.holders_of(item).filter(move |peer| stays(peer) && self.counts(*peer, item))
     }
 
     fn staying_copies(&self, item: &Item) -> usize {

@@ -1,0 +1,90 @@
+//! Trainers' complaints that a shard's owner answers none of their pulls. Such an owner reports to its leader like any
+//! other, while the shard learns nothing and newcomers can't begin.
+//!
+//! Its link may only be overloaded, so nobody is accused. It is given no shards for a while.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hivemesh_ids::{PartId, PeerId};
+
+use super::Scheduler;
+use super::members::MemberTable;
+use crate::limits::MEMBERS_MAX;
+use crate::state_machine::CouncilState;
+
+/// Trainers repeat theirs twice in this time. An owner must have had the shard for as long, or they may be of the last.
+const COUNTED_FOR: Duration = Duration::from_secs(75);
+/// A shard that anybody trains is saved sooner than this.
+const UNSAVED_MAX: Duration = Duration::from_secs(120);
+/// So that no one member can take anything from another.
+const COMPLAINERS_MIN: usize = 2;
+const SHUNNED_FOR: Duration = Duration::from_secs(3600);
+/// An owner that has not handed a shard over in this time loses it as if it had died.
+const HANDOVER_AWAITED: Duration = Duration::from_secs(45);
+/// At most one in this many members is shunned, so that an overloaded swarm still has hosts for its shards.
+const SHUNNED_ONE_IN: usize = 4;
+
+#[derive(Default)]
+pub struct Complaints {
+    /// For each shard: its epoch, when the first complaint in that epoch came, and each member's last.
+    heard: BTreeMap<PartId, (u32, Duration, BTreeMap<PeerId, Duration>)>,
+    /// Since when.
+    shunned: BTreeMap<PeerId, Duration>,
+}
+
+impl MemberTable {
+    pub fn is_shunned(&self, peer: PeerId) -> bool {
+        self.complaints.shunned.get(&peer).is_some_and(|&since| self.now < since + SHUNNED_FOR)
+    }
+
+    /// Whether the shard is to be taken from this owner without its help.
+    pub fn withholds(&self, peer: PeerId, part: PartId, epoch: u32) -> bool {
+        let is_overdue = |&since: &Duration| self.now >= since + HANDOVER_AWAITED;
+        self.is_shunned(peer)
+            && self.complaints.shunned.get(&peer).is_some_and(is_overdue)
+            && self.complainers(part, epoch) >= COMPLAINERS_MIN
+    }
+
+    fn complainers(&self, part: PartId, epoch: u32) -> usize {
+        let heard = self.complaints.heard.get(&part).filter(|one| one.0 == epoch);
+        heard.map_or(0, |(.., by)| by.values().filter(|&&when| self.now < when + COUNTED_FOR).count())
+    }
+}
+
+impl Scheduler {
+    /// A few trainers on slow links always lack something. So they are believed only of a shard that has stopped learning,
+    /// or if they are as many as half of the council's members. Returns the owner, if it is now shunned.
+    pub fn hear_complaint(
+        &mut self,
+        council_state: &CouncilState,
+        (member, part): (PeerId, PartId),
+        unsaved_for: Duration,
+    ) -> Option<PeerId> {
+        let is_served = self.layout.is_shard(part) && self.owners.is_running(part);
+        let record = council_state.records.get(&part).filter(|_| is_served)?;
+        let (owner, now) = (record.owner?.peer, self.members.now);
+        let Complaints { heard, shunned } = &mut self.members.complaints;
+        shunned.retain(|_, since| now < *since + SHUNNED_FOR);
+        let is_current = |(epoch, _, by): &(u32, Duration, BTreeMap<PeerId, Duration>)| {
+            *epoch == record.epoch && by.values().any(|&when| now < when + COUNTED_FOR)
+        };
+        let (epoch, first, mut by) =
+            heard.remove(&part).filter(is_current).unwrap_or((record.epoch, now, BTreeMap::new()));
+        by.retain(|_, when| now < *when + COUNTED_FOR);
+        if by.len() < MEMBERS_MAX {
+            by.insert(member, now);
+        }
+        let (complainers, shunned) = (by.len(), shunned.len());
+        heard.insert(part, (epoch, first, by));
+        if complainers < COMPLAINERS_MIN || now < first + COUNTED_FOR / 2 || self.members.is_shunned(owner) {
+            return None;
+        }
+        let members = self.members.available().count();
+        let is_believed = unsaved_for >= UNSAVED_MAX || 2 * complainers >= members;
+        (is_believed && shunned < members.div_ceil(SHUNNED_ONE_IN)).then(|| {
+            self.members.complaints.shunned.insert(owner, now);
+            owner
+        })
+    }
+}
