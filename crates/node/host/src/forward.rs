@@ -47,6 +47,10 @@ impl Host {
         if input.rows().is_some() != self.spec.is_expert(id) {
             return Err(Refusal::Invalid);
         }
+        #[cfg(feature = "hostile")]
+        if !self.spec.is_expert(id) && self.world.is_attacking(hivemesh_world::Attack::NoPulls) {
+            return Err(Refusal::Busy);
+        }
         let (gap, rows) = self.batching(&part, Op::Forward, cost);
         let run = |state, calls| self.forward_batch(&part, state, calls);
         let ForwardResult { version, weights, body, input } = part

@@ -17,6 +17,7 @@ mod profile;
 mod progress;
 mod rollback;
 mod run_source;
+mod shards;
 mod spot_check;
 mod state_file;
 mod suspects;

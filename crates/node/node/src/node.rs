@@ -150,15 +150,17 @@ impl Node {
         }
 
         let client = Client::start(net.clone(), dht.clone(), spec.clone(), config.invite.organiser());
-        let trainer = batches.map(|batches| Trainer::start(client.clone(), batches, config.steps));
-
         let seen = crate::guest::seen_saves(&client);
         let archive =
             Archive::new(net.clone(), dht.clone(), spec.parts(), run.councils(), config.invite.organiser())
                 .sharing(seen.clone());
+        let saves = crate::shards::saved_shards(spec.clone(), archive.clone());
+        let trainer =
+            batches.map(|batches| Trainer::start_with(client.clone(), batches, config.steps, Some(saves)));
         let suspects =
             Suspects::start(net.clone(), dht.clone(), custody.clone(), host.clone(), archive.clone());
         if let Some(trainer) = trainer.clone() {
+            world.spawn(crate::shards::keep_complaining(world.clone(), trainer.clone(), archive.clone()));
             world.spawn(count::find_untrained(client.clone(), archive.clone()));
             world.spawn(
                 SpotCheck { client: client.clone(), archive, trainer, suspects: suspects.clone() }.run(),
@@ -327,6 +329,11 @@ impl Node {
         let left_behind = self.0.custody.hand_over().await;
         self.0.net.close();
         left_behind
+    }
+
+    /// Whether a handover must wait for steps that other nodes don't yet believe.
+    pub fn is_holding_back(&self) -> bool {
+        self.0.custody.is_holding_back()
     }
 
     pub fn status(&self) -> NodeStatus {

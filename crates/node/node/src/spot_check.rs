@@ -50,10 +50,13 @@ impl SpotCheck {
             while world.now() < due {
                 checked.retain(|_, when| world.since(*when) < DOUBT_AGAIN_AFTER);
                 let unchecked = self.doubted().into_iter().filter(|part| !checked.contains_key(part));
-                let doubted = unchecked.choose(&mut rng);
+                let doubted = self.trainer.take_jumped_shard().or_else(|| unchecked.choose(&mut rng));
                 if let Some(part) = doubted {
                     checked.insert(part, world.now());
-                    self.check(part, Offence::FalseAnswers).await;
+                    // It takes two accusers of one offence, so a shard's is the same however it came to be checked.
+                    let is_expert = self.client.spec().is_expert(part);
+                    self.check(part, if is_expert { Offence::FalseAnswers } else { Offence::FalseSave })
+                        .await;
                 }
                 world.sleep(doubted.map_or(CHECK_EVERY, |part| self.pause_for(part)) / DOUBT_SPEEDUP).await;
             }

@@ -15,14 +15,15 @@ mod round;
 mod step;
 mod trunk;
 
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use hivemesh_client::Client;
 use hivemesh_corpus::Batches;
-use hivemesh_ids::PartId;
-use hivemesh_model::{Batch, Footprint, OutputFilter};
+use hivemesh_ids::{PartId, Version};
+use hivemesh_model::{Batch, Footprint, OutputFilter, Quantized};
 
 use hivemesh_world::Task;
 use parking_lot::Mutex;
@@ -45,6 +46,11 @@ pub struct TrainConfig {
     /// the simulator set it.
     pub step_tokens_max: Option<usize>,
 }
+
+/// Fetches a shard's last save, which its council vouches for as no lender can.
+#[derive(Clone)]
+pub struct SavedShards(pub Arc<dyn Fn(PartId) -> SavedShard + Send + Sync>);
+pub type SavedShard = Pin<Box<dyn Future<Output = Option<(Version, Quantized)>> + Send>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -90,6 +96,7 @@ pub struct Trainer {
 struct Shared {
     client: Client,
     batches: Arc<dyn Batches>,
+    saves: Option<SavedShards>,
     planner: Mutex<StepPlanner>,
     /// While the trainer is enabled, once the trunk has been built.
     exchange: Mutex<Weak<TrunkExchange>>,
@@ -108,7 +115,17 @@ struct Shared {
 }
 
 impl Trainer {
+    /// For a swarm without councils. It takes a lender's word for a shard whose owner is away.
     pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
+        Self::start_with(client, batches, config, None)
+    }
+
+    pub fn start_with(
+        client: Client,
+        batches: Arc<dyn Batches>,
+        config: TrainConfig,
+        saves: Option<SavedShards>,
+    ) -> Self {
         client.watch_all();
         let shared = Arc::new(Shared {
             planner: Mutex::new(StepPlanner::new(client.spec(), config.step_tokens_max)),
@@ -125,6 +142,7 @@ impl Trainer {
             status: Mutex::default(),
             client,
             batches,
+            saves,
         });
         let training = shared.client.world().spawn_owned(shared.clone().train_while_enabled());
         Self { shared, _training: Arc::new(training) }
@@ -180,6 +198,17 @@ impl Trainer {
         self.shared.output_filter.lock().too_large()
     }
 
+    /// A shard that has come from its owner quite unlike the time before.
+    pub fn take_jumped_shard(&self) -> Option<PartId> {
+        self.shared.exchange.lock().upgrade()?.take_jumped()
+    }
+
+    /// The shards whose owners have long answered none of this trainer's pulls.
+    pub fn unanswered_shards(&self) -> Vec<PartId> {
+        let exchange = self.shared.exchange.lock().upgrade();
+        exchange.map(|exchange| exchange.unanswered()).unwrap_or_default()
+    }
+
     pub fn status(&self) -> TrainStatus {
         self.shared.status()
     }
@@ -207,6 +236,7 @@ impl Shared {
                 self.instalments.clone(),
                 self.bad_gradients.clone(),
                 memory,
+                self.saves.clone(),
             )
             .await,
         );

@@ -2,8 +2,8 @@
 //!
 //! After a failover every trainer needs the heir's weights at once, which no home uplink could send. So
 //! the heir sends a few, and the others borrow from any trainer that has them, as in gossip. A borrowed copy
-//! is trusted once the owner has answered a pull from it. While an owner is away, newcomers train on a
-//! borrowed copy as it is.
+//! is trusted once the owner has answered a pull from it. While an owner is away or too slow, newcomers train on the
+//! shard's last save.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
 use super::{ShardState, TrunkExchange};
+use crate::SavedShards;
 
 /// The pause between checks of the copies, and between attempts to fetch one.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -32,6 +33,8 @@ const LENDERS_PER_OWNER: u32 = 12;
 /// Enough shards of the largest size to fill 50 Mbps at a round trip of a second.
 const TRANSFERS_MAX: usize = 48;
 const BORROW_TIMEOUT: Duration = Duration::from_secs(4);
+/// Each attempt to fetch a save costs its council a question.
+const SAVE_ASKED_EVERY: Duration = Duration::from_secs(10);
 /// A trainer lends only while its link has less than this queued.
 const LENDING_BACKLOG_MAX: Duration = Duration::from_millis(300);
 
@@ -64,7 +67,7 @@ pub async fn run(exchange: Arc<TrunkExchange>) {
     loop {
         for (&part, shard) in &catch_up.exchange.shards {
             let is_behind = shard.copy.lock().is_behind(client.epoch(part));
-            if is_behind {
+            if is_behind || shard.copy.lock().is_in_doubt {
                 resyncs
                     .entry(part)
                     .or_insert_with(|| client.world().spawn_owned(catch_up.clone().resync(part)));
@@ -86,7 +89,7 @@ fn lend(exchange: &Arc<TrunkExchange>) {
             };
             let exchange = weak.upgrade().filter(has_room)?;
             let copy = exchange.shards.get(&part)?.copy.lock();
-            Some((copy.version().filter(|&version| version >= at_least)?, copy.held.weights.clone()))
+            Some((copy.confirmed().filter(|&version| version >= at_least)?, copy.held.weights.clone()))
         }
     });
 }
@@ -96,9 +99,13 @@ impl CatchUp {
     async fn resync(self: Arc<Self>, part: PartId) {
         let (client, shard) = (&self.exchange.client, &self.exchange.shards[&part]);
         let (mut lenders_left, mut borrowed_at) = (0, client.world().now());
+        let (mut was_lent, mut save_due) = (false, client.world().now());
         loop {
             let (is_behind, held) = {
-                let copy = shard.copy.lock();
+                let mut copy = shard.copy.lock();
+                if copy.is_behind(client.epoch(part)) {
+                    copy.note_missed(client.world().now());
+                }
                 (copy.is_behind(client.epoch(part)), copy.held.clone())
             };
             let has_owner = client.round_trip(part).is_some();
@@ -111,9 +118,17 @@ impl CatchUp {
                 }
             } else if is_behind && (has_owner || may_be_lent) {
                 (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
-                if let Some(borrowed) = self.borrow(part, shard, has_owner).await.filter(|_| has_owner) {
+                let borrowed = self.borrow(part, shard, has_owner).await;
+                was_lent |= borrowed.is_some();
+                if let Some(borrowed) = borrowed.filter(|_| has_owner) {
                     let _tried_again_if_need_be = self.pull(part, shard, borrowed, true).await;
                 }
+            }
+            // That somebody has the shard shows that the run has begun.
+            let is_lacking = was_lent && shard.copy.lock().version().is_none();
+            if (is_lacking || shard.copy.lock().is_in_doubt) && client.world().now() >= save_due {
+                self.take_saved(part, shard).await;
+                save_due = client.world().now() + SAVE_ASKED_EVERY;
             }
             client.world().sleep(RETRY_PAUSE).await;
         }
@@ -141,7 +156,10 @@ impl CatchUp {
         if !is_borrowed {
             self.was_unchanged.store(answer.weights == base, Ordering::Relaxed);
         }
-        shard.copy.lock().take_late_answer(answer, client.world().now());
+        let copy = &mut *shard.copy.lock();
+        if !self.exchange.doubts(part, copy, &answer) {
+            copy.take_late_answer(answer, client.world().now());
+        }
         Ok(())
     }
 
@@ -176,8 +194,17 @@ impl CatchUp {
             *self.lender.lock() = Some(lender);
         }
         let held = CachedShard::new(weights);
-        shard.copy.lock().take_lent(version, &held, client.world().now());
+        if self.exchange.saves.is_none() {
+            shard.copy.lock().take_lent(version, &held, client.world().now());
+        }
         Some(held)
+    }
+
+    async fn take_saved(&self, part: PartId, shard: &ShardState) -> Option<()> {
+        let (world, SavedShards(fetch)) = (self.exchange.client.world(), self.exchange.saves.as_ref()?);
+        let (version, weights) = world.within(SAVE_ASKED_EVERY, fetch(part)).await??;
+        shard.copy.lock().take_saved(version, &CachedShard::new(weights.into()), world.now());
+        Some(())
     }
 
     async fn take_turn(&self) -> impl Sized {

@@ -1,7 +1,7 @@
 //! A trainer's copy of each shard, and what is known of it. No clock and no I/O.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, CachedShard, Ticket};
 use hivemesh_ids::Version;
@@ -17,13 +17,28 @@ pub struct ShardCopy {
     pub updated: Instant,
     /// When it was last pulled, whatever came of that.
     pub asked: Instant,
+    /// When it was first and last wanted in vain, since its owner last answered.
+    missed: Option<(Instant, Instant)>,
+    /// The owner's last answer was not believed. The shard's saves are followed instead, until an answer is like them.
+    pub is_in_doubt: bool,
+    /// The root mean square of the initial weights.
+    initial_size: f32,
 }
+
+/// An answer has jumped if it differs from the copy by this many times the copy's size. Unrelated weights give 1.4.
+const JUMP_MIN: f32 = 1.2;
+/// Honest weights can change so in a shard's first steps, or between versions that are far apart.
+const JUMP_AFTER_STEPS: u64 = 16;
+const JUMP_WITHIN_STEPS: u64 = 128;
+/// An owner that has answered no pull in this time is complained of. It is longer than a failover.
+const UNANSWERED_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Provenance {
     /// The run's initial weights. No step uses them unconfirmed, but an untrained owner confirms them with no bytes.
     Seed,
-    /// Borrowed from another trainer, and used only until the owner answers.
+    /// From the shard's last save, or from another trainer where there are no saves to go by. It is used only until the
+    /// owner answers, and is lent to nobody.
     Lender(Version),
     Owner(Version),
 }
@@ -31,12 +46,15 @@ enum Provenance {
 impl ShardCopy {
     pub fn initial(weights: Arc<Quantized>, now: Instant) -> Self {
         Self {
+            is_in_doubt: false,
+            initial_size: weights.sample_beside(&weights, 0).0,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
             spare_ticket: None,
             needs_whole: false,
             updated: now,
             asked: now,
+            missed: None,
         }
     }
 
@@ -48,9 +66,40 @@ impl ShardCopy {
         }
     }
 
+    /// The version that its owner has confirmed.
+    pub fn confirmed(&self) -> Option<Version> {
+        if let Provenance::Owner(version) = self.provenance { Some(version) } else { None }
+    }
+
+    /// A trainer that has wanted nothing for a while, as in a pause, begins to count afresh.
+    pub fn note_missed(&mut self, now: Instant) {
+        let first =
+            self.missed.filter(|&(_, last)| now < last + UNANSWERED_MAX).map_or(now, |(first, _)| first);
+        self.missed = Some((first, now));
+    }
+
+    pub fn is_unanswered(&self, now: Instant) -> bool {
+        self.missed.is_some_and(|(first, last)| last >= first + UNANSWERED_MAX && now < last + UNANSWERED_MAX)
+    }
+
     /// Whether the owner, whose newest known epoch is given, will probably have no delta from these weights.
     pub fn is_behind(&self, epoch: Option<Version>) -> bool {
         self.needs_whole || self.version().is_none() || self.version() < epoch
+    }
+
+    /// Whether the answer has jumped. A new epoch may begin from a snapshot, and weights near zero change at any step.
+    pub fn doubts(&mut self, answer: &Answer<Quantized>, draw: usize) -> bool {
+        let is_comparable = |ours: Version| {
+            let is_near =
+                ours.step >= JUMP_AFTER_STEPS && ours.step.abs_diff(answer.version.step) <= JUMP_WITHIN_STEPS;
+            ours.same_epoch(answer.version) && (is_near || self.is_in_doubt)
+        };
+        let has_jumped = self.version().is_some_and(is_comparable) && {
+            let (size, difference) = self.held.weights.sample_beside(&answer.output, draw);
+            difference > JUMP_MIN * size.max(self.initial_size)
+        };
+        self.is_in_doubt |= has_jumped;
+        has_jumped
     }
 
     /// Keeps the owner's answer unless a newer one has overtaken it, and returns its weights.
@@ -58,10 +107,10 @@ impl ShardCopy {
         let weights = Arc::new(answer.output);
         if !matches!(self.provenance, Provenance::Owner(version) if version > answer.version) {
             let held = CachedShard { weights: weights.clone(), fingerprint: answer.weights };
-            let provenance = Provenance::Owner(answer.version);
-            *self =
-                Self { held, provenance, spare_ticket: None, needs_whole: false, updated: now, asked: now };
+            (self.held, self.provenance, self.spare_ticket) = (held, Provenance::Owner(answer.version), None);
+            (self.needs_whole, self.is_in_doubt, self.updated, self.asked) = (false, false, now, now);
         }
+        self.missed = None;
         (weights, answer.ticket)
     }
 
@@ -76,6 +125,13 @@ impl ShardCopy {
     pub fn take_lent(&mut self, version: Version, held: &CachedShard, now: Instant) {
         if self.provenance == Provenance::Seed {
             (self.held, self.provenance, self.updated) = (held.clone(), Provenance::Lender(version), now);
+        }
+    }
+
+    pub fn take_saved(&mut self, version: Version, held: &CachedShard, now: Instant) {
+        if self.provenance == Provenance::Seed || (self.is_in_doubt && self.version() < Some(version)) {
+            (self.held, self.provenance, self.updated) = (held.clone(), Provenance::Lender(version), now);
+            self.spare_ticket = None;
         }
     }
 

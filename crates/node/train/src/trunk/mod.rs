@@ -8,7 +8,7 @@ pub mod catch_up;
 mod congestion;
 mod copies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,12 +18,13 @@ use hivemesh_model::{Batch, Bits, ErrorFeedback, Pass, Quantized, Trunk};
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::trunk::{DELTA_BYTES_PER_S, is_sent_whole};
 use parking_lot::Mutex;
+use rand::Rng as _;
 
 use self::congestion::Congestion;
 use self::copies::ShardCopy;
 use crate::memory::TrainerMemory;
 use crate::round;
-use crate::{BadGradients, Instalments};
+use crate::{BadGradients, Instalments, SavedShards};
 
 /// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts,
 /// so pushes are a steady seventh of its bytes on any link.
@@ -49,6 +50,9 @@ pub struct TrunkExchange {
     template: Mutex<Trunk>,
     instalments: Arc<Instalments>,
     bad_gradients: BadGradients,
+    saves: Option<SavedShards>,
+    /// The shards whose answers have been doubted, for a spot check.
+    jumped: Mutex<BTreeSet<PartId>>,
 }
 
 struct ShardState {
@@ -82,6 +86,7 @@ impl TrunkExchange {
         instalments: Arc<Instalments>,
         bad_gradients: BadGradients,
         memory: TrainerMemory,
+        saves: Option<SavedShards>,
     ) -> Self {
         let (spec, now) = (client.spec().clone(), client.world().now());
         let build = move || {
@@ -118,6 +123,8 @@ impl TrunkExchange {
             template: Mutex::new(trunk),
             instalments,
             bad_gradients,
+            saves,
+            jumped: Mutex::default(),
         }
     }
 
@@ -220,7 +227,9 @@ impl TrunkExchange {
         let mut tickets = ShardTickets::new();
         for (place, &part) in self.stages[stage].iter().enumerate() {
             let mut copy = self.shards[&part].copy.lock();
-            let (weights, ticket) = match results.remove(&part).flatten() {
+            let mut result = results.remove(&part).flatten();
+            result.take_if(|result| result.as_ref().is_ok_and(|answer| self.doubts(part, &mut copy, answer)));
+            let (weights, ticket) = match result {
                 Some(Ok(answer)) => {
                     if place == answer.ticket.number as usize % self.stages[stage].len() {
                         let drift = answer.output.distance_from(&copy.held.weights);
@@ -231,6 +240,7 @@ impl TrunkExchange {
                 }
                 failure => {
                     copy.needs_whole |= matches!(failure, Some(Err(CallError::Rationed)));
+                    copy.note_missed(world.now());
                     copy.fall_back()
                 }
             };
@@ -248,6 +258,32 @@ impl TrunkExchange {
         tickets
     }
 
+    /// Whether the answer is too unlike our copy to be trained on. An owner that sends some trainers false weights makes
+    /// their gradients false, and has them accused.
+    fn doubts(&self, part: PartId, copy: &mut ShardCopy, answer: &Answer<Quantized>) -> bool {
+        let is_doubted =
+            self.saves.is_some() && copy.doubts(answer, self.client.world().rng().random::<u32>() as usize);
+        if is_doubted {
+            self.jumped.lock().insert(part);
+        }
+        is_doubted
+    }
+
+    pub fn take_jumped(&self) -> Option<PartId> {
+        self.jumped.lock().pop_first()
+    }
+
+    /// The shards whose owners have long answered none of our pulls. If all have timed out, it is our own link.
+    pub fn unanswered(&self) -> Vec<PartId> {
+        let now = self.client.world().now();
+        let shards = self.shards.iter().filter(|(_, shard)| shard.copy.lock().is_unanswered(now));
+        let parts: Vec<PartId> = shards.map(|(&part, _)| part).collect();
+        let has_own_trouble = self.is_congested() && parts.len() == self.shards.len();
+        // While a run gathers its members, no shard has an owner.
+        let has_begun = self.fetched() > 0 || parts.iter().any(|&part| self.client.epoch(part).is_some());
+        if has_own_trouble || !has_begun { Vec::new() } else { parts }
+    }
+
     async fn keep_late_answers(
         &self,
         parts: Vec<PartId>,
@@ -259,6 +295,7 @@ impl TrunkExchange {
                 note(result.as_ref().err());
                 let mut copy = self.shards[&parts[position]].copy.lock();
                 match result {
+                    Ok(answer) if self.doubts(parts[position], &mut copy, &answer) => {}
                     Ok(answer) => copy.take_late_answer(answer, self.client.world().now()),
                     Err(error) => copy.needs_whole |= error == CallError::Rationed,
                 }

@@ -1,14 +1,19 @@
 //! Keeping trainers' copies of a large trunk: deltas, failovers, newcomers and absent owners.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
 use hivemesh_model::ModelSpec;
 use hivemesh_protocol::trunk::Borrow;
 use hivemesh_testbed::Testbed;
-use hivemesh_train::{Activity, Trainer};
+use hivemesh_train::{Activity, SavedShards, TrainConfig, Trainer};
 
 use crate::harness::*;
-use crate::training::start_trainer;
+use crate::training::{TEXT, start_trainer};
 
 const HOSTS: usize = 6;
 
@@ -185,5 +190,52 @@ fn a_trainer_that_came_before_the_owners_does_not_book_its_link_for_the_whole_tr
         swarm.deal_parts(HOSTS).await;
         let took_s = until_training(&bed, &trainer).await;
         assert!(took_s < 25.0, "{took_s} s");
+    });
+}
+
+#[test]
+fn a_newcomer_does_not_lend_on_a_shard_that_its_owner_has_not_confirmed() {
+    hivemesh_testbed::run(11, |bed| async move {
+        let (spec, part) = (small_spec(), largest_shard(&small_spec()));
+        let swarm = Swarm::start(&bed, spec, HOSTS, 2).await;
+        let _trainer = train_briefly(&bed, &swarm.members[HOSTS]).await;
+        swarm.members[part.0 as usize % HOSTS].machine.kill();
+        bed.sleep(seconds(40)).await;
+
+        let (asker, newcomer) = (&swarm.members[HOSTS], &swarm.members[HOSTS + 1]);
+        let trainer = start_trainer(newcomer);
+        until_training(&bed, &trainer).await;
+        let (net, borrow) = (asker.client.net(), Borrow { part, at_least: Default::default() });
+        let lent = asker.run(net.call(newcomer.client.net().id(), &borrow, net.world().now() + seconds(10)));
+        assert!(lent.await.unwrap().is_none());
+    });
+}
+
+#[test]
+fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_lenders_word() {
+    hivemesh_testbed::run(12, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), HOSTS, 2).await;
+        let _lender = train_briefly(&bed, &swarm.members[HOSTS]).await;
+        let mut states = BTreeMap::new();
+        for part in small_spec().shard_parts() {
+            states.insert(part, swarm.members[part.0 as usize % HOSTS].state(part).await);
+        }
+        swarm.members[largest_shard(&small_spec()).0 as usize % HOSTS].machine.kill();
+        bed.sleep(seconds(40)).await;
+
+        let council_answers = Arc::new(AtomicBool::new(false));
+        let answers = council_answers.clone();
+        let saves = SavedShards(Arc::new(move |part| {
+            let weights = small_spec().weights_in(part, Some(&states[&part].bytes)).unwrap();
+            Box::pin(std::future::ready(answers.load(Relaxed).then_some((states[&part].version, weights))))
+        }));
+        let (client, text) = (swarm.members[HOSTS + 1].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
+        let newcomer =
+            Trainer::start_with(client, text, TrainConfig { step_tokens_max: Some(128) }, Some(saves));
+        newcomer.set_running(true);
+        bed.sleep(seconds(90)).await;
+        assert_eq!(newcomer.status().steps, 0, "it has trained on a shard that nobody vouches for");
+        council_answers.store(true, Relaxed);
+        assert!(until_training(&bed, &newcomer).await < 15.0);
     });
 }

@@ -12,7 +12,7 @@ use hivemesh_run::Invite;
 use hivemesh_world::real::Folder;
 use hivemesh_world::{Readings, Socket};
 use time::OffsetDateTime;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::contention::{BackOffPolicy, LoadSampler};
 use super::life::{self, Life};
@@ -218,9 +218,14 @@ async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -
     if keeps_text && !keeps_originals {
         eprintln!("Some of the text in this node's folder is on fewer than {COPIES_TO_LEAVE} other members.");
     }
-    let leave = life::within(&life.world, async move { node.hand_over().await });
-    let LeftBehind { needs_folder, unsaved_parts } = (timeout(HAND_OVER_TIMEOUT, leave).await.ok().flatten())
-        .unwrap_or(LeftBehind { needs_folder: true, unsaved_parts: 0 });
+    let leaving = node.clone();
+    let left_behind = tokio::select! {
+        biased;
+        left_behind = life::within(&life.world, async move { leaving.hand_over().await }) => left_behind,
+        () = run_out_of_time(&node, reason) => None,
+    };
+    let LeftBehind { needs_folder, unsaved_parts } = left_behind
+        .unwrap_or(LeftBehind { needs_folder: true, unsaved_parts: usize::from(node.is_holding_back()) });
     if needs_folder {
         eprintln!("Others could not take over everything. What was saved is still in this node's folder.");
     }
@@ -231,6 +236,23 @@ async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -
     // Let the last packets, which close the connections, get out.
     sleep(TICK).await;
     !(needs_folder || keeps_text || unsaved_parts > 0)
+}
+
+/// Steps that are being held back are waited for only by a node that was told to stop. The volunteer's limits come first.
+async fn run_out_of_time(node: &Node, reason: Rest) {
+    let (mut left, mut has_said) = (HAND_OVER_TIMEOUT, false);
+    while !left.is_zero() {
+        sleep(TICK).await;
+        left = left.saturating_sub(TICK);
+        if matches!(reason, Rest::Leaving | Rest::Paused) && node.is_holding_back() {
+            left = HAND_OVER_TIMEOUT;
+            if !std::mem::replace(&mut has_said, true) {
+                eprintln!(
+                    "Some steps can't be saved until other nodes believe them, which may take many minutes. Waiting."
+                );
+            }
+        }
+    }
 }
 
 /// Returns whether the text in the node's own folder is on enough other members.

@@ -1,0 +1,29 @@
+//! What a trainer asks of a shard's council when the shard's owner doesn't answer: the last save, and in time another owner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hivemesh_custody::Archive;
+use hivemesh_model::ModelSpec;
+use hivemesh_train::{SavedShards, Trainer};
+use hivemesh_world::World;
+
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
+
+pub(crate) async fn keep_complaining(world: World, trainer: Trainer, archive: Archive) {
+    loop {
+        world.sleep(COMPLAIN_EVERY).await;
+        archive.complain(trainer.unanswered_shards()).await;
+    }
+}
+
+pub(crate) fn saved_shards(spec: Arc<ModelSpec>, archive: Archive) -> SavedShards {
+    SavedShards(Arc::new(move |part| {
+        let (spec, archive) = (spec.clone(), archive.clone());
+        Box::pin(async move {
+            let saved = archive.fetch(part, spec.checkpoint_bytes(part)).await.ok()?;
+            let weights = spec.weights_in(part, saved.as_ref().map(|saved| &saved.bytes[..])).ok()?;
+            Some((saved.map(|saved| saved.version).unwrap_or_default(), weights))
+        })
+    }))
+}
