@@ -168,6 +168,12 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
 - [A crash in the background](bug-background-crash.md): the node stayed down.
 - [A half-written file](bug-half-written.md): it warned for good.
+- [Repair waited for a failover](bug-repair-without-an-owner.md): holders now make spare copies.
+- [`leave` and elections cut short the wait for held-back work](bug-held-back-waits.md)
+- [Disks filled up with copies that had been dropped](bug-full-of-dropped-copies.md): and a torn file was kept for good.
+- [Clocks that were wrong together expired snapshots](bug-wrong-dates-together.md): and nobody challenged their copies.
+- [Crude noise was saved after a minute of unsaved training](bug-crude-noise.md)
+- [A shard's owner could stall training or frame trainers](bug-shard-owners.md): and newcomers believed any lender.
 - [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
 - [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
 - [Gradients were applied over 32 versions late](bug-late-gradients.md): and what clearing the residual costs.

@@ -11,7 +11,7 @@ go into the record. A young part is taken to have a pace of one turnaround a sec
 truly trained unsaved for about a minute, for 403 and 132 steps, and the bound for so many steps is wider than the noise.
 We considered a bound on how much a save may grow the weights. But honest steps on features that are not centred go
 further than the old bound allowed, so it would hold back the very saves that [must go through](bug-held-back-saves.md).
-We didn't try it. `known_bug_noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` shows the gap.
+We [added it later](bug-crude-noise.md), in a form that grows with the wait.
 
 **Also open.** A leader checks nobody's receipts for its own parts, and an owner that also lies about its age gains as
 much by waiting a minute or two. Both are the patient owner, whose harm only a rollback undoes.
@@ -20,3 +20,4 @@ much by waiting a minute or two. Both are the patient owner, whose harm only a r
 `noise_is_refused_in_a_parts_first_seconds_whatever_age_it_claims`.
 
 **Cost.** An election makes a part that is held back for over 2 minutes begin its wait again.
+That was [mended later](bug-held-back-waits.md).

@@ -41,4 +41,4 @@ were not.
 
 | test | change | reading |
 | --- | --- | --- |
-| `trainers_that_a_shards_owner_has_framed_find_it_out` | the attacker makes the accusations itself, and `outcome.failures` is ignored | It no longer shows that a framing owner is found out unaided, and a node that exited would pass. |
+| `trainers_that_a_shards_owner_has_framed_find_it_out` | the attacker makes the accusations itself, and `outcome.failures` is ignored | It no longer shows that a framing owner is found out unaided, and a node that exited would pass. [Since restored](bug-shard-owners.md). |

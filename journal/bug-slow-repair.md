@@ -11,7 +11,7 @@ that has been short of copies for a minute, or unsaved for three.
 Where saves would come over five minutes apart, they may now take half of a node's time and not a quarter. By arithmetic,
 that host saves every 800 s and not every 1,600. We didn't run the whole `loom` again.
 
-**Not changed.** Only an owner repairs, so repair still waits for a failover, and for a leader to notice a death.
+**Later,** holders came to [repair without an owner](bug-repair-without-an-owner.md).
 
 **Tests.** `on_a_slow_link_repair_goes_ahead_of_ordinary_saves` and
 `saves_take_up_to_half_of_a_link_before_they_come_over_five_minutes_apart`.
