@@ -11,7 +11,8 @@ the log. A record has room for nine holders, so adding one would in time push ou
 replace all the true ones with keys of its own. Every member's `status` counts the saves that have had under three copies
 for a minute with no running owner.
 
-**Tests.** The first three in `stories/repair.rs`, each of which failed before. We didn't run the whole `loom` again.
+**Tests.** The first three in `stories/repair.rs`, each of which failed before. We didn't run the whole `loom` again. Two stories
+need an heir that can't get a copy, so their leader now has no room for a spare.
 
 **Left as it is.** A leader with a backlog still takes up to a minute to notice a death, since one that doesn't wait
 [takes everybody for dead](an-overloaded-leader.md). Its `status` now says so, which no test covers. A review still waits for one of the

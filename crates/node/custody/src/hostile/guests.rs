@@ -131,6 +131,7 @@ fn a_pure_client_cannot_have_a_loss_reported_after_a_recovery() {
         let (losses, (_machine, net)) = (swarm.losses(), pure_client(&swarm, 4));
         let made_up = Version { generation: 0, epoch: 1000, step: 1 };
         let audit = Audit {
+            spares: Vec::new(),
             council: 0,
             held: Vec::new(),
             missing: Vec::new(),

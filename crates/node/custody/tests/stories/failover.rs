@@ -157,6 +157,8 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
         let part = swarm.parts().find(|&part| !swarm.holders(part).contains(&leader)).unwrap();
         let (holders, epochs) = (swarm.holders(part), swarm.history(part).epochs.len());
         swarm.kill(&holders);
+        // Nor has it room for a spare copy, which it could pass on.
+        swarm.life(leader).custody.set_disk_limit(Some(0));
         swarm.wait(25).await;
 
         // The holders return, but only the leader can hear them.
