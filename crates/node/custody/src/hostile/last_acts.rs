@@ -305,7 +305,7 @@ fn a_leader_cannot_have_an_honest_owner_label_its_saves_as_from_before_a_rollbac
         let has_no_replica = |node: usize| swarm.life(node).custody.status().replicas.is_empty();
         let part = swarm.parts().find(|&part| has_no_replica(swarm.owner(part))).unwrap();
         let (owner, epoch) = (swarm.owner(part), council_state(&swarm).records[&part].epoch);
-        let tasks = vec![PartTask { part, epoch, rollback: 0, kind: TaskKind::Run }];
+        let tasks = vec![PartTask { part, epoch, rollback: 0, kind: TaskKind::Run, unsaved_s: 0 }];
         let member = swarm.life(owner).custody.member();
         let (life, partners) = (member.context.life, member.memberships[0].partners());
         let assignment = Some((u64::MAX, Assignment { life, tasks, partners, ..Assignment::default() }));
