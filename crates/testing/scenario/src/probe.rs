@@ -152,21 +152,36 @@ pub async fn join(
     let chosen = index::sample(&mut world.rng(), experts as usize, JOIN_EXPERTS.min(experts as usize));
     let client = world.before(deadline, connect).await.flatten();
     let reach = async |part| match &client {
-        Some(client) => report(part, answers(client, part, deadline).await && world.now() <= deadline),
+        Some(client) => {
+            report(part, answer(client, part, deadline).await.is_some() && world.now() <= deadline)
+        }
         None => report(part, false),
     };
     join_all(chosen.into_iter().map(|expert| reach(PartId(expert as u32)))).await;
 }
 
-/// The share of experts whose owners answer.
+/// The share of experts whose owners answer, and with numbers that can be used.
 pub async fn reachability_sweep(client: &Client) -> f64 {
+    let answers = sweep(client).await;
+    answers.iter().filter(|&&answer| answer == Some(Reply::Usable)).count() as f64 / answers.len() as f64
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Reply {
+    /// An output, or a refusal.
+    Usable,
+    /// An output that is enormous, or not finite.
+    Spoilt,
+}
+
+/// How each expert's owner answers, if it does.
+pub async fn sweep(client: &Client) -> Vec<Option<Reply>> {
     let (world, experts) = (client.world(), client.spec().experts());
     let call = async |expert| {
         world.sleep(SWEEP_GAP * expert).await;
-        answers(client, PartId(expert), world.now() + JOIN_LIMIT).await
+        answer(client, PartId(expert), world.now() + JOIN_LIMIT).await
     };
-    let present = join_all((0..experts).map(call)).await.into_iter().filter(|&answered| answered).count();
-    present as f64 / f64::from(experts)
+    join_all((0..experts).map(call)).await
 }
 
 /// The longest that [`reachability_sweep`] can take, but for the 3 s of its last call.
@@ -175,16 +190,19 @@ pub fn sweep_limit(experts: u32) -> Duration {
 }
 
 /// Keeps calling until the owner answers, if only to say that it is busy, or until `deadline` has passed.
-async fn answers(client: &Client, part: PartId, deadline: Instant) -> bool {
-    let world = client.world();
-    let input = rows(client, 1, &mut world.rng());
+async fn answer(client: &Client, part: PartId, deadline: Instant) -> Option<Reply> {
+    let (world, width) = (client.world(), client.spec().expert_width);
+    let input = Quantized::new(&rows(client, 1, &mut world.rng()), width, Bits::Eight);
     while world.now() < deadline {
-        match client.forward(part, &input).await {
+        match client.forward_quantized(vec![(part, input.clone())]).all().await.pop()? {
             Err(error) if !error.came_from_owner() => world.sleep(RETRY_PAUSE).await,
-            _ => return true,
+            Ok(answer) if client.output_rows(&answer.output, &answer.ticket).is_err() => {
+                return Some(Reply::Spoilt);
+            }
+            _ => return Some(Reply::Usable),
         }
     }
-    false
+    None
 }
 
 fn rows(client: &Client, count: usize, rng: &mut Rng) -> Vec<f32> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hivemesh_client::Client;
-use hivemesh_custody::{ReplicaStatus, council_of, read_checkpoint};
+use hivemesh_custody::{PartHost, ReplicaStatus, council_of, read_checkpoint};
 use hivemesh_history::contract::COPIES_MIN;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_links::Host;
@@ -101,14 +101,35 @@ impl Swarm {
 
     /// What keeps the swarm from being whole and at work: every part must have saved a later version than
     /// it had in `since`, three running nodes must really have those bytes, and every expert must answer.
-    /// Only if every trainer has gone for good may a shard stay at the version that it had.
+    /// Only if every trainer has gone for good may a shard stay at the version that it had, or at its initial weights.
     pub async fn stalled(&self, since: &[Option<Version>]) -> Option<String> {
+        if let Some(why) = self.not_saving(since).await {
+            return Some(why);
+        }
+        let callable = self.reachability_sweep().await;
+        self.unsettled()
+            .or((callable < 1.0).then(|| format!("only {:.0}% of the experts answer", callable * 100.0)))
+    }
+
+    /// Whether nothing would be stalled, but for experts whose outputs are too large to use.
+    pub async fn is_only_spoilt(&self, since: &[Option<Version>]) -> bool {
+        let Some(client) = self.outsider() else { return false };
+        let answers = probe::sweep(&client).await;
+        let is_spoilt = answers.contains(&Some(probe::Reply::Spoilt)) && !answers.contains(&None);
+        is_spoilt && self.not_saving(since).await.or(self.unsettled()).is_none()
+    }
+
+    async fn not_saving(&self, since: &[Option<Version>]) -> Option<String> {
         let spec = &self.record().setup().spec;
         let has_trainer =
             self.plan().members.iter().any(|member| member.trains() && self.machine(member.host).is_up());
         for (part, before) in (0..).map(PartId).zip(since) {
             let (name, save) = (spec.part_name(part), self.view().saved(part).cloned());
             let may_rest = !spec.is_expert(part) && !has_trainer;
+            let served = || self.node(self.owner(part)?)?.host().version(part);
+            if may_rest && save.is_none() && served().is_some_and(|version| version.step == 0) {
+                continue;
+            }
             let has_moved_on = |version| version > *before || (may_rest && version == *before);
             let Some(save) = save.filter(|save| has_moved_on(Some(save.version))) else {
                 return Some(format!("{name} has saved nothing since {before:?}"));
@@ -121,9 +142,7 @@ impl Swarm {
                 return Some(format!("{name} has {copies} good copies of {}", save.version));
             }
         }
-        let callable = self.reachability_sweep().await;
-        self.unsettled()
-            .or((callable < 1.0).then(|| format!("only {:.0}% of the experts answer", callable * 100.0)))
+        None
     }
 
     /// A line for each running node, to begin a diagnosis with.

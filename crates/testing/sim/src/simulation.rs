@@ -165,7 +165,7 @@ impl Simulation {
         swarm.log().callable(swarm.reachability_sweep().await);
         drop(drilling);
         if self.drawn.is_some() {
-            demand_progress(swarm, &growth, allowances).await?;
+            demand_progress(swarm, &growth, self.has_drawn(Attack::PatientWreck), allowances).await?;
         }
         if let Some(drill) = drill {
             drill.judge(swarm).await?;
@@ -219,6 +219,7 @@ async fn play_sequel(swarm: &Swarm, sequel: &Sequel) -> Result<(), String> {
 async fn demand_progress(
     swarm: &Swarm,
     growth: &CouncilGrowth,
+    has_patient_liar: bool,
     allowances: &mut Vec<String>,
 ) -> Result<(), String> {
     let before = swarm.saved_versions();
@@ -239,6 +240,11 @@ async fn demand_progress(
     if result.is_err() && swarm.give_up_waiting_parts().await {
         allowances.push("it needed `order give-up`, since all of a part's holders had gone for good".into());
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
+    }
+    if result.is_err() && has_patient_liar && swarm.is_only_spoilt(&before).await {
+        let issue = known_issues::met(PATIENT_OWNER);
+        allowances.extend((!allowances.contains(&issue)).then_some(issue));
+        return Ok(());
     }
     result.map_err(|why| format!("no progress after healing: {why}\n{}", swarm.describe()))
 }
