@@ -44,6 +44,7 @@ random numbers of their own, so each seed keeps its faults.
 - With `frame` and `patient_wreck`, one version names two sets of weights. The hash comes from the owner too, and a caller
   can't know what the others were told unless it asks them on every call.
 - Seed 4100104 was the checker's fault: it couldn't follow an heir's descent through a version that a liar had made up.
+- Seed 4100251 was the new rule's: it took a save at the end of the 85 s to show that a restarted voter had caught up at their start.
 - Seed 4100211 was the simulator's: it wanted a save of a shard whose trainers had all gone for good before it had anything to save.
 - Seeds 4100200 and 4100206: a patient owner left experts whose outputs are too large to use, which is that known issue. A join to
   one counts as answered, and the sweep at the end still doesn't count it.

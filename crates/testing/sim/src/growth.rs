@@ -12,7 +12,7 @@ use crate::Swarm;
 use crate::limits::POLL_EVERY;
 
 /// Seven voters start after a blackout without one of them. Up to six need all.
-const VOTERS_ENOUGH: usize = 7;
+pub const VOTERS_ENOUGH: usize = 7;
 /// A member takes about 10 s to find a leader, and as long again to catch up and be promoted.
 const GROWING_MAX: Duration = Duration::from_secs(30);
 

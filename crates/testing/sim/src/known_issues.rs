@@ -1,14 +1,16 @@
 //! The README's known issues that a seed can meet. Such a seed names the issue, and never passes plainly.
 
-/// Each but the last is how its row begins.
+/// Each is how its row begins.
 pub const PATIENT_OWNER: &str = "A patient owner spoils its parts";
 pub const TWO_TRAINERS: &str = "One of only two trainers reverses its gradients";
 pub const FALSE_WEIGHTS: &str = "A lying owner serves other weights than its version names";
 pub const UNSAVING_OWNER: &str = "A lying owner saves nothing more";
 pub const SECOND_COUNCIL: &str =
     "A founder returns with its first disk and an equally old organiser's folder";
-pub const STRANDED_COUNCIL: &str =
-    "A council that has lost voters for good needs `order recover` after a restart";
+pub const SOLE_VOTER: &str = "A council's only voter is lost for good";
+pub const SMALL_COUNCIL: &str = "A voter of a council of under seven doesn't return from a blackout";
+pub const RESTARTED_VOTER: &str =
+    "With four of nine voters gone for good, a restart of a fifth stops the council";
 
 pub fn met(issue: &str) -> String {
     format!("it met the known issue \"{issue}\"")

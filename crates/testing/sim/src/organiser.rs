@@ -1,11 +1,14 @@
 //! What a run's organiser does when the design calls for its key.
 
+use hivemesh_custody::ReplicaStatus;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_run::Order;
 use hivemesh_scenario::PlannedMember;
 use hivemesh_trust::FoundingKey;
 use hivemesh_world::Attack;
 
+use crate::growth::VOTERS_ENOUGH;
+use crate::known_issues::{RESTARTED_VOTER, SMALL_COUNCIL, SOLE_VOTER};
 use crate::limits::FORGETFUL_MAX;
 use crate::sequel::order;
 use crate::{CouncilGrowth, Swarm};
@@ -46,14 +49,18 @@ impl Swarm {
         refounded
     }
 
-    /// Whether some council has no leader, though most of its voters run.
-    pub fn has_a_stranded_majority(&self) -> bool {
-        (0..self.councils()).filter(|&council| self.leader(council).is_none()).any(|council| {
+    /// The known issue for which a council has no leader. There is none if most of several voters have gone.
+    pub fn why_stranded(&self, growth: &CouncilGrowth) -> Option<&'static str> {
+        (0..self.councils()).filter(|&council| self.leader(council).is_none()).find_map(|council| {
+            if growth.rightly_small(council).is_some_and(|voters| voters.len() == 1) {
+                return Some(SOLE_VOTER);
+            }
             let mut replicas =
                 self.plan().members.iter().filter_map(|member| self.replica(member.host, council));
-            replicas.any(|replica| {
-                let running = replica.voters.iter().filter(|&&id| self.machine(self.host(id)).is_up());
-                2 * running.count() > replica.voters.len()
+            replicas.find_map(|ReplicaStatus { voters, .. }| {
+                let running = voters.iter().filter(|&&id| self.machine(self.host(id)).is_up()).count();
+                let issue = if voters.len() < VOTERS_ENOUGH { SMALL_COUNCIL } else { RESTARTED_VOTER };
+                (2 * running > voters.len()).then_some(issue)
             })
         })
     }

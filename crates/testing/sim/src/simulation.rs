@@ -13,9 +13,7 @@ use hivemesh_world::{Attack, Offence};
 use crate::draw::{Draw, Extras, draw};
 use crate::fault_budget::FaultBudget;
 use crate::history::events;
-use crate::known_issues::{
-    self, FALSE_WEIGHTS, PATIENT_OWNER, STRANDED_COUNCIL, TWO_TRAINERS, UNSAVING_OWNER,
-};
+use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, TWO_TRAINERS, UNSAVING_OWNER};
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
@@ -229,11 +227,11 @@ async fn demand_progress(
         allowances.push(known_issues::met(UNSAVING_OWNER));
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }
-    let is_stranded = swarm.has_a_stranded_majority();
+    let issue = swarm.why_stranded(growth);
     if result.is_err() && swarm.refound_hopeless_councils(growth).await {
-        allowances.push(match is_stranded {
-            true => known_issues::met(STRANDED_COUNCIL),
-            false => "it needed `order recover`, since most of a council had gone for good".into(),
+        allowances.push(match issue {
+            Some(issue) => known_issues::met(issue),
+            None => "it needed `order recover`, since most of a council had gone for good".into(),
         });
         result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
     }

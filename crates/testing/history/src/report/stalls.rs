@@ -95,7 +95,7 @@ impl Council<'_> {
     fn could_save(&self, t: f64) -> bool {
         let (faults, until) = (&self.data.faults, t + UNSAVED_S_MAX);
         let Some(first) = self.voters.iter().rposition(|&(since, _)| since <= t) else { return false };
-        let last_save_t = self.saves_t[..self.saves_t.partition_point(|&save_t| save_t < until)].last();
+        let last_save_t = self.saves_t[..self.saves_t.partition_point(|&save_t| save_t <= t)].last();
         let has_caught_up = |voter: &&&String| {
             let mut earlier = faults.during(voter, f64::NEG_INFINITY, t);
             earlier.all(|fault| {
