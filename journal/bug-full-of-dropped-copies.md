@@ -20,4 +20,4 @@ go, so it needs room beside it, with or without a rollback. `status` says so, an
 `ordinary_blackouts_leave_no_warning_and_no_copy_behind` failed on two seeds of ten. A file that was being written was kept as
 unreadable, with a warning, for good. A file's name now has its length. One that is shorter than that, has this build's header
 and ends before its contents do is removed. Writing a draft and renaming it would have doubled the time of every sync.
-`a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning` forces the case.
+`a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning` plants such files.

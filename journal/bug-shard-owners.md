@@ -8,7 +8,7 @@ The cause of each was that nothing checked what a trainer got for a shard, or th
 | Trainers that were sent false weights were named. On three seeds of five, the owner was not named within 2 minutes. | A trainer doesn't train on an answer that has jumped, follows the shard's saves instead, and checks it at once. Checks that were drawn and checks on a doubt charged different offences, so two victims didn't add up. | `trainers_that_a_shards_owner_has_framed_find_it_out` |
 | A newcomer trained on a borrowed shard while its owner was away, and lent it on. | It trains on the shard's last save, and lends only what an owner has confirmed. | two of the `a_newcomer_` stories in the `train` crate |
 
-The first two failed before. The second no longer has the attacker make accusations, and fails if an honest member is named.
+Each fails without its fix. The second no longer has the attacker make accusations, and fails if an honest member is named.
 On its own seed and on 3, 4, 10 and 12 the owner is found out in under a minute. Seed 10 has only one victim, and nobody is named on one
 member's word, so there the test asks for that victim's accusation.
 

@@ -3,6 +3,7 @@
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
+use hivemesh_world::Disk as _;
 
 use crate::swarm::{Swarm, seconds};
 
@@ -111,14 +112,17 @@ fn a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning() {
     run(607, async |bed| {
         let mut swarm = Swarm::training(bed, 6, 12).await;
         let node = swarm.voters()[1];
-        for _ in 0..8 {
-            let before = swarm.machine(node).disk().names("copies-");
-            while swarm.machine(node).disk().names("copies-").iter().all(|name| before.contains(name)) {
-                swarm.bed.sleep(std::time::Duration::from_millis(1)).await;
-            }
-            swarm.kill(&[node]);
-            swarm.restart(node).await;
-            assert_eq!(swarm.life(node).custody.status().unreadable, []);
+        swarm.rest().await;
+        swarm.kill(&[node]);
+        let disk = swarm.machine(node).disk();
+        let name = disk.names("copies-").remove(0);
+        let (file, (_, rest)) = (disk.read(&name).await.unwrap().unwrap(), name.split_once('_').unwrap());
+        for length in [0, 10, file.len() / 2, file.len() - 1] {
+            disk.replace(&format!("copies-{length:016x}_{rest}"), file.slice(..length)).await.unwrap();
         }
+        // Nothing says that this one was ever to be longer.
+        disk.replace("copies-0123456789abcdef-0", file.slice(..100)).await.unwrap();
+        swarm.restart(node).await;
+        assert_eq!(swarm.life(node).custody.status().unreadable, [("copies-0123456789abcdef-0".into(), 100)]);
     });
 }
