@@ -11,7 +11,7 @@ configuration, and reviews its record. It does so only if the newest chain that 
 that the council has grown. A run that began from an import is left out, since the import was on that disk.
 
 **Tests.** `a_founder_that_loses_its_disk_as_the_only_voter_goes_on_with_no_order` failed before.
-`a_founder_with_an_empty_disk_does_not_begin_again_on_the_word_of_a_member_that_is_out_of_date` has the note.
+`a_founder_with_an_empty_disk_does_not_begin_again_on_the_word_of_a_member_that_is_out_of_date` has the note. The story then broke no promise, and saving resumed after 63 s.
 
 **Cost.** If the organiser's folder has gone back too, and the founder meets only members that never saw the council grow, it can start a second council, as it can from its first disk.
 

@@ -18,4 +18,5 @@ census now also believes the member whom two members name as the run's founder:
 
 A member knows that name only if it saw the first council's chain and hasn't restarted since the recovery, so after a blackout the parts waited again.
 The founder now keeps that chain in the file `import-founder`, and shows it. The organiser's signature is at its root, so it needs no witness.
-`a_founder_shows_by_itself_that_its_import_is_the_runs` failed before.
+`a_founder_shows_by_itself_that_its_import_is_the_runs` failed before. At first that let the founder of a run with no import make one up, which
+`a_census_takes_no_import_from_the_founder_of_a_run_that_had_none` showed.

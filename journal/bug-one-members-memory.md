@@ -20,6 +20,8 @@ a replica, or the part's owner or holder, and the absent holder must be one that
 **Cost.** A replica that lies, and names a member that really is away, makes parts wait for that member or for `order give-up`. They then
 go on from their true saves. That is `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, and is the
 lesser harm. A save is still passed over, to be kept and reported, if its one witness or all its absent holders are newer than the record.
+Nothing tells those from made-up ones, and to wait for them would let any liar stop a council after every blackout:
+`known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record`.
 
 ## A review adopted a save that no disk had
 

@@ -11,6 +11,11 @@ The review still adopts the checkpoint. It could pass over any from an epoch tha
 one that the old disks had uncommitted, and that the forgotten history overwrote. A confirmed save would then be left out.
 
 **Test.** `no_download_is_of_an_unconfirmed_checkpoint_from_before_an_epoch_that_has_served`, for a review and for a census. It failed before.
+`leavers` with that seed then broke no promise.
+
+**Why saving took 95 s to resume there.** The last to leave was by then the only voter. It led 22 s after the first node was back, having asked the swarm for a
+later configuration. The review let 58 parts go on at 36 s. The other 19 waited out its minute, which it does for a part with an owner or a holder that doesn't answer, and six
+members had gone for good. That is as designed, and we left it.
 
 **Cost.** In a swarm that is too small to save, a download of such a part fails after 40 s. `export` waits that long once, and then takes
 each under the version at which its owner starts it.

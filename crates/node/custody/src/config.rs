@@ -54,6 +54,7 @@ impl CustodyConfig {
             shards_from: self.shards_from,
             expert_bytes: self.checkpoint_bytes.0,
             memory_bytes: self.memory_bytes,
+            is_imported: self.is_imported,
         }
     }
 
@@ -78,6 +79,7 @@ pub(crate) struct Layout {
     /// The size of an expert's checkpoint.
     pub expert_bytes: usize,
     pub memory_bytes: (u64, u64),
+    pub is_imported: bool,
 }
 
 impl Layout {

@@ -15,7 +15,7 @@ use crate::limits::AUDIT_EVERY;
 use crate::receipt::{ReceiptEntry, Voucher};
 use crate::replica::attack::Usurper;
 use crate::state_machine::Copies;
-use crate::wire::{DiskInventory, FetchCheckpoint, Search};
+use crate::wire::{DiskInventory, FetchCheckpoint, FirstCouncil, Search};
 
 #[test]
 fn a_census_goes_on_from_no_copy_on_one_members_word() {
@@ -191,5 +191,30 @@ fn an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_
         let (certificate, ()) = futures::future::join(swarm.machine(heir).run(certify), recover).await;
         let generation = certificate.unwrap().map(|certificate| certificate.chain.scope.generation);
         assert_eq!((generation, member.context.directory.generation(0)), (None, 1));
+    });
+}
+
+/// The part's holders are away, and so are all the replicas but the founder's, which says that it has the part as an import.
+#[test]
+fn a_census_takes_no_import_from_the_founder_of_a_run_that_had_none() {
+    run(76, async |bed| {
+        let swarm = Swarm::invited(bed, 24, 26).await;
+        swarm.rest().await;
+        let part = swarm.parts().find(|&part| !swarm.holders(part).contains(&0)).unwrap();
+        let (net, forged) = (&swarm.life(0).net, forgery(part, crate::IMPORTED));
+        let chain = swarm.life(0).custody.member().memberships[0].first_chain().unwrap();
+        let inventory = DiskInventory {
+            held: vec![(part, forged.label)],
+            first_council: FirstCouncil::ImportedByMe(chain.into()),
+            ..DiskInventory::default()
+        };
+        net.serve(move |_, _: Search| std::future::ready(Some(inventory.clone())));
+        let has_replica = |&node: &usize| node != 0 && !swarm.life(node).custody.status().replicas.is_empty();
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(has_replica).chain(swarm.holders(part))));
+        let organiser = swarm.up()[1];
+        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(90).await;
+        let waiting = swarm.machine(organiser).run(swarm.life(organiser).archive.waiting()).await;
+        assert!(waiting.unwrap().unwrap().iter().any(|one| (one.part, one.saved) == (part, None)));
     });
 }

@@ -378,7 +378,7 @@ impl Replica {
             let is_member = self.directory.net.member_behind(member) == member;
             let Some(mut inventory) = reply.ok().flatten().filter(|_| is_member) else { continue };
             if let FirstCouncil::ImportedByMe(chain) = &inventory.first_council
-                && self.directory.founder_of_the_run(chain) != Some(member)
+                && !(self.layout.is_imported && self.directory.founder_of_the_run(chain) == Some(member))
             {
                 inventory.first_council = FirstCouncil::Unknown;
             }

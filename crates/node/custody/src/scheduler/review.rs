@@ -270,4 +270,13 @@ mod tests {
         assert_eq!(held_by(&[1, 20, 21, 6]), Verdict::GoOn(None));
         assert!(matches!(held_by(&[20, 21, 6, 7]), Verdict::GoOn(Some(_))));
     }
+
+    /// A liar would name holders that don't exist, and a second council's saves are on newcomers too.
+    #[test]
+    #[should_panic(expected = "the later save is passed over")]
+    fn known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record() {
+        let remembered = verdict_on(&[(3, copies(1, 60, &[20, 21, 22]))]);
+        let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(3, 5, &[one]))));
+        assert!(![remembered, since_a_loss].contains(&Verdict::GoOn(None)), "the later save is passed over");
+    }
 }

@@ -26,6 +26,7 @@ impl Harness {
             shards_from: experts,
             expert_bytes: 2000,
             memory_bytes: (100, 10),
+            is_imported: false,
         };
         let report = |number: u8| MemberReport {
             writable: true,
