@@ -13,6 +13,9 @@ longer reports a save as committed while it is in review, since a rollback may h
 **Tests.** `stories/stale_snapshots.rs`. The first failed without the fix. The second has a forgotten rollback, which was
 neither undone nor made again, and failed only on that report.
 
+A reshuffled seed of the first test later gave one part other weights. The old disks had the snapshot's beginning, so it counted as being
+taken, and nobody asked a lone holder of such a snapshot for its voucher. A leader in doubt now does, and that seed passes.
+
 **Cost.** After a blackout, snapshots wait for the review, and 75 s at most. Their list waits 35 s at most.
 
 **What is left.** If no member that runs within those 75 s holds a part of a forgotten snapshot, and the snapshot is still
