@@ -66,7 +66,9 @@ That costs eight small calls when a member joins a council, one small file for e
 A chain with an undated skip no longer gives way, and nor does one whose witnesses' clocks were far ahead, or whose rival has since been down to two voters.
 
 In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one. Those last name this known issue if
-owners begin from the initial weights, and must still merge and go on from the first council's saves.
+owners begin from the initial weights, and must still merge and go on from the first council's saves. Of 20 such seeds, 18 passed. In 440
+every part went on from the true saves, but a trainer's score stayed 0.07 bits from the export's, which we have not traced. In 500 the judge
+objects, long before the founder returns, to a rollback that undid a save made 0.6 s after the order.
 
 **What is left.** If the organiser's folder goes back with the node's, the founder has and hears just what a lone one does that was
 switched off for as long. So either both wait for an order or neither does, and a lone founder must resume. The same holds if the node
