@@ -19,7 +19,13 @@ the client's throttle, left a storm's callers too little of the link.
 Three joins once took 10.1 to 10.7 s during a rollback, on a busy machine. Each owner lets go of its parts and loads them again, and a newcomer waits for that. We could not repeat it:
 `newcomers_reach_their_experts_all_through_a_rollback` starts 80 joins around one, and the slowest on four seeds took 8.1 s. On real processes, none of 1,112 joins in four rollbacks was late, and the slowest took 7.4 s.
 
+## Still open: a starved owner
+
+On real processes, 1 of 184 joins was late while the busiest hosts had about 1.4% of a core, and 46 of 184 with a quarter of that. Such an owner answers its leader's polls, which wait far longer than a call, so it keeps its parts.
+On virtual time, under light load, no join was late at 0.002 of a core, and at 0.001 they were for 30 to 40 s. Taking its parts sooner would shorten that, at the price of their unsaved steps, and was not tried. It has a `known_bug_` test.
+
 ## Still open: a downlink of 2 Mbps
 
-A client that calls 4,096 experts on 200 hosts within 4 s reaches all of them on an uplink of 2 Mbps, and 10 to 18% on such a downlink. It takes that for 10 Mbps. [What was tried](pacer.md#not-fixed-a-link-far-slower-than-the-first-guess).
+A client that calls 4,096 experts on 200 hosts within 4 s reaches all of them on an uplink of 2 Mbps, and 10 to 18% on such a downlink. With 40 hosts it reaches over 90%. By our reading, the downlink's
+estimate stays at 10 Mbps, since it falls only when replies have been held back, and these are too small for that. [What was tried](pacer.md#not-fixed-a-link-far-slower-than-the-first-guess).
 It has a `known_bug_` test.
