@@ -52,7 +52,7 @@ def test_a_huge_call_is_refused_without_being_looked_over(swarm):
 
 @pytest.mark.skipif(sys.platform == "win32", reason="it needs an interval timer")
 def test_a_thread_that_gets_the_interpreter_late_is_not_shown_a_version_that_another_has_passed(local):
-    """A signal's handler runs while a call waits, and keeps it from its answer until another has seen more."""
+    """A signal's handler runs while a call waits, and holds it until another thread has seen more."""
 
     def attempt():
         overtaken = []
