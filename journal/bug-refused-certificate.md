@@ -8,5 +8,8 @@
 
 **Test.** `an_owner_whose_certificate_is_refused_gets_another` plants a bad certificate. It had been expected to fail.
 
-**Cost.** One more call on the wire. Anyone can say that it refuses, which costs a council two signatures for each part every 30 s at most, and the part is served meanwhile. A client that has refused an owner,
-and doesn't follow all experts, leaves it out for a minute. If the council's own chain is at fault, new signatures don't help.
+**A sibling.** A client that had refused a host left it out for a minute, whatever certificate it had by then. One that finds no other owner now asks it again every 3 s.
+`a_client_that_has_refused_an_owners_certificate_soon_takes_its_next` fails without that.
+
+**Cost.** One more call on the wire. Anyone can say that it refuses, which costs a council two signatures for each part every 30 s at most, and the part is served meanwhile.
+If the council's own chain is at fault, new signatures don't help.

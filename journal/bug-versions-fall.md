@@ -23,7 +23,7 @@ ends, and Python's threads get the interpreter in any order.
 **Tests.** `races/versions.rs` has the original case, and the same for a shard, for `saved`, for gradients and for
 overlapping downloads. `an_answer_that_is_overtaken_before_it_is_collected_is_not_shown` (train) and
 `a_leader_that_overstates_a_save_makes_no_reader_refuse_the_true_one` (custody) have the rest. The check among Python's
-threads is tested in `python/tests/test_threads.py`, where a signal's handler holds one thread in the middle of its call.
+threads is tested in `python/tests/test_threads.py`, where a signal's handler holds one thread in the middle of its call. It fails with the check taken out.
 
 **Cost.** `saved` takes one more round trip. A download that a newer save overtakes is made again, and fails with
 `Outdated` after five tries. An answer that waits in a batch may become `Outdated`.

@@ -21,6 +21,7 @@ the record with the clock. The second no longer waits for room, since `RemoteMoE
 The test of a round too large for one deadline now asks through the trainer's instalments, since the client alone must refuse such a round.
 
 **Cost.** A paced call has up to 0.3 s less time, and a near host's up to 0.75 s less. `call_s` includes those waits, so its median rose from 0.78 to 0.95 s in a run
-of 16 nodes. A Python program that submits more than its link carries gets `Busy` where it used to wait.
+of 16 nodes. With `loom`'s parts on 10 Mbps (6 nodes, 120 s, one run each), useful tokens fell from 227 to 198 a second, in about as many steps, and the loss
+was 3.29 before and 3.30 after. A Python program that submits more than its link carries gets `Busy` where it used to wait.
 
 **Tried.** With instalments of 0.75 s, the large round lost calls on five of six other seeds. With 0.3 s it does on four, and before this change it did on ten of twenty.

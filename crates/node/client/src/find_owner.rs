@@ -92,7 +92,8 @@ impl Client {
                 break;
             }
         }
-        last_resort.ok_or(CallError::Unavailable)
+        // A certificate ends its host's block, so a later call may find one.
+        last_resort.or_else(|| self.challenge_claimants(part)).ok_or(CallError::Unavailable)
     }
 
     /// The claim to try first, and the proven owner's.

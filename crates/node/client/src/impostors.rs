@@ -55,7 +55,7 @@ impl Client {
     }
 
     /// Asks those that haven't been asked lately for their certificates. Returns the proven owner, if it can be called.
-    fn challenge_claimants(&self, part: PartId) -> Option<OwnershipClaim> {
+    pub(crate) fn challenge_claimants(&self, part: PartId) -> Option<OwnershipClaim> {
         let (claims, now) = (self.cached_claims(part), self.world().now());
         let (owner, due) = {
             let mut owners = self.shared.owners.lock();

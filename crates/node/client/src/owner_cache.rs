@@ -90,7 +90,11 @@ struct PartEntry {
 impl PartEntry {
     /// Whether calling the claim's host could give an answer that we would accept.
     fn is_usable(&self, claim: &OwnershipClaim, now: Instant) -> bool {
-        now < claim.expires && claim.epoch >= self.newest_epoch() && !self.blocked.has(claim.host, now)
+        self.is_current(claim, now) && !self.blocked.has(claim.host, now)
+    }
+
+    fn is_current(&self, claim: &OwnershipClaim, now: Instant) -> bool {
+        now < claim.expires && claim.epoch >= self.newest_epoch()
     }
 
     /// Whoever owned the part before this has been deposed.
@@ -214,7 +218,10 @@ impl OwnerCache {
 
     /// The hosts of those claims that are due to be asked for their certificates. They count as asked.
     pub fn take_challenges(&mut self, part: PartId, claims: &[OwnershipClaim], now: Instant) -> Vec<PeerId> {
-        let mut due: Vec<_> = self.unproven(part, claims, now).map(|claim| claim.host).collect();
+        // Blocked hosts are asked too, since an owner whose certificate was refused may have another by now.
+        let entry = &self.parts[part.0 as usize];
+        let is_wanted = |claim: &&OwnershipClaim| entry.is_current(claim, now) && entry.is_unproven(claim);
+        let mut due: Vec<_> = claims.iter().filter(is_wanted).map(|claim| claim.host).collect();
         let challenged = &mut self.parts[part.0 as usize].challenged;
         challenged.retain(|_, asked| now < *asked + KEEPALIVE_RETRY_INTERVAL);
         due.retain(|host| !challenged.contains_key(host));
