@@ -4,15 +4,15 @@
 
 **Cause.** A request's first 256 KB keep to no grant, and the owner can't refuse what its router drops. The client throttles forward calls, but nothing slowed pushes.
 
-**Fix.** When a push of over 4 KB times out with most of it unacknowledged, the caller limits its pushes to that peer to 32 KB/s, and halves that at each further one (`net/src/pace/request_limit.rs`).
-What is over the limit is refused at the caller, as `busy`. Each push that gets through with little loss quadruples it.
+**Fix.** When a push of over 4 KB times out, and some of it is unacknowledged or over a ninth was lost, the caller limits its pushes to that peer to 32 KB/s, and to 4 KB/s after a second (`net/src/pace/request_limit.rs`).
+What is over the limit is refused at the caller, as `busy`. Each push that gets through with little loss doubles it.
 
-**Tests.** `a_newcomer_joins_through_and_reaches_an_owner_whose_downlink_is_flooded` had been expected to fail, and passes on four seeds. The rehearsal of `loom` has not been repeated.
+**Tests.** `a_newcomer_joins_through_and_reaches_an_owner_whose_downlink_is_flooded` had been expected to fail, and passes on 32 seeds of 32. With a rule very like this one, the slowest of 480 joins took over 9 s. The rehearsal of `loom` has not been repeated.
 
 **Attempts that failed.** Going by the losses that QUIC reports was too slow: a caller none of whose packets arrived learned of no loss for 9 s. Limiting forward calls too, on top of
-the client's throttle, left a storm's callers too little of the link.
+the client's throttle, left a storm's callers too little of the link. A gentler rule, which halved the limit and raised it fourfold, left the link so full that one join in 180 was late.
 
-**Cost.** After an outage of a few seconds, a trainer's next push to that owner may be refused for up to 30 s.
+**Cost.** After an outage of a few seconds, a trainer's next push to that owner may be refused for up to 48 s, and pushes of 128 KB take about a minute to get their pace back.
 
 ## Joins in a rollback
 

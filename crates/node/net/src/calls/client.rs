@@ -207,9 +207,9 @@ impl CallLayer {
             && let Some(connection) = transport.connections.get_mut(chosen)
         {
             match is_answered {
-                true => connection.transfers.request_limit.answered(admitted),
+                true => connection.transfers.request_limit.answered(transport.now, admitted),
                 false if call.deadline <= transport.now + DEADLINE_MARGIN => {
-                    connection.transfers.request_limit.timed_out(call.body.len(), admitted)
+                    connection.transfers.request_limit.timed_out(transport.now, call.body.len(), admitted)
                 }
                 false => {}
             }

@@ -11,16 +11,19 @@ use crate::limits::{INITIAL_RATE, QUIC_PACKET_BYTES, RATE_MIN};
 
 /// Shorter requests are never refused, so pulls go on.
 pub const LONG_REQUEST_BYTES: usize = 3 * QUIC_PACKET_BYTES;
-/// The limit in bytes a second after one lost request. Each further one halves it.
+/// The limit in bytes a second after one lost request. A second takes it to the least.
 const LIMIT_AT_FIRST: f64 = 2.0 * RATE_MIN;
 /// At this, 300 callers fit 10 Mbps.
 const LIMIT_MIN: f64 = RATE_MIN / 4.0;
 /// However long a request was, the next may go about this long after it.
-const GAP_MAX: Duration = Duration::from_secs(20);
+const GAP_MAX: Duration = Duration::from_secs(32);
+/// A path may lose many packets with no flood. If no request has been lost for this long, any answer raises the limit.
+const CALM_AFTER: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct RequestLimit {
     limit: Option<f64>,
+    lost_at: Option<Instant>,
     /// All that the peer has acknowledged, and all that was found lost.
     delivery: Delivery,
     /// When the last long request was admitted, its size, and the random factor on the gap that follows it.
@@ -50,19 +53,19 @@ impl RequestLimit {
         Some(self.delivery)
     }
 
-    /// A request's time has run out. If it did arrive, then it was the peer's processor or uplink that was slow.
-    pub fn timed_out(&mut self, bytes: usize, admitted: Delivery) {
+    /// A request's time has run out. If it arrived with little loss, it was the peer's processor or uplink that was slow.
+    pub fn timed_out(&mut self, now: Instant, bytes: usize, admitted: Delivery) {
         let (acked, lost) = self.since(admitted);
-        if acked < lost.max(bytes as u64 / 2) {
-            self.limit = Some(self.limit.map_or(LIMIT_AT_FIRST, |limit| limit / 2.0).max(LIMIT_MIN));
+        if acked < (8 * lost).max(bytes as u64) {
+            (self.limit, self.lost_at) = (Some(self.limit.map_or(LIMIT_AT_FIRST, |_| LIMIT_MIN)), Some(now));
         }
     }
 
     /// One that needed few retransmissions shows that there is room.
-    pub fn answered(&mut self, admitted: Delivery) {
+    pub fn answered(&mut self, now: Instant, admitted: Delivery) {
         let (acked, lost) = self.since(admitted);
-        if acked > 8 * lost {
-            self.limit = self.limit.map(|limit| 4.0 * limit).filter(|&limit| limit < INITIAL_RATE / 4.0);
+        if acked > 16 * lost || self.lost_at.is_none_or(|then| now > then + CALM_AFTER) {
+            self.limit = self.limit.map(|limit| 2.0 * limit).filter(|&limit| limit < INITIAL_RATE / 4.0);
         }
     }
 
@@ -78,14 +81,14 @@ fn lost_requests_are_spaced_out_until_some_get_through_and_slow_answers_change_n
     let admit = |limit: &mut RequestLimit, at_s| limit.admit(start + Duration::from_secs(at_s), bytes, 0.5);
     let arrived = admit(&mut limit, 0).unwrap();
     limit.count(bytes, 0);
-    limit.timed_out(bytes, arrived);
+    limit.timed_out(start, bytes, arrived);
     let lost = [(); 2].map(|()| admit(&mut limit, 0).unwrap());
-    lost.into_iter().for_each(|admitted| limit.timed_out(bytes, admitted));
-    assert!(admit(&mut limit, 3).is_none());
-    for at_s in [4, 5, 6] {
+    lost.into_iter().for_each(|admitted| limit.timed_out(start, bytes, admitted));
+    assert!(admit(&mut limit, 15).is_none());
+    for at_s in [16, 24, 28, 30, 31, 32, 33] {
         let admitted = admit(&mut limit, at_s).unwrap();
         limit.count(bytes, 0);
-        limit.answered(admitted);
+        limit.answered(start, admitted);
     }
-    assert!(admit(&mut limit, 6).is_some());
+    assert!(admit(&mut limit, 33).is_some());
 }
