@@ -45,11 +45,16 @@ random numbers of their own, so each seed keeps its faults.
   can't know what the others were told unless it asks them on every call.
 - Seed 4100104 was the checker's fault: it couldn't follow an heir's descent through a version that a liar had made up.
 - Seed 4100251 was the new rule's: it took a save at the end of the 85 s to show that a restarted voter had caught up at their start.
+  In it, three parts also went unsaved for 80 s after their council came back from 2.5 hours away, and were then given back without
+  their unsaved steps, as `status` says. That was before a new leader learned how long parts had gone unsaved, and we didn't
+  trace it. `work_that_waited_long_for_a_council_is_saved_though_its_leaders_change` tries for the case, and passes on eight seeds.
+- Seeds 4100174, 4100352 and 4100356: the export and the trainers differed by 0.09 to 0.34 bits, on a model that one of only two
+  trainers had spoilt. In the second it went from 5 bits to 27 after the last score, so the last export is now judged for a wreck too.
 - Seed 4100211 was the simulator's: it wanted a save of a shard whose trainers had all gone for good before it had anything to save.
 - Seeds 4100200 and 4100206: a patient owner left experts whose outputs are too large to use, which is that known issue. A join to
   one counts as answered, and the sweep at the end still doesn't count it.
 
-The third and fourth are known issues. A seed that meets one says so by name, and only the liar's own versions are excused.
+A seed that meets a known issue says so by name, and only the liar's own versions are excused.
 
 **Not done.** The export is compared at rest, so a difference in routing that lasts only under load is left to
 `the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow`. On real processes only `scripts/long-run.py` compares the two.

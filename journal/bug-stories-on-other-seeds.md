@@ -10,7 +10,7 @@ change to the node could have turned it red.
 | `a_node_whose_upload_falls_to_one_mbps_is_soon_rid_of_its_shards` | Its setup. A founder that was alone for the first placement took all 66 parts, and needed 75 s to pass 55 on, at an even pace. | Each node has room for 11 until the swarm has settled. But see below. |
 | `records_follow_their_keys_when_a_crowd_triples_the_swarm` | [The node's.](bug-partial-lookup.md) | Mended there. It passes at four shifts. |
 | `a_run_ends_at_its_length_without_its_founder_and_can_be_extended_and_rolled_back` | Probably [the node's count](bug-count-of-tokens.md), which dipped after a restart. The old failure was not traced. | Mended there. It passes at eight shifts. |
-| `trainers_that_a_shards_owner_has_framed_find_it_out` | [The node's.](bug-framed-members.md) | See there. |
+| `trainers_that_a_shards_owner_has_framed_find_it_out` | [The node's.](bug-framed-members.md) | Mended there. It passes on seeds 2, 3, 10 and 12. |
 | the test that one of only two trainers can't wreck the model | [It can.](bug-needs-recomputing.md) | It is a known issue. |
 
 **Three are still not true of every seed.** Each asks for a time that the node usually keeps and doesn't promise. We left

@@ -1,5 +1,7 @@
 //! The model that a user takes out must be the one that the trainers have been training.
 
+use std::cell::Cell;
+
 use futures::future::join_all;
 use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
@@ -18,13 +20,15 @@ const SCORED_TOKENS: usize = 512;
 
 impl Swarm {
     /// Stops all work, downloads every part as `export` does, and has each of the `trainers` score `text` beside it.
-    pub async fn judge_export(&self, text: &[u8], trainers: &[Host]) -> Result<(), String> {
+    /// Returns the export's bits per byte.
+    pub async fn judge_export(&self, text: &[u8], trainers: &[Host]) -> Result<f64, String> {
         self.set_working(false);
         let at_rest = self.wait_until_clear(HEALING_MAX, async || self.unsaved()).await;
         at_rest.map_err(|why| format!("at rest, {why}\n{}", self.describe()))?;
         // A trainer hears of the last biases some seconds later, and work that was in flight may yet be applied.
-        let compare = async || self.compare_export(text, trainers).await.err();
-        self.wait_until_clear(HEALING_MAX, compare).await
+        let bits = Cell::new(f64::NAN);
+        let compare = async || self.compare_export(text, trainers).await.map(|score| bits.set(score)).err();
+        self.wait_until_clear(HEALING_MAX, compare).await.map(|()| bits.get())
     }
 
     fn unsaved(&self) -> Option<String> {
@@ -37,7 +41,7 @@ impl Swarm {
         })
     }
 
-    async fn compare_export(&self, text: &[u8], trainers: &[Host]) -> Result<(), String> {
+    async fn compare_export(&self, text: &[u8], trainers: &[Host]) -> Result<f64, String> {
         let (model, context) = (self.export().await?, self.record().setup().spec.context);
         let tokens = Vec::from_iter(text.iter().take(SCORED_TOKENS).map(|&byte| u32::from(byte)));
         let exported = model.bits_per_token_over(&Vec::from_iter(tokens.chunks_exact(context + 1)), 1);
@@ -52,7 +56,7 @@ impl Swarm {
                 return Err(format!("the export scores {exported:.3} bits, and {host:?} sees {seen:.3}"));
             }
         }
-        Ok(())
+        Ok(exported)
     }
 
     async fn export(&self) -> Result<Model, String> {

@@ -4,6 +4,7 @@
 //! Only the harm that is done in that time is excused.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hivemesh_links::Host;
 use hivemesh_world::Attack;
@@ -35,6 +36,15 @@ impl LoneLiar {
         let (liars, honest): (Vec<bool>, _) = hosts.filter_map(lies_if_at_work).partition(|&lies| lies);
         if !liars.is_empty() && liars.len() >= honest.len() {
             self.scores_to_excuse = SCORES_EXCUSED;
+        }
+    }
+
+    /// Returns once a liar has had no majority against it.
+    pub async fn until_unopposed(swarm: &Swarm, review_every: Duration) {
+        let mut watch = Self::default();
+        while watch.scores_to_excuse == 0 {
+            swarm.bed().sleep(review_every).await;
+            watch.review(swarm);
         }
     }
 

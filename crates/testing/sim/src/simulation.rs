@@ -1,5 +1,6 @@
 //! One run from start to verdict: the swarm forms, faults are injected and healed, and the history is checked.
 
+use std::cell::Cell;
 use std::fmt;
 use std::time::Duration;
 
@@ -63,9 +64,16 @@ impl Simulation {
             let swarm = Swarm::new(&bed, &plan, self.text.train.clone());
             let mut allowances = Vec::new();
             let mut nemesis = Nemesis::new(&plan);
+            let was_unopposed = Cell::new(false);
+            let watch = async {
+                LoneLiar::until_unopposed(&swarm, SAMPLE_EVERY).await;
+                was_unopposed.set(true);
+                std::future::pending().await
+            };
             let result = tokio::select! {
                 biased;
-                result = self.play(&swarm, &mut nemesis, &mut allowances) => result,
+                result = self.play(&swarm, &mut nemesis, &was_unopposed, &mut allowances) => result,
+                never = watch => never,
                 never = swarm.keep_noting_voters() => never,
             };
             let mut outcome = Outcome { allowances, ..Outcome::of(&swarm) };
@@ -93,6 +101,7 @@ impl Simulation {
         &self,
         swarm: &Swarm,
         nemesis: &mut Nemesis,
+        was_unopposed: &Cell<bool>,
         allowances: &mut Vec<String>,
     ) -> Result<(), String> {
         let Extras { idle, rollback, downloads, routine, sequel } = self.drawn.clone().unwrap_or_default();
@@ -174,13 +183,38 @@ impl Simulation {
         if self.drawn.is_none() {
             return Ok(());
         }
+        self.judge_last_model(swarm, wrecked_at.unwrap_or(f64::INFINITY), was_unopposed.get(), allowances)
+            .await
+    }
+
+    /// The swarm has trained on since the last score, while it healed.
+    async fn judge_last_model(
+        &self,
+        swarm: &Swarm,
+        wrecked_at: f64,
+        liar_was_unopposed: bool,
+        allowances: &mut Vec<String>,
+    ) -> Result<(), String> {
         // Trainers don't see the true model while an owner lies about it.
         let lies = [Attack::Garbage, Attack::Wreck, Attack::PatientWreck, Attack::Frame]
             .map(|it| self.has_drawn(it));
-        // Nor do the two agree on a model that is already known to be wrecked.
-        let is_comparable = !lies.contains(&true) && !allowances.contains(&known_issues::met(TWO_TRAINERS));
-        let trainers = swarm.plan().members.iter().filter(|member| member.trains() && is_comparable);
-        swarm.judge_export(&self.text.held_out, &Vec::from_iter(trainers.map(|member| member.host))).await
+        let trainers = swarm.plan().members.iter().filter(|member| member.trains() && !lies.contains(&true));
+        let (text, trainers) = (&self.text.held_out, Vec::from_iter(trainers.map(|member| member.host)));
+        let harm = match swarm.judge_export(text, &trainers).await {
+            // Parts that have begun again may not fit the rest.
+            Ok(bits) if bits < wrecked_at || swarm.losses() > 0 => return Ok(()),
+            Ok(bits) => format!("the export is wrecked: {bits} bits per byte"),
+            // Trainers leave out the experts that such a liar has blown up, but the export must still be had.
+            Err(why) if liar_was_unopposed => swarm.judge_export(text, &[]).await.map(|_| why)?,
+            Err(why) => return Err(why),
+        };
+        let is_patient = self.has_drawn(Attack::PatientWreck);
+        let issue = known_issues::met(if is_patient { PATIENT_OWNER } else { TWO_TRAINERS });
+        if !(is_patient || liar_was_unopposed) {
+            return Err(harm);
+        }
+        allowances.extend((!allowances.contains(&issue)).then_some(issue));
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Faults that outlast every timer.
 
-use hivemesh_scenario::Roles;
+use hivemesh_scenario::{Action, DiskLeft, Roles};
 
 use crate::harness::{Harness, race_in};
 
@@ -33,5 +33,29 @@ fn they_do_so_even_if_every_node_has_restarted_meanwhile() {
             swarm.restart(&swarm.nodes());
         };
         split_for_long(swarm, restart).await;
+    });
+}
+
+/// The first leader afterwards is soon replaced, as when newcomers change the council.
+#[test]
+fn work_that_waited_long_for_a_council_is_saved_though_its_leaders_change() {
+    crate::harness::race(async |swarm| {
+        let sleepers = swarm.voters()[1..6].to_vec();
+        sleepers.iter().for_each(|&host| swarm.apply(Action::Pause { host, freeze_clock: true }));
+        swarm.wait(90).await;
+        swarm.set_working(false);
+        swarm.wait(400).await;
+        swarm.set_working(true);
+        swarm.wait(10).await;
+        sleepers.iter().for_each(|&host| swarm.apply(Action::Resume(host)));
+        swarm.until("a leader", 60, || swarm.leader(0).is_some()).await;
+        swarm.wait(15).await;
+        let leader = swarm.voters()[0];
+        swarm.kill(&[leader], DiskLeft::Own);
+        swarm.wait(120).await;
+        for host in swarm.nodes().into_iter().filter(|host| *host != leader && !sleepers.contains(host)) {
+            let troubles = swarm.node(host).unwrap().custody().status().troubles;
+            assert!(troubles.is_empty(), "{host:?}: {troubles:?}");
+        }
     });
 }
