@@ -50,6 +50,8 @@ random numbers of their own, so each seed keeps its faults.
   trace it. `work_that_waited_long_for_a_council_is_saved_though_its_leaders_change` tries for the case, and passes on eight seeds.
 - Seeds 4100174, 4100352 and 4100356: the export and the trainers differed by 0.09 to 0.34 bits, on a model that one of only two
   trainers had spoilt. In the second it went from 5 bits to 27 after the last score, so the last export is now judged for a wreck too.
+- In seed 4100375 the checker let a second council's owner use up the excuse of an earlier rollback. An order now excuses no owner
+  that began after one of a higher epoch (`a_rollback_excuses_no_owner_of_a_lower_epoch`).
 - Seed 4100211 was the simulator's: it wanted a save of a shard whose trainers had all gone for good before it had anything to save.
 - Seeds 4100200 and 4100206: a patient owner left experts whose outputs are too large to use, which is that known issue. A join to
   one counts as answered, and the sweep at the end still doesn't count it.

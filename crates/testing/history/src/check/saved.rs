@@ -101,8 +101,8 @@ fn is_later(part: &PartFacts, own: &NewVersion, save: &SavedLine) -> bool {
 fn consume_order(orders: &mut Vec<&OrderLine>, part: &PartFacts, own: &NewVersion, save: &SavedLine) -> bool {
     let excuses = |order: &&OrderLine| match order.kind.as_str() {
         "give_up" => part.saves.iter().any(|report| report.version == save.version && report.t <= order.t),
-        // Owners go on saving until the order reaches their council.
-        "rollback" => true,
+        // Owners go on saving until the order reaches their council, which then begins its highest epoch.
+        "rollback" => !part.owns.iter().any(|other| other.version > own.version && other.t < own.t),
         _ => false,
     };
     let found = orders.iter().position(|order| order.t <= own.t && excuses(order));

@@ -192,6 +192,17 @@ fn an_order_excuses_one_loss_of_the_parts_that_it_names() {
 }
 
 #[test]
+fn a_rollback_excuses_no_owner_of_a_lower_epoch() {
+    let saved = History::saved_once().own(50.0, "b", Some((1, 10)), (5, 10));
+    let saved = saved.stored(51.0, &["b", "c", "d"], (5, 10)).saved(52.0, &["b", "c", "d"], (5, 10));
+    let ordered = saved.with(json!({"ev": "order", "t": 55, "kind": "rollback"}));
+    let goes_back =
+        |epoch| ordered.clone().own(60.0, "e", None, (epoch, 0)).call(61.0, 62.0, "x", (epoch, 0));
+    goes_back(6).holds();
+    goes_back(2).breaks("saved");
+}
+
+#[test]
 fn a_stale_disk_excuses_only_what_it_could_have_lost() {
     let loss = |crash_t| {
         let holders = ["a", "b", "c"];
