@@ -24,7 +24,10 @@ each millisecond of arithmetic on the network's thread.
 within 0.4 s. That is about 4 ms of work on a busy node, which is the hundredth of a core above. A node that has had warning gives up as much as 2 s sooner. A Python thread stops waiting by itself at 2.8 s, so it needs
 only to be run, and to get the interpreter, within 0.2 s. `a_call_is_in_time_whenever_its_thread_is_stopped_for_a_third_of_a_second` tests one side of the limit, and a `known_bug_` test the other.
 
+On real processes, a Python caller at nice 19 shared a busy core with 1, 3 and 8 busy programs. Before, 0 of 490, 4 of 307 and 14 of 252 of its calls were late. After, on a more crowded machine, 0 of 376, 1 of 308 (3.06 s) and 8 of 227 were,
+and with eight its whole process once stood still for 20 s. So there too the limit is about a hundredth of a core.
+
 **No fix is possible beyond it.** A thread that is stopped from before a call is given up until after its 3 s can't return in time. Giving up sooner only moves the limit, and 2.6 s is what
-a round trip of a second needs for one resend. At nice 19 beside eight busy programs, a whole Python process was stopped for seconds at a time.
+a round trip of a second needs for one resend.
 
 **Cost.** A starved node gives more calls up as `starved`: 25,900 against 20,900 in those runs, with 4,100 fewer timeouts.
