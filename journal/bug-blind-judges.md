@@ -52,8 +52,10 @@ random numbers of their own, so each seed keeps its faults.
   trainers had spoilt. In the second it went from 5 bits to 27 after the last score, so the last export is now judged for a wreck too.
 - In seed 4100375 the checker let a second council's owner use up the excuse of an earlier rollback. An order now excuses no owner
   that began after one of a higher epoch (`a_rollback_excuses_no_owner_of_a_lower_epoch`).
-- **Seed 4100399 fails, and has not been traced.** It has 1,024 experts and no liar. The export scores 2.254 bits and a trainer sees
-  2.294, with every call answered. The text is only 448 tokens, so a few near ties in the gate might explain it.
+- **Seed 4100399 fails, and is not mended.** It has 1,024 experts, steps of 16 tokens and no liar. The export scores 2.254 bits and a
+  trainer sees 2.294; on all of the held-out text they differ by 0.02. Routing is the whole cause: the saved weights give 2.295
+  with that trainer's biases. Many biases were at or near their limit of 8, and the trainers' were up to 0.17 under the saved ones,
+  presumably by the discount on positive biases. We don't know why they had risen so far.
 - Seed 4100211 was the simulator's: it wanted a save of a shard whose trainers had all gone for good before it had anything to save.
 - Seeds 4100200 and 4100206: a patient owner left experts whose outputs are too large to use, which is that known issue. A join to
   one counts as answered, and the sweep at the end still doesn't count it.
