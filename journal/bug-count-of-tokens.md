@@ -31,3 +31,5 @@ count that was right (`RowCount`). No rule without that memory can do it: old ex
 that rose with the last count would let a liar raise it at every turn. So `the_count_goes_on_when_most_experts_get_room_late` now makes two counts where it
 made one, and expects the same 500, where the old rule gives 400. `an_owner_that_lies_anew_at_each_count_gains_no_more_by_it` holds the bound. Neither was
 played in a whole swarm. A trainer that starts meanwhile begins from the curve's last point, so it lags by that point's age.
+At first it paired that point with rows that it had heard before, and a liar could have had the time between counted twice
+(`a_trainer_that_has_slept_does_not_count_again_what_the_curve_has_counted_meanwhile`). It now waits for each expert's next report.

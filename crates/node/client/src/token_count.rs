@@ -47,17 +47,28 @@ pub fn total_rows(experts: &[ExpertRows], before: f64) -> Option<f64> {
 pub struct RowCount {
     /// That count, and each expert's rows at the time.
     base: Option<(f64, Vec<ExpertRows>)>,
+    /// Whose rows may be older than that count, since it was the curve's. Their next report is the base.
+    outdated: Vec<bool>,
 }
 
 impl RowCount {
     pub fn update(&mut self, experts: &[ExpertRows], before: f64) -> Option<f64> {
         let total = total_rows(experts, before)?;
+        let base = self.base.iter_mut().flat_map(|(_, then)| then);
+        for ((then, now), is_outdated) in base.zip(experts).zip(&mut self.outdated) {
+            if *is_outdated && then != now {
+                (*then, *is_outdated) = (*now, false);
+            }
+        }
         let grown = self.grown(experts).filter(|&grown| grown >= total);
         // Reports differ in age, so each new base costs a little. But an expert that the base lacks would be left out.
         let is_new = |(now, then)| matches!((now, then), (&ExpertRows::Reported(_), None));
         let lacks_one = |then: &[ExpertRows]| experts.iter().zip(then.iter().map(known_rows)).any(is_new);
         if grown.is_none() || self.base.as_ref().is_some_and(|(_, then)| lacks_one(then)) {
             self.base = Some((grown.unwrap_or(total), experts.into()));
+        }
+        if grown.is_none() {
+            self.outdated = vec![total <= before; experts.len()];
         }
         grown.or(Some(total))
     }
@@ -124,13 +135,26 @@ mod tests {
         assert_eq!(count.update(&experts(10.0, Untrained), 0.0), Some(400.0));
         assert_eq!(count.update(&experts(11.0, Reported(1.0)), 400.0), Some(500.0), "the count stands still");
 
-        // This trainer has only just come, and has the curve's count to begin with.
+        // This trainer has only just come. It begins with the curve's count, and misses what precedes its next reports.
         let mut late = RowCount::default();
         assert_eq!(late.update(&experts(11.0, Reported(1.0)), 500.0), Some(500.0));
-        for rows in [1.5, 2.0, 3.0, 9.0] {
+        for rows in [1.125, 2.0, 3.0] {
             let (now, true_rows) = (experts(10.0 + rows, Reported(rows)), 400.0 + 100.0 * f64::from(rows));
-            assert_eq!([count.update(&now, 500.0), late.update(&now, 500.0)], [Some(true_rows); 2]);
+            assert_eq!(
+                [count.update(&now, 500.0), late.update(&now, 500.0)],
+                [true_rows, true_rows - 12.5].map(Some)
+            );
         }
+        assert_eq!(late.update(&experts(19.0, Reported(9.0)), 500.0), Some(1300.0));
+    }
+
+    #[test]
+    fn a_trainer_that_has_slept_does_not_count_again_what_the_curve_has_counted_meanwhile() {
+        let experts = |rows| [vec![Reported(rows); 99], vec![Reported(f32::INFINITY)]].concat();
+        let mut count = RowCount::default();
+        let counts = [(10.0, 0.0), (10.0, 5000.0), (50.0, 5000.0)]
+            .map(|(rows, before)| count.update(&experts(rows), before));
+        assert_eq!(counts, [1030.0, 5000.0, 5150.0].map(Some));
     }
 
     #[test]
