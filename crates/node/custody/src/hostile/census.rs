@@ -170,14 +170,17 @@ fn an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_
         swarm.wait(30).await;
         let has_replica = |&node: &usize| !swarm.life(node).custody.status().replicas.is_empty();
         let leader = swarm.voters()[0];
-        let others =
-            Vec::from_iter(swarm.up().into_iter().filter(has_replica).filter(|&node| node != leader));
         let part = swarm.parts().find(|&part| !has_replica(&swarm.owner(part))).unwrap();
         let (heir, member) = (swarm.owner(part), swarm.life(swarm.owner(part)).custody.member());
         let (signed, has_signed) = futures::channel::oneshot::channel();
         let meanwhile = async {
             signed.send(()).unwrap();
-            member.context.world().sleep(Duration::from_secs(1)).await;
+            let directory = &member.context.directory;
+            while directory.generation(0) == 0 {
+                directory.look_up(0).await;
+                member.context.world().sleep(Duration::from_millis(50)).await;
+            }
+            assert!(directory.signs_alone(0, swarm.life(leader).net.id()));
         };
         let certify = member
             .context
@@ -185,7 +188,7 @@ fn an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_
             .within(Duration::from_secs(60), member.owner.certify_again(part, meanwhile));
         let recover = async {
             has_signed.await.unwrap();
-            swarm.kill(&others);
+            swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(|node| ![leader, heir].contains(node))));
             swarm.recover(leader, &swarm.organiser, 1).await.unwrap();
         };
         let (certificate, ()) = futures::future::join(swarm.machine(heir).run(certify), recover).await;
