@@ -12,7 +12,14 @@ answer. Volunteers who decide what to copy still believe claims.
 another had died. Only a piece's 16 keepers would copy it, and they may all be full of pieces that they can't spare. Now a holder that has seen a piece short
 for 45 s counts its copies among the 64 nearest members, and asks the nearest of them that can take it
 ([`overflow.rs`](../crates/node/corpus/src/store/overflow.rs)). `every_piece_that_outlives_the_holders_of_one_has_four_copies_again`
-is the first form of the test of eight caches, and failed before. With eight more seeds it failed twice before, and never after.
+is the first form of the test of eight caches, and failed before. The case is rare there, so
+`a_piece_whose_keepers_have_no_room_is_kept_by_members_that_are_further_from_it` forces it. Without the pleas, that left 8 or more of 29 pieces
+short with each of four seeds. With them it can take over four minutes. It also showed a cache giving up one of only four copies, by a rule for
+swarms in which a node asks everybody. That rule no longer applies to a node that keeps only the pieces near to it.
+
+**A last copy was given up.** With one seed of sixteen, the test of eight caches lost a piece that still had a holder. A node gave a piece up if four
+nearer members had said that they had it, up to 90 s before, and those may have died since. It now asks them again first.
+`the_last_holder_of_a_piece_does_not_count_on_those_that_have_just_died` is that seed, and failed before.
 
 **Lost text that was added again** was refused as a repeat. The same text makes the same pieces, so `add-data` now puts back those that
 the organiser's folder lacks, and its running node finds them. `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again` failed before.
@@ -21,5 +28,5 @@ The founding text isn't made again in this way, since `init` cut its end off fir
 **A leaver gave up too soon.** `holders_that_leave_together_wait_until_newcomers_have_the_text` then failed. When one leaver had gone, another
 heard from only two peers in one round, and said at once to keep its folder. It now waits 20 s if it has seen a peer that could make a copy.
 
-**Cost.** Two new calls. Each time that the organiser's node starts, it reads its text four times over and each holder reads its share, at
+**Cost.** Two new calls, and a few small ones before a piece is given up. Each time that the organiser's node starts, it reads its text four times over and each holder reads its share, at
 up to 100 MB/s. A volunteer who hands over reads its cache three times, which by that pace is 30 s for a full one of 1 GB.

@@ -124,8 +124,8 @@ impl StoreInner {
         let Some(piece) = oldest.filter(is_due) else { return };
         looked_up.insert(piece, now);
         self.offer_to_keepers(corpus, vec![piece], 1).await;
-        if self.keeps_only_near(corpus) && self.nearer_replicas(corpus, piece) >= NEAREST_HOLDERS {
-            self.cache.remove(corpus.manifest.pieces[piece]).await;
+        if self.keeps_only_near(corpus) {
+            self.give_up(corpus, piece, NEAREST_HOLDERS).await;
         }
     }
 
@@ -153,10 +153,20 @@ impl StoreInner {
         let strays = Vec::from_iter(self.held(&corpus.manifest).filter(is_stray));
         self.offer_to_keepers(corpus, strays.clone(), 1).await;
         for piece in strays {
-            if self.nearer_replicas(corpus, piece) >= COPIES_WANTED {
-                self.cache.remove(pieces[piece]).await;
-            }
+            self.give_up(corpus, piece, COPIES_WANTED).await;
         }
+    }
+
+    /// Removes the piece if so many nearer members have it. They are asked again first: what they said may be a minute
+    /// old, and if they have died since, this may be the last copy.
+    pub(super) async fn give_up(&self, corpus: &Corpus, piece: usize, nearer_min: usize) -> Option<()> {
+        let is_spare = || (self.nearer_replicas(corpus, piece) >= nearer_min).then_some(());
+        is_spare()?;
+        let holders = Vec::from_iter(corpus.availability.lock().replicas(piece));
+        self.ask(corpus, holders.into_iter()).await;
+        is_spare()?;
+        self.cache.remove(corpus.manifest.pieces[piece]).await;
+        Some(())
     }
 
     pub(super) fn nearer_replicas(&self, corpus: &Corpus, piece: usize) -> usize {

@@ -70,10 +70,12 @@ impl StoreInner {
     }
 
     async fn make_room_for(&self, corpus: &Corpus, wanted: usize) -> Option<()> {
-        // The organiser may be counting on this copy. So look again, in case the shortage has passed.
-        if self.spare_for(corpus, wanted)?.0 < COPIES_WANTED {
-            self.ask(corpus, self.dht.peers().into_iter()).await;
+        let (nearer, spare) = self.spare_for(corpus, wanted)?;
+        if nearer >= COPIES_WANTED {
+            return self.give_up(corpus, spare, COPIES_WANTED).await;
         }
+        // The organiser may be counting on this copy. So look again, in case the shortage has passed.
+        self.ask(corpus, self.dht.peers().into_iter()).await;
         let (_, spare) = self.spare_for(corpus, wanted)?;
         self.cache.remove(corpus.manifest.pieces[spare]).await;
         Some(())
@@ -83,7 +85,7 @@ impl StoreInner {
     /// that stays the commoner of the two. Only a survey of everybody can tell the second.
     pub(super) fn spare_for(&self, corpus: &Corpus, wanted: usize) -> Option<(usize, usize)> {
         let copies = corpus.availability.lock().replicas(wanted).count();
-        let is_small_swarm = self.dht.peers().len() <= SAMPLE_PEERS_MAX;
+        let is_small_swarm = self.dht.peers().len() <= SAMPLE_PEERS_MAX && !self.keeps_only_near(corpus);
         self.most_spare(corpus)
             .filter(|&(nearer, _)| nearer >= COPIES_WANTED || is_small_swarm && nearer >= copies + 2)
     }
