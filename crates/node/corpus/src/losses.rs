@@ -10,6 +10,8 @@ use crate::limits::SURVEY_ASKS_AT_ONCE;
 const LOSS_PEERS_MAX: usize = 96;
 /// It also takes this many further surveys, in which a newcomer meets its peers.
 const LOSS_SURVEYS_MIN: usize = 8;
+/// Where a sample can't be expected to have a piece, its keepers must also have been asked this often.
+const LOSS_LOOKS_MIN: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -17,6 +19,8 @@ pub(crate) struct Losses {
     missed: Vec<usize>,
     /// The number of surveys that it takes to have asked every peer, or a great many.
     enough: usize,
+    /// For each piece, how often its keepers have been asked meanwhile. It is empty unless that is needed.
+    looks: Vec<usize>,
 }
 
 impl Losses {
@@ -27,21 +31,47 @@ impl Losses {
         for (missed, seen) in self.missed.iter_mut().zip(seen) {
             *missed = if seen || peers == 0 { 0 } else { missed.saturating_add(1) };
         }
+        self.looks
+            .iter_mut()
+            .zip(&self.missed)
+            .filter(|&(_, &missed)| missed == 0)
+            .for_each(|(looks, _)| *looks = 0);
     }
 
-    /// The pieces that are halfway to counting as lost, or more.
-    pub fn doubted(&self) -> Vec<usize> {
-        (0..self.missed.len()).filter(|&piece| 2 * self.missed[piece] >= self.enough).collect()
+    /// The piece whose keepers are to be asked next, of those that are halfway to counting as lost, or more.
+    pub fn next_doubted(&mut self) -> Option<usize> {
+        self.looks.resize(self.missed.len(), 0);
+        let doubted = (0..self.missed.len()).filter(|&piece| 2 * self.missed[piece] >= self.enough);
+        let piece = doubted.min_by_key(|&piece| self.looks[piece])?;
+        self.looks[piece] += 1;
+        Some(piece)
+    }
+
+    /// The survey has no keepers to ask, as when the node's cache has grown.
+    pub fn need_no_looks(&mut self) {
+        self.looks.clear();
     }
 
     pub fn count(&self) -> usize {
-        self.missed.iter().filter(|&&missed| missed >= self.enough).count()
+        let is_sought = |piece: usize| self.looks.get(piece).is_none_or(|&looks| looks >= LOSS_LOOKS_MIN);
+        (0..self.missed.len()).filter(|&piece| self.missed[piece] >= self.enough && is_sought(piece)).count()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_piece_is_lost_before_its_keepers_have_been_asked_however_many_are_doubted() {
+        let (mut losses, mut asked) = (Losses::default(), [0; 40]);
+        for _ in 0..200 {
+            losses.next_doubted().into_iter().for_each(|piece| asked[piece] += 1);
+            losses.note(vec![false; 40], 1000);
+            assert!(losses.count() <= asked.iter().filter(|&&looks| looks >= LOSS_LOOKS_MIN).count());
+        }
+        assert_eq!(losses.count(), 40);
+    }
 
     #[test]
     fn a_piece_that_samples_miss_now_and_then_is_not_lost() {

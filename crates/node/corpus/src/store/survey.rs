@@ -45,9 +45,11 @@ impl StoreInner {
             self.survey(corpus).await;
             // This node may know too few members to have met a piece's keepers.
             if self.fills_many_caches(corpus) {
-                let doubted = corpus.losses.lock().doubted();
-                self.offer_to_keepers(corpus, doubted, 1).await;
+                let doubted = corpus.losses.lock().next_doubted();
+                self.offer_to_keepers(corpus, Vec::from_iter(doubted), 1).await;
                 self.look_near_a_piece(corpus, &mut looked_up).await;
+            } else {
+                corpus.losses.lock().need_no_looks();
             }
             let is_searching = self.originals.is_some() && !self.is_swarm_small() && !self.is_seeding(corpus);
             if is_searching || self.originals.is_none() && self.keeps_only_near(corpus) {
