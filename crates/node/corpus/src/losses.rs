@@ -10,8 +10,9 @@ use crate::limits::SURVEY_ASKS_AT_ONCE;
 const LOSS_PEERS_MAX: usize = 96;
 /// It also takes this many further surveys, in which a newcomer meets its peers.
 const LOSS_SURVEYS_MIN: usize = 8;
-/// Where a sample can't be expected to have a piece, its keepers must also have been asked this often.
-const LOSS_LOOKS_MIN: usize = 3;
+/// Where a sample can't be expected to have a piece, its keepers must also have been asked this often. That gives an
+/// organiser who is still sending first copies, and whom this node hasn't met, a minute or two to offer them the piece.
+const LOSS_LOOKS_MIN: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -65,7 +66,7 @@ mod tests {
     #[test]
     fn no_piece_is_lost_before_its_keepers_have_been_asked_however_many_are_doubted() {
         let (mut losses, mut asked) = (Losses::default(), [0; 40]);
-        for _ in 0..200 {
+        for _ in 0..1000 {
             losses.next_doubted().into_iter().for_each(|piece| asked[piece] += 1);
             losses.note(vec![false; 40], 1000);
             assert!(losses.count() <= asked.iter().filter(|&&looks| looks >= LOSS_LOOKS_MIN).count());
