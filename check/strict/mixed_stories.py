@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from collections import Counter
 from functools import partial
 
 from strict.rig import each, together
@@ -13,8 +14,15 @@ KINDS = "stale,stale,empty,destroy,damage,restart,blackout,sleep,partition,leave
 
 
 def _leaves_copies(rig, victims, spare):
-    sound = {node.id for node in rig.nodes if node.exists and node not in victims}
-    return all(len(sound.intersection(save["holders"])) >= spare for save in rig.saves.values())
+    """Of each last save, by its list of holders, and of each snapshot's part, by the names of the files."""
+
+    def kept(nodes):
+        return Counter(path.name for node in nodes for path in node.folder.glob("store/snapshot-*"))
+
+    sound = [node for node in rig.nodes if node.exists and node not in victims]
+    ids, left = {node.id for node in sound}, kept(sound)
+    saves_stay = all(len(ids.intersection(save["holders"])) >= spare for save in rig.saves.values())
+    return saves_stay and all(left[name] >= spare for name in kept(victims))
 
 
 def _strike(rig, kind, node):

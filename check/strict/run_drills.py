@@ -251,7 +251,7 @@ def gathering(bench):
 def thinning(bench):
     """Snapshots are taken each minute and kept for two, and those of every third minute for longer."""
     founder, file = bench.init(), bench.key / "run.toml"
-    tiers = "tiers = [{ every_s = 60, keep_s = 120 }, { every_s = 180, keep_s = 3600 }]"
+    tiers = "tiers = [{ every_s = 60, keep_s = 120 }, { every_s = 180, keep_s = 900 }]"
     file.write_text(re.sub(r"(?m)^tiers = .*", tiers, file.read_text()))
     nodes, last_seen, end = bench.swarm(5, founder=founder), {}, time.time() + 400
     bench.must("limits", "--cpu-cores", 0.2, "--dir", founder.folder)
@@ -259,7 +259,7 @@ def thinning(bench):
         last_seen |= dict.fromkeys(map(int, _snapshots(founder)), time.time())
         time.sleep(3)
     ages = {id: round(t - id) for id, t in last_seen.items()}
-    early = [id for id, t in last_seen.items() if t < min(end, id + (120 if id % 180 else 3600)) - 10]
+    early = [id for id, t in last_seen.items() if t < min(end, id + (120 if id % 180 else 900)) - 10]
     bench.need("P41", len(ages) >= 5 and not early, "none is dropped before its time", ages)
     files = {int(path.name.split("-")[1]) for node in nodes for path in node.folder.glob("store/snapshot-*")}
     due = {id for id in last_seen if id % 180 and id < end - 240}
