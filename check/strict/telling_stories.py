@@ -150,7 +150,7 @@ def counting(rig):
     time.sleep(10)
 
 
-def capped(rig, mbps="1", disk_mb="8", memory_mb="120", monthly_gb="0.08"):
+def capped(rig, mbps="1", disk_mb="12", memory_mb="120", monthly_gb="0.08"):
     """Three trainers are given limits, which are measured on their links, in their folders and in their processes."""
     rig.found()
     slow, small, metered = [node for node in rig.running() if "--host-only" not in node.flags][-3:]
@@ -159,7 +159,8 @@ def capped(rig, mbps="1", disk_mb="8", memory_mb="120", monthly_gb="0.08"):
         (small, "--disk-mb", disk_mb, "--memory-mb", memory_mb),
         (metered, "--monthly-gb", monthly_gb),
     ):
-        rig.command("limits", *words, on=node)
+        if (told := rig.command("limits", *words, on=node))["code"]:
+            raise RuntimeError(told)
     time.sleep(45)
     t0, before = time.time(), _traffic(slow)[1]
     time.sleep(45)
