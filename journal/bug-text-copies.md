@@ -23,7 +23,7 @@ nearer members had said that they had it, up to 90 s before, and those may have 
 
 **A false warning.** After that change, one or two of 240 volunteers in the test of twenty caches warned of lost text. In the run that we watched it was for one look of
 90, just as the last first copies went out, so probably they hadn't met the organiser. A piece of such a corpus now counts as lost only once its keepers have
-been asked 24 times; three were too few. So the warning comes later, and a far slower first upload might still raise it falsely.
+been asked three times, which alone was not enough, and 24 surveys have missed it since it was first doubted. So the warning comes later, and a far slower first upload might still raise it falsely.
 
 **Lost text that was added again** was refused as a repeat. The same text makes the same pieces, so `add-data` now puts back those that
 the organiser's folder lacks, and its running node finds them. `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again` failed before.

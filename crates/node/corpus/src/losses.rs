@@ -10,9 +10,11 @@ use crate::limits::SURVEY_ASKS_AT_ONCE;
 const LOSS_PEERS_MAX: usize = 96;
 /// It also takes this many further surveys, in which a newcomer meets its peers.
 const LOSS_SURVEYS_MIN: usize = 8;
-/// Where a sample can't be expected to have a piece, its keepers must also have been asked this often. That gives an
-/// organiser who is still sending first copies, and whom this node hasn't met, a minute or two to offer them the piece.
-const LOSS_LOOKS_MIN: usize = 24;
+/// Where a sample can't be expected to have a piece, its keepers must also have been asked this often.
+const LOSS_LOOKS_MIN: usize = 3;
+/// So many surveys after the first doubt give an organiser who is still sending first copies, and whom this node hasn't met,
+/// the time to offer them the piece.
+const SEEDING_SURVEYS: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -54,7 +56,11 @@ impl Losses {
     }
 
     pub fn count(&self) -> usize {
-        let is_sought = |piece: usize| self.looks.get(piece).is_none_or(|&looks| looks >= LOSS_LOOKS_MIN);
+        let is_sought = |piece: usize| {
+            self.looks.get(piece).is_none_or(|&looks| {
+                looks >= LOSS_LOOKS_MIN && self.missed[piece] >= self.enough / 2 + SEEDING_SURVEYS
+            })
+        };
         (0..self.missed.len()).filter(|&piece| self.missed[piece] >= self.enough && is_sought(piece)).count()
     }
 }
