@@ -10,7 +10,6 @@ use hivemesh_protocol::calls::{
     BOOKMARKS_MAX, CertificatesRefused, Forward, ForwardInput, ForwardItem, ForwardOutput, ForwardReply,
     OutputBody, Pull, Refusal,
 };
-use hivemesh_trust::{Chain, Rivalry};
 use hivemesh_world::history::Op;
 
 use crate::message::{Destination, GIVE_UP_AFTER, Message, Timing, ended};
@@ -252,7 +251,7 @@ impl Client {
         let mut refused = Vec::new();
         for (part, version, certificate) in notice.certificates.iter().take(certificates_wanted) {
             let grants = || certificate.grants(&mut self.shared.trust.lock(), *part, host, *version);
-            if grants() || (self.gives_way(host, &certificate.chain, deadline).await && grants()) {
+            if grants() || (self.may_have_given_way(host, &certificate.chain, deadline).await && grants()) {
                 self.shared.owners.lock().prove(*part, host, *version);
             } else {
                 refused.push(*part);
@@ -267,19 +266,6 @@ impl Client {
         }
         self.shared.owners.lock().note_notice(host, &notice);
         Ok(results)
-    }
-
-    /// This client may first have met a council that began again from an old disk.
-    async fn gives_way(&self, host: PeerId, chain: &Chain, deadline: Instant) -> bool {
-        if self.net().member_behind(host) != host {
-            return false;
-        }
-        let question = self.shared.trust.lock().question_about(chain);
-        let since_s = match question {
-            Some(question) => self.net().call(host, &question, deadline).await.unwrap_or_default(),
-            None => None,
-        };
-        self.shared.trust.lock().hear_rival(chain, host, since_s) == Some(Rivalry::GaveWay)
     }
 
     /// How many numbers the answer to `item` must have.

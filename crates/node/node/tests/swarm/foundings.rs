@@ -89,3 +89,53 @@ fn known_bug_an_invite_from_before_the_founding_leads_to_one_swarm_only() {
         assert!(first.net.founding() == second.net.founding(), "one invite leads to two swarms");
     });
 }
+
+/// The founder returns with its first disk and an equally old organiser's folder, and starts a second council.
+#[test]
+fn clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge() {
+    run(9, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        let first_disk = swarm.members[0].machine.disk().snapshot();
+        for _ in 0..7 {
+            swarm.add().await;
+        }
+        bed.sleep(seconds(60)).await;
+        let mut founder = swarm.members.remove(0);
+        founder.machine.power_loss();
+        bed.sleep(seconds(40)).await;
+
+        let apart = Vec::from_iter((0..5).map(|_| bed.machine()).chain([founder.machine.clone()]));
+        bed.partition(&apart, &Vec::from_iter(swarm.members.iter().map(|member| &member.machine)));
+        founder.machine.disk().restore(&first_disk);
+        founder.config.second_disk = Some(Arc::new(SimDisk::apart()));
+        founder.restart().await;
+        for machine in &apart[2..5] {
+            swarm.members.push(Member::start(machine.clone(), swarm.config()).await);
+        }
+        bed.sleep(seconds(90)).await;
+        // One calls a single expert, and the other all of them.
+        let mut guests = Vec::new();
+        for (machine, experts) in apart.iter().zip([1, 8]) {
+            let ((world, socket), identity) = (machine.boot(), Identity::generate(&mut bed.rng()));
+            let guest = machine.run(hivemesh_node::connect(world, socket, identity, &swarm.invite));
+            guests.push((machine, guest.await.unwrap().unwrap(), experts));
+        }
+        let reach_all = async || {
+            let reach = async |machine: &Machine, guest: &Guest, part| {
+                let deadline = bed.now() + seconds(10);
+                while let Err(error) = machine.run(guest.client.forward(part, &[0.5; 16])).await.unwrap() {
+                    assert!(bed.now() < deadline, "{part:?} is not reached: {error}");
+                    bed.sleep(seconds(1)).await;
+                }
+            };
+            let calls = guests.iter().flat_map(|(machine, guest, experts)| {
+                (0..*experts).map(|part| reach(machine, guest, hivemesh_ids::PartId(part)))
+            });
+            futures::future::join_all(calls).await;
+        };
+        reach_all().await;
+        bed.heal();
+        bed.sleep(seconds(120)).await;
+        reach_all().await;
+    });
+}

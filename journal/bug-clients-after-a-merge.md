@@ -1,0 +1,14 @@
+# Clients of a second council took the true owners for impostors
+
+**How it showed.** On real processes, after a [second council](bug-second-council.md) had given way, a client that had used it got
+`Unavailable` from four experts for the last minute of the run. Newcomers that had first met one of its owners reached no expert in 20 s.
+
+**Cause.** A client gives its chain up once enough members have shown the other, and it counted only the hosts that it happened to call.
+Those before the last were left out for 60 s, as impostors are. A client that called one expert never met enough.
+
+**Fix.** A client that is shown a chain to which its own may give way asks that chain's signers, and forgives every host when it has given way
+(`rivals.rs` in the `client` crate).
+
+**Cost.** During a split, a client makes up to two small calls to each of the other half's signers, whenever it refuses one of its owners.
+
+**Test.** `clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge`, which failed before.
