@@ -78,3 +78,16 @@ A second council that is old, or has twice as many signers as the first has memb
 who return from a forgotten trial would otherwise undo a large run, and the opposite rule would let a lying founder's chain displace a small true
 one. `status` says that the council has split, and `order recover` is allowed. A blackout during a merge may adopt the second council's
 copies, which was not tried.
+
+**Tried against the second pass.** The true council gave way, and its saves were abandoned, when its founder had once restarted alone with a clock
+a day ahead. Numbers never fall, so its chain kept that date, and the second council's members all counted as witnesses. A member now first asks
+its own signers, and believes no witness if two of them have followed their chain for longer. The halves then stay split and say so:
+`the_first_council_stays_although_its_founders_clock_was_a_day_ahead`, which failed before. That costs a round of calls for each witness during a merge.
+A pure client doesn't ask, and may follow either half until `order recover`. [Clients](bug-clients-after-a-merge.md) had a bug of their own.
+
+We also tried the two rules that would close what is left, and undid both.
+
+- *Every founder that restarts alone waits.* The story with an old organiser's folder then passed, but `a_founder_that_is_still_alone_hosts_again_after_a_restart`
+  failed, with three more. No rule passes both: until the old swarm is heard from, the two founders have the same disks, clock and messages.
+- *Three witnesses are enough, at any age or size.* The halves of four and ten then merged, by abandoning all that the ten had saved. Either half
+  has confirmed saves that the other lacks, so any merge loses some, and a split that is reported loses none.

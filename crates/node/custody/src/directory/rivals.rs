@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use hivemesh_ids::PeerId;
-use hivemesh_trust::{LeaderCertificate, Rivalry, SIGNERS};
+use hivemesh_trust::{AskFollowedSince, Chain, LeaderCertificate, Rivalry, SIGNERS};
 
 use super::{Directory, Known};
 use crate::limits::{CALL_TIME, POLL_EVERY};
@@ -39,7 +39,23 @@ impl Directory {
             Some(question) => self.call(peer, &question, CALL_TIME).await.unwrap_or_default(),
             None => None,
         };
+        let since_s = match since_s {
+            Some(since_s) if self.is_followed_before(certificate.council(), since_s).await => None,
+            since_s => since_s,
+        };
         self.hear_rival(peer, certificate, since_s)
+    }
+
+    /// Whether the own chain was there before this date, by the word of several signers. The date that it bears may be
+    /// far too late, since a founder that restarts alone has only its own clock, and numbers never fall.
+    async fn is_followed_before(&self, council: u16, date_s: u64) -> bool {
+        let Some(history) = self.with_chain(council, Chain::history).flatten() else { return false };
+        let is_earlier = async |signer| {
+            let since_s = self.call(signer, &AskFollowedSince { council, history }, CALL_TIME).await;
+            since_s.ok().flatten().is_some_and(|since_s| since_s < date_s)
+        };
+        let answers = join_all(self.signers(council, &[]).into_iter().map(is_earlier)).await;
+        answers.into_iter().filter(|&is_earlier| is_earlier).count() >= SIGNERS
     }
 
     fn hear_rival(&self, witness: PeerId, certificate: LeaderCertificate, since_s: Option<u64>) -> bool {

@@ -336,15 +336,15 @@ fn stale_holders_keep_their_older_copies_while_they_lack_the_last_save() {
 /// The founder returns with its first disk and an equally old organiser's folder, and some newcomers reach it while the old
 /// swarm can't. Returns those.
 async fn split_by_the_founder(bed: Testbed, restarts_first: usize, newcomers: usize) -> (Swarm, Vec<usize>) {
-    split_with(bed, restarts_first, [7, newcomers], 0.0).await
+    split_with(bed, restarts_first, [7, newcomers], [0.0; 2]).await
 }
 
-/// The founder's clock is wrong by `offset_s` when it returns.
+/// The founder's clock is wrong by `offsets_s`: while it is alone, and when it returns.
 async fn split_with(
     bed: Testbed,
     restarts_first: usize,
     [members, newcomers]: [usize; 2],
-    offset_s: f64,
+    offsets_s: [f64; 2],
 ) -> (Swarm, Vec<usize>) {
     let mut swarm = Swarm::new(bed, 16);
     swarm.grow(1).await;
@@ -352,18 +352,19 @@ async fn split_with(
     let first_disk = copy_disks(&swarm, &[0]);
     for _ in 0..restarts_first {
         swarm.kill(&[0]);
+        swarm.machine(0).set_clock(offsets_s[0], 0.0);
         swarm.restart(0).await;
         swarm.serve_all(25).await;
     }
     let mut swarm = swarm.trained_by(members).await;
     swarm.kill(&[0]);
-    swarm.settle(180).await;
+    swarm.settle(120).await;
     swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
 
     (1..=members).for_each(|node| swarm.machine(node).pause(false));
     swarm.isolate(&[0]);
     swarm.organiser_folder.iter().for_each(|folder| folder.wipe());
-    swarm.machine(0).set_clock(offset_s, 0.0);
+    swarm.machine(0).set_clock(offsets_s[1], 0.0);
     go_back(&mut swarm, &first_disk).await;
     swarm.grow(newcomers).await;
     let half: Vec<_> = [0].into_iter().chain(members + 1..=members + newcomers).collect();
@@ -443,7 +444,20 @@ fn the_first_council_stays_although_its_founder_had_restarted_more_often() {
 
 #[test]
 fn a_second_council_gives_way_although_the_founders_clock_has_gone_back_with_its_disk() {
-    run(217, async |bed| merge_into_the_first(split_with(bed, 1, [7, 3], -3600.0).await.0).await);
+    run(217, async |bed| merge_into_the_first(split_with(bed, 1, [7, 3], [0.0, -3600.0]).await.0).await);
+}
+
+/// Its chain bears a later date than the second one's.
+#[test]
+fn the_first_council_stays_although_its_founders_clock_was_a_day_ahead() {
+    run(225, async |bed| {
+        let (swarm, _) = split_with(bed, 1, [7, 7], [86_400.0, 0.0]).await;
+        swarm.bed.heal();
+        swarm.wait(120).await;
+        let is_first =
+            |&(leader, _): &(usize, _)| (1..8).contains(&leader) && swarm.has_trouble(leader, "split");
+        assert!(swarm.leaders().iter().any(is_first), "the first council has given way");
+    });
 }
 
 #[test]
@@ -483,13 +497,13 @@ fn a_member_that_slept_through_the_merge_leaves_the_second_council_after_the_fir
 #[test]
 #[should_panic(expected = "until one leads")]
 fn known_bug_a_second_council_that_has_grown_to_twice_the_first_merges_with_it() {
-    run(213, async |bed| merge_into_the_first(split_with(bed, 0, [4, 9], 0.0).await.0).await);
+    run(213, async |bed| merge_into_the_first(split_with(bed, 0, [4, 9], [0.0; 2]).await.0).await);
 }
 
 #[test]
 fn a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves() {
     run(213, async |bed| {
-        let (swarm, _) = split_with(bed, 0, [4, 9], 0.0).await;
+        let (swarm, _) = split_with(bed, 0, [4, 9], [0.0; 2]).await;
         swarm.bed.heal();
         swarm.wait(120).await;
         assert!(swarm.leaders().iter().all(|&(leader, _)| swarm.has_trouble(leader, "has split in two")));
