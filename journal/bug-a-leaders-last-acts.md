@@ -27,15 +27,25 @@ votes, if there is one.
 | the attack | fix | test |
 | --- | --- | --- |
 | In a swarm of four, a leader came to sign alone when a voter left. | The leaver refuses if even one member could take its place. A false yes only keeps it a voter until it goes. | `a_leader_that_shrinks_a_council_of_four_does_not_come_to_sign_alone` |
-| Twenty appended certificates took the chain from 1 KB to 13 KB, and a call holds 1 MB. | Followers take that command only from a sole signer. A leader could also lengthen the chain by having newcomers sign, so beyond 32 certificates they let it gain one in 20 minutes. That second attack was not run. | `a_leader_cannot_lengthen_the_chain_with_certificates_that_could_replace_the_last` |
+| Twenty appended certificates took the chain from 1 KB to 13 KB, and a call holds 1 MB. | Followers take that command only from a sole signer. A leader could also lengthen the chain by having newcomers sign, so beyond 32 certificates they let it gain one in 20 minutes. | `a_leader_cannot_lengthen_the_chain_with_certificates_that_could_replace_the_last` |
 | Told a low rollback number, an owner labelled its saves as from before the rollback, which a census would obey again. | A label's number is never below that of the save before. | `a_leader_cannot_have_an_honest_owner_label_its_saves_as_from_before_a_rollback` |
 | A snapshot was listed as complete on five peers, though its holders no longer had a part. | `snapshots` and `order snapshot` ask the holders of the newest complete one. Holes were never hidden, since a second replica confirms the count of parts. | `a_leader_cannot_overstate_the_copies_of_a_snapshot` |
 | A signer's false revision kept a restarted founder from campaigning, even after its ban. | Its word ends with the ban. Until then it can't be told from the truth. | `a_signer_that_holds_back_a_restarted_council_does_so_only_until_it_is_banned` |
 
 `snapshots` and `order snapshot` now call up to about 256 holders. In a council with more, what they check is a sample. An honest council with
-a long chain, most of whose replicas have just changed or restarted, may wait 20 minutes to change its signers again.
+a long chain, most of whose replicas have just changed or restarted, may wait 20 minutes to change its signers again, unless some have vanished.
 
 **What is left.** When a member leaves a swarm of three, the other two each sign alone. We could have them sign together, but
 that only moves the step to when the next one leaves: the last member of a swarm must go on by itself, and nobody is there to check it.
 
 `scripts/rollback-drill.py` passed with the first five fixes, on 14 processes with 12 kills.
+
+**Tried against the five.** The limit on a long chain stalled an honest council. A leader that is newer than the last certificate but one must
+lengthen the chain, so when leaders kept dying, the sixteenth was not replaced in 90 s. A signer now also allows growth if one of those who were
+dropped since that certificate doesn't answer it in 4 s, which no leader can bring about. It costs those calls and that wait, and on a slow link a live
+one may be taken for gone. The tests are `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession`, which failed before, and
+`a_leader_cannot_have_a_newcomer_lengthen_a_long_chain_while_the_former_signers_run`.
+
+We had the member that leaves a swarm of three refuse to let anybody sign alone. The leader then didn't, but the leaver stayed a voter, took 60 s to go,
+and one restart of either of the other two stopped the council until `order recover`. So we undid it, and
+`the_two_that_remain_of_three_go_on_when_either_restarts` keeps that.

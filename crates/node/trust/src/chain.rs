@@ -76,6 +76,12 @@ impl Chain {
             && self.earlier.last().is_some_and(|parent| signers.iter().all(|&one| parent.signers.has(one)))
     }
 
+    /// The signers of the last certificate but one whom `next` doesn't name.
+    pub fn dropped_by(&self, next: &Signers) -> Vec<PeerId> {
+        let before = self.earlier.last().into_iter().flat_map(|parent| &parent.signers.peers);
+        before.copied().filter(|&peer| !next.has(peer)).collect()
+    }
+
     pub fn bookmark(&self) -> Option<Bookmark> {
         Some(Bookmark { scope: self.scope, number: self.earlier.last()?.signers.number })
     }

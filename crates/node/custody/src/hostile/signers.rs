@@ -7,6 +7,7 @@ use super::claims::call;
 use super::last_resort::{council_state, usurp};
 use super::swarm::Swarm;
 use crate::codec::encode;
+use crate::replica::attack::Usurper;
 use crate::state_machine::Command;
 use crate::wire::Certify;
 
@@ -80,6 +81,69 @@ fn a_leader_cannot_lengthen_the_chain_with_certificates_that_could_replace_the_l
         }
         let after = encode(&chain(honest)).len();
         assert!(after < 2 * before, "it has grown from {before} to {after} bytes");
+        swarm.save_all(60).await;
+    });
+}
+
+/// Takes the chain beyond the length up to which it grows freely, as a month would. Returns a voter that is not in its last
+/// certificate but one, and a member that is in that one but not in the last.
+async fn lengthen_the_chain(swarm: &Swarm) -> [usize; 2] {
+    let (voters, id) = (swarm.voters(), |node| swarm.life(node).net.id());
+    let mut chain = council_state(swarm).authority.chain;
+    let present = chain.signers().clone();
+    let extras = Vec::from_iter(swarm.up().into_iter().filter(|&node| !present.has(id(node))));
+    let (mut commands, mut second) = (Vec::new(), voters[2]);
+    for round in 0..=40 {
+        let (mut signers, extra) =
+            (Signers { number: chain.signers().number + 1, ..present.clone() }, extras[round % 2]);
+        if round < 40 {
+            signers.peers.retain(|&peer| peer != id(voters[1]));
+            signers.peers.push(id(extra));
+            signers.peers.sort();
+        }
+        let endorse =
+            |node| chain.scope.endorse(swarm.life(node).net.identity(), Statement::Signers(&signers));
+        let endorsements = chain.signers().choose(&[voters[0], second].map(endorse)).unwrap();
+        let certificate = SignersCertificate { signers, endorsements };
+        assert!(chain.extend(certificate.clone()));
+        commands.push(Command::Certify(certificate));
+        second = extra;
+    }
+    let leader = Usurper::new(&swarm.life(voters[0]).custody.member()).unwrap();
+    swarm.machine(voters[0]).run(leader.propose(commands)).await;
+    swarm.wait(5).await;
+    assert!(council_state(swarm).authority.chain.length() >= 40);
+    [voters[1], extras[1]]
+}
+
+#[test]
+fn a_leader_cannot_have_a_newcomer_lengthen_a_long_chain_while_the_former_signers_run() {
+    run(443, async |bed| {
+        let swarm = Swarm::invited(bed, 14, 4).await;
+        let [newcomer, former] = lengthen_the_chain(&swarm).await;
+        let present = council_state(&swarm).authority.chain.signers().clone();
+        let signers = Signers { number: present.number + 1, ..present };
+        let asked = Certify { council: 0, generation: 0, signers };
+        let signs = async |node| call(&swarm, swarm.voters()[0], node, &asked).await.is_some();
+        assert!(signs(swarm.voters()[2]).await && !signs(newcomer).await);
+        swarm.kill(&[former]);
+        assert!(signs(newcomer).await);
+    });
+}
+
+#[test]
+fn a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession() {
+    run(444, async |bed| {
+        let mut swarm = Swarm::training(bed, 14, 4).await;
+        lengthen_the_chain(&swarm).await;
+        for deaths in 1..=20 {
+            swarm.kill(&swarm.voters()[..1]);
+            swarm.grow(1).await;
+            swarm
+                .until(&format!("the council is whole after {deaths} deaths"), 90, Swarm::has_whole_council)
+                .await;
+            swarm.wait(5).await;
+        }
         swarm.save_all(60).await;
     });
 }

@@ -2,13 +2,23 @@
 //!
 //! A chain grows when a newcomer signs, and one that has outgrown a call can be shown to nobody. An honest council adds
 //! about one certificate a day, but a leader that keeps changing the replicas could add one every few seconds.
+//! So a long chain grows quickly only while signers really vanish, which no leader can bring about.
 
 use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use hivemesh_ids::PeerId;
+
+use super::Replica;
+use crate::wire::AskConfiguration;
 
 /// A chain of up to this many certificates grows freely. That is a sixteenth of what a call takes, or less.
 const FREE_LENGTH: usize = 32;
 /// A longer one gains one in this time, so a lying leader needs ten days or more to spoil it.
 const GROWS_EVERY: Duration = Duration::from_secs(1200);
+/// It leaves time to answer the leader's call.
+const ANSWER_AWAITED: Duration = Duration::from_secs(4);
 
 pub struct ChainGrowth {
     length: usize,
@@ -29,5 +39,16 @@ impl ChainGrowth {
 
     pub fn may_grow(&self, now: Instant) -> bool {
         self.length < FREE_LENGTH || now >= self.since + GROWS_EVERY
+    }
+}
+
+impl Replica {
+    /// Whether one of these former signers no longer answers.
+    pub(super) async fn has_one_gone(&self, dropped: Vec<PeerId>) -> bool {
+        let (directory, question) = (&self.directory, &AskConfiguration { council: self.council });
+        let has_gone = async |peer| {
+            directory.net.is_silent(peer) || directory.call(peer, question, ANSWER_AWAITED).await.is_err()
+        };
+        dropped.into_iter().map(has_gone).collect::<FuturesUnordered<_>>().any(std::future::ready).await
     }
 }

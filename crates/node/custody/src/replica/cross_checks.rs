@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
 use hivemesh_net::Signature;
 use hivemesh_trust::{Signers, Statement};
@@ -120,18 +120,19 @@ impl Replica {
             let present = council_state.authority.chain.signers();
             let newcomers =
                 || signers.peers.iter().copied().filter(|&peer| !present.has(peer)).collect::<Vec<_>>();
-            let replaces = council_state.authority.chain.can_be_replaced_by([from, self.directory.net.id()]);
-            may_succeed(present, &signers, configuration, leaving).then(|| (newcomers(), replaces))
+            let chain = &council_state.authority.chain;
+            let replaces = chain.can_be_replaced_by([from, self.directory.net.id()]);
+            may_succeed(present, &signers, configuration, leaving)
+                .then(|| (newcomers(), replaces, chain.dropped_by(&signers)))
         });
-        let (newcomers, replaces) = newcomers.await?;
-        (replaces || self.state.lock().chain_growth.may_grow(self.world().now())).then_some(())?;
+        let (newcomers, replaces, dropped) = newcomers.await?;
+        let is_free = replaces || self.state.lock().chain_growth.may_grow(self.world().now());
         let question = &AskConfiguration { council: self.council };
         let answers =
             async |peer| self.directory.call(peer, question, CALL_TIME).await.is_ok() && self.is_member(peer);
-        let answered = join_all(newcomers.into_iter().map(answers)).await;
-        answered
-            .iter()
-            .all(|&answered| answered)
+        let is_allowed = async { is_free || self.has_one_gone(dropped).await };
+        let (answered, is_allowed) = join(join_all(newcomers.into_iter().map(answers)), is_allowed).await;
+        (is_allowed && answered.iter().all(|&answered| answered))
             .then(|| self.endorse(Statement::Signers(&signers)).signature)
     }
 

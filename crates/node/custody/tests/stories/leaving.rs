@@ -48,6 +48,20 @@ fn as_a_swarm_winds_down_the_last_three_are_soon_told_to_keep_their_folders() {
 }
 
 #[test]
+fn the_two_that_remain_of_three_go_on_when_either_restarts() {
+    run(159, async |bed| {
+        let mut swarm = Swarm::training(bed, 3, 6).await;
+        leave(&swarm, 2).await;
+        for node in 0..2 {
+            swarm.kill(&[node]);
+            swarm.wait(10).await;
+            swarm.restart(node).await;
+            swarm.serve_all(120).await;
+        }
+    });
+}
+
+#[test]
 fn members_that_all_leave_at_once_do_not_count_on_each_other() {
     run(151, async |bed| {
         let swarm = Swarm::training(bed, 12, 14).await;
