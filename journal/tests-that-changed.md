@@ -86,3 +86,14 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `--open`, `--void-unknown`, and the stories of orders and of stopped nodes | New defaults are spelt out, and two assertions with an "or" now have an "and". |
 | `scripts/test` | Every suite, library, binary and documentation test runs, on either path. |
 | `golden/FROZEN` | It has lost only the messages of wire 4, which is no longer spoken. |
+
+## The second batch
+
+| change | reading |
+| --- | --- |
+| the set-up of the stories of a split, in `stories/stale.rs` | Its limit had been raised from 120 s to 180 s, and is 120 s again. It settles in 51 to 57 s on 13 seeds. It wipes the organiser's folder, since a founder without one now starts no second council, and its earlier restarts keep the disk, so that they add up. The assertions are the same. |
+| `a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves` | Its old halves now merge, which another story asserts. It has halves that still don't, and the same assertions and limits. |
+| the tests of `fork.rs` | They pass the dates that the rule now needs. Two expected failures have become tests with the same assertions or more. The rule by which the half with more restarts gave way was itself wrong. |
+| `a_salvaged_copy_is_not_called_saved_until_three_peers_have_it` | It rests before the kill. Without that it failed on 5 of 34 seeds, and in each no copy on two disks was ever made: twice the owner's last commit stayed open, and three times no holder took its next checkpoint. So the story was wrong. The assertions are the same, and it passed 24 other seeds. |
+| the founder's second disk, in stories, the node's tests and the lab | It has one, as `join --key` gives it. `stale_founder.rs` and a third of the simulator's first disks go without. |
+| the simulator's seeds with an old organiser's folder | They are new. They allow only owners that begin from the initial weights, no more of them than did, and name the known issue. |

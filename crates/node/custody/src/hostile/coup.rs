@@ -206,6 +206,29 @@ fn a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs() {
 }
 
 #[test]
+fn a_leader_that_records_small_parts_and_never_a_large_one_is_accused() {
+    run(77, async |bed| {
+        let mut swarm = Swarm::new(bed, 30);
+        (swarm.config.shards_from, swarm.config.checkpoint_bytes) =
+            (24, (2000, crate::limits::BUNDLE_BYTES_MAX + 1));
+        swarm.grow(6).await;
+        swarm.settle(60).await;
+        swarm.train(true);
+        swarm.save_all(200).await;
+        let liar = swarm.life(swarm.voters()[0]);
+        let replica = liar.custody.member().memberships[0].replica().unwrap();
+        liar.net.serve(move |from, commit: crate::wire::Commit| {
+            let (replica, is_small) =
+                (replica.clone(), commit.batch.saves.iter().all(|save| save.part.0 < 24));
+            async move { if is_small { replica.commit(from, commit).await } else { None } }
+        });
+        swarm.wait(240).await;
+        let (accused, accusers) = accusations(&swarm);
+        assert!(accused == [liar.net.id()].into() && accusers >= 2, "{accused:?} by {accusers}");
+    });
+}
+
+#[test]
 fn a_leader_that_confirms_no_heir_is_accused() {
     run(72, async |bed| {
         let (swarm, liar, usurper) = led_by_a_liar(bed).await;

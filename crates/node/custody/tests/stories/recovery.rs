@@ -381,7 +381,7 @@ fn known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered() 
 fn a_salvaged_copy_is_not_called_saved_until_three_peers_have_it() {
     run(55, async |bed| {
         let mut swarm = Swarm::training(bed, 20, 40).await;
-        // An owner that is still waiting for a commit when its leader dies takes no further checkpoint.
+        // Right after a save, the owner may still wait for its commit, or find no holder for its next checkpoint.
         swarm.rest().await;
         swarm.train(true);
         let (part, owner) = swarm.ordinary_part();
