@@ -29,18 +29,18 @@ impl Rules<'_> {
     /// Whether the swarm has run for as long as the snapshot was to be kept.
     ///
     /// A date that has jumped looks just like a swarm that was off. Both leave a gap among the ids of the automatic
-    /// snapshots, so the time in such gaps doesn't count. A gap is forgotten with the snapshots around it. A run that takes
-    /// none has only the date to go by.
+    /// snapshots, so the time in such gaps doesn't count. A gap is forgotten with the snapshots around it. In a run that
+    /// takes none, a gap is a whole lifetime in which none was ordered.
     pub fn is_outlived(&self, id: SnapshotId) -> bool {
         let (catalog, tiers) = (&self.council_state.catalog, self.retention.tiers.iter());
-        let Some(every_s) = tiers.map(|tier| tier.every_s).min() else { return self.has_expired(id) };
+        let every_s = tiers.map(|tier| tier.every_s).min().unwrap_or(self.retention.keep_ordered_s);
         let known = catalog.ended().chain(catalog.snapshots.keys().copied()).map(|other| other.0);
         let mut dates_s: Vec<u64> = known.filter(|date_s| (id.0..=self.now_s).contains(date_s)).collect();
         dates_s.push(self.now_s);
         dates_s.sort_unstable();
-        let is_forgetting = catalog.has_forgotten() && catalog.ended().all(|ended| ended > id);
-        let first_s =
-            catalog.ended().next().filter(|_| is_forgetting).map_or(0, |first| first.0.min(self.now_s));
+        // Those with longer lives expire out of turn, so the catalog knows of all only from the first of the shortest.
+        let past = catalog.ended().filter(|ended| catalog.has_forgotten() && ended.0 <= self.now_s);
+        let first_s = past.min_by_key(|&one| self.retention.expiry_s(one) - one.0).map_or(0, |first| first.0);
         // A snapshot that is taken late bears a date from before the gap ended.
         let gap_s = |pair: &[u64]| match pair[1] - pair[0] {
             length_s if length_s > every_s && pair[0] >= first_s => length_s.saturating_add(every_s),
@@ -59,11 +59,12 @@ impl Rules<'_> {
         all.filter(is_rival).count() >= SNAPSHOTS_MAX + SNAPSHOTS_MAX / 4
     }
 
-    /// Whether the last snapshot that has stopped taking saves lacks parts, as it does when the disks are full.
+    /// Whether the last snapshot that has had half of its time is the organiser's and lacks parts, as it does when the disks
+    /// are full. An automatic one is not worth an older one that only a wrong date may have expired.
     pub fn is_last_one_short(&self) -> bool {
-        let catalog = &self.council_state.catalog;
-        let finished = self.later(SnapshotId(0)).filter(|one| !catalog.is_taking(one.header.id, self.now_s));
-        finished.last().is_some_and(|manifest| !self.is_full(manifest))
+        let (catalog, soon_s) = (&self.council_state.catalog, self.now_s.saturating_add(TAKING_S / 2));
+        let advanced = self.later(SnapshotId(0)).filter(|one| !catalog.is_taking(one.header.id, soon_s));
+        advanced.last().is_some_and(|manifest| manifest.ordered && !self.is_full(manifest))
     }
 
     /// The snapshots that came after this one.
@@ -115,5 +116,41 @@ impl Rules<'_> {
         header.rate_scale_bits == self.orders.rate_scale.to_bits()
             && ordered == self.retention.is_ordered(header.id)
             && self.due().contains(&header.id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_ids::PeerId;
+    use hivemesh_net::Identity;
+    use hivemesh_trust::FoundingKey;
+
+    use super::*;
+    use crate::snapshots::Change;
+
+    #[test]
+    fn a_swarm_that_never_stops_keeps_no_snapshot_past_its_time() {
+        let founding = FoundingKey::founding(&Identity::from_seed([9; 32])).found(0, 1, PeerId([1; 32]));
+        let (mut state, retention) = (CouncilState::new(founding, 0, [].into_iter()), Retention::default());
+        state.catalog.apply_seconded(Change::Open { now_s: 0 }, 0, &mut state.records);
+        for now_s in (0..120 * 86_400).step_by(3600) {
+            // The organiser asks for one every ten days.
+            let snapshot = (now_s % 864_000 == 0).then(|| retention.ordered_id(now_s));
+            let orders = SnapshotOrders { snapshot, ..SnapshotOrders::default() };
+            let rules = Rules { council_state: &state, retention: &retention, orders, now_s };
+            let expired = state.catalog.snapshots.keys().copied().filter(|&id| rules.has_expired(id));
+            let expire = |id| {
+                assert!(rules.is_outlived(id), "{id} is kept on day {}", now_s / 86_400);
+                Change::Expire(id)
+            };
+            let begin = |id| Change::Begin {
+                header: Header { id, rate_scale_bits: 0, unsaved: Default::default() },
+                ordered: retention.is_ordered(id),
+            };
+            for change in Vec::from_iter(expired.map(expire).chain(rules.due().into_iter().map(begin))) {
+                state.catalog.apply_seconded(change, now_s, &mut state.records);
+            }
+        }
+        assert!(state.catalog.has_forgotten());
     }
 }

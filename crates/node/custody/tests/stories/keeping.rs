@@ -12,18 +12,19 @@ impl Swarm {
         nodes.into_iter().for_each(|node| self.machine(node).set_clock(ahead_s, 0.0));
     }
 
-    /// A resting swarm that takes a snapshot every 30 s, and so forgets a jump of the date within hours.
+    /// A swarm that takes a snapshot every 30 s, and so forgets a jump of the date within hours.
     pub async fn forgetful(bed: hivemesh_testbed::Testbed) -> Self {
         let mut swarm = Self::new(bed, 8);
         swarm.config.retention.tiers = vec![Tier { every_s: 30, keep_s: 30 }];
-        let swarm = swarm.trained_by(7).await;
-        swarm.rest().await;
-        swarm
+        swarm.trained_by(7).await
     }
 
-    /// A catalog remembers the last 256 snapshots that have expired.
+    /// A catalog remembers the last 256 snapshots that have expired. The swarm rests meanwhile, to save the test's time.
     pub async fn come_to_believe_the_date(&self) {
+        self.save_all(30).await;
+        self.rest().await;
         self.wait(260 * 30).await;
+        self.train(true);
     }
 
     fn set_disk_limits(&self, bytes: Option<u64>) {
@@ -212,5 +213,59 @@ fn no_snapshot_is_lost_while_every_calendar_is_a_year_ahead() {
         assert!(
             before.iter().all(|(id, _)| kept.get(*id).is_some() == swarm.config.retention.is_ordered(*id))
         );
+    });
+}
+
+/// Two ordered snapshots, of which the older could give way to the newer.
+async fn ordered_snapshots_outlast_a_wrong_date(mut swarm: Swarm, disk_bytes: Option<u64>) {
+    let (id, states) = swarm.take_snapshot().await;
+    swarm.save_all(30).await;
+    swarm.take_snapshot().await;
+    swarm.rest().await;
+    swarm.set_disk_limits(disk_bytes);
+    swarm.set_clocks(swarm.up(), YEAR_S);
+    swarm.wait(900).await;
+    swarm.set_clocks(swarm.up(), 0.0);
+    swarm.wait(100).await;
+    assert!(swarm.snapshots().await.get(id).is_some(), "a wrong date has expired a snapshot");
+    assert_eq!(swarm.read_snapshot(id).await, states);
+}
+
+#[test]
+fn a_wrong_date_expires_no_snapshot_of_a_run_that_takes_no_automatic_ones() {
+    run(610, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.retention.tiers.clear();
+        ordered_snapshots_outlast_a_wrong_date(swarm.trained_by(7).await, None).await;
+    });
+}
+
+#[test]
+fn a_wrong_date_expires_no_snapshot_on_full_disks() {
+    run(611, async |bed| {
+        ordered_snapshots_outlast_a_wrong_date(Swarm::training(bed, 7, 8).await, Some(0)).await
+    });
+}
+
+#[test]
+fn snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders() {
+    run(619, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        for _ in 0..3 {
+            swarm.take_snapshot().await;
+            swarm.save_all(30).await;
+        }
+        swarm.rest().await;
+        for node in swarm.up() {
+            let copies = swarm.machine(node).disk().names("snapshot-").len() as u64;
+            swarm.life(node).custody.set_disk_limit(Some(2 * 2000 * copies));
+        }
+        swarm.set_clocks(swarm.up(), YEAR_S);
+        swarm.wait(100).await;
+        let id = swarm.order_snapshot().await;
+        swarm.wait(200).await;
+        assert!(!swarm.snapshots().await.get(id).unwrap().is_complete(), "the disks had room");
+        swarm.wait(400).await;
+        assert!(swarm.snapshots().await.get(id).unwrap().is_complete());
     });
 }
