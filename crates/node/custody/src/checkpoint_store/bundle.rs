@@ -25,10 +25,9 @@ pub struct Bundle {
 }
 
 impl Bundle {
-    /// It has the length of the file as it is first written.
-    pub fn name(&self, unique: u64, bytes: u64) -> String {
+    pub fn name(&self, unique: u64) -> String {
         let parts = self.copies.iter().map(|copy| format!("-{}", copy.checkpoint.part.0));
-        format!("{PREFIX}{unique:016x}_{bytes}{}", parts.collect::<String>())
+        format!("{PREFIX}{unique:016x}{}", parts.collect::<String>())
     }
 
     pub fn to_file(&self) -> Bytes {
@@ -49,21 +48,6 @@ impl Bundle {
         let is_whole = listed > 0 && bundle.copies.len() == listed && bundle.checksum() == checksum;
         (Some(bundle), is_whole)
     }
-}
-
-/// Whether it is only the beginning of a file that this build was writing when the power went. Nobody was told that it is
-/// kept, and nothing can be read from it.
-pub fn is_torn(name: &str, file: &[u8]) -> bool {
-    let length = name.split('-').nth(1).and_then(|word| word.split_once('_')?.1.parse::<usize>().ok());
-    let ends_early = |body| {
-        matches!(
-            postcard::from_bytes::<(Bundle, [u8; 8])>(body),
-            Err(postcard::Error::DeserializeUnexpectedEnd)
-        )
-    };
-    let header = FORMAT.header();
-    length.is_some_and(|length| file.len() < length)
-        && (header.starts_with(file) || file.strip_prefix(&header[..]).is_some_and(ends_early))
 }
 
 /// Whether [`read_checkpoint`] may need the file of this name.

@@ -34,7 +34,11 @@ impl CheckpointStore {
         bundle.copies.retain(|copy| self.state.lock().index.is_in(&name, &copy.checkpoint));
         let content = (1..before).contains(&bundle.copies.len()).then(|| bundle.to_file())?;
         let bytes = content.len() as u64;
-        disk.replace(&name, content).await.ok()?;
+        if disk.replace(&name, content).await.is_err() {
+            // It would take up room on a disk that is full.
+            disk.remove_drafts(&name).await;
+            return None;
+        }
         // Its last copies may have been dropped meanwhile, and the file with them.
         if !self.state.lock().index.note_rewritten(&name, bundle.copies.len(), bytes) {
             disk.remove(&name).await.unwrap_or_default();

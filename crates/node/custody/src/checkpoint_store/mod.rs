@@ -203,7 +203,7 @@ impl CheckpointStore {
             && index.bytes(None) + *promised_bytes + *snapshot_bytes + bytes <= *limit_bytes;
         fits.then(|| {
             *promised_bytes += bytes;
-            bundle.name(rng.random(), bytes)
+            bundle.name(rng.random())
         })
     }
 
@@ -313,14 +313,10 @@ impl CheckpointStore {
         bundle
     }
 
-    /// What is intact in a file, and the file's size. A file with anything else in it is kept for good,
-    /// unless its writing was cut off.
+    /// What is intact in a file, and the file's size. A file with anything else in it is kept for good.
     async fn read(&self, name: &str) -> io::Result<(Option<Bundle>, u64)> {
         let Some(file) = self.world.disk().read(name).await? else { return Ok((None, 0)) };
         let bytes = file.len() as u64;
-        if bundle::is_torn(name, &file) && self.world.disk().remove(name).await.is_ok() {
-            return Ok((None, 0));
-        }
         let (bundle, is_whole) = hashing(&self.world, file.len(), move || Bundle::read(&file)).await;
         if !is_whole {
             self.state.lock().index.note_unreadable(name, bytes);

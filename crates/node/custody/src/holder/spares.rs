@@ -13,7 +13,7 @@ const REPLICAS_ASKED_MAX: usize = 3;
 
 impl CopyHolder {
     /// This node counts as their sender. Its own saves differ from them in having a serial.
-    pub(super) fn spares(&self) -> Vec<(PartId, Digest)> {
+    pub fn spares(&self) -> Vec<(PartId, Digest)> {
         self.context.store.unnumbered(self.context.id())
     }
 

@@ -155,7 +155,8 @@ impl Member {
             .unwrap_or(0)
     }
 
-    /// What this node holds, or remembers as a replica or from an audit, that is later than the `saves`.
+    /// What this node holds, or remembers as a replica or from an audit, that is later than the `saves`, and its
+    /// spare copies of those themselves.
     pub(super) fn testify(
         &self,
         membership: &CouncilMembership,
@@ -173,7 +174,11 @@ impl Member {
             known.insert((part, label), holders);
         }
         known.extend(context.store.labels().into_iter().map(|copy| (copy, vec![context.id()])));
-        known.retain(|&(part, label), _| is_later(part, label));
+        let spares = BTreeSet::from_iter(self.holder.spares());
+        let is_spare = |part, label: Label| {
+            saves.get(&part) == Some(&Some(label.version)) && spares.contains(&(part, label.digest))
+        };
+        known.retain(|&(part, label), _| is_later(part, label) || is_spare(part, label));
 
         let parts: BTreeSet<PartId> = known.keys().map(|&(part, _)| part).collect();
         let of_part = |part: PartId| {

@@ -176,11 +176,22 @@ impl Review {
             return Verdict::GoOn(Some(Box::new(LaterSave { copies, since: evidence.since, vouchers })));
         }
         // A part whose holders are all away can't go on anyway, and the first to return may have a later save.
-        if holders.is_empty() || holders.iter().any(has_answered) || record.given_up {
+        if holders.is_empty()
+            || holders.iter().any(has_answered)
+            || record.given_up
+            || self.has_spare(part, record)
+        {
             Verdict::GoOn(None)
         } else {
             Verdict::Wait
         }
+    }
+
+    /// Whether a member that the record doesn't list holds the recorded save. It takes a second member's word, such as that
+    /// of the leader who asked for the copy, or any one could keep every part from waiting for its holders.
+    fn has_spare(&self, part: PartId, record: &PartRecord) -> bool {
+        let evidence = record.saved.as_ref().and_then(|saved| self.evidence.get(&part)?.get(&saved.label));
+        evidence.is_some_and(|evidence| evidence.is_held && evidence.vouchers.len() == 2)
     }
 
     /// The newest save that the part can't go on from, because it is [lost](Self::is_lost).

@@ -1,5 +1,7 @@
 //! Saves stay on enough disks while their parts have no owner that could repair them.
 
+use std::time::Duration;
+
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
@@ -107,22 +109,136 @@ fn saving_goes_on_after_a_rollback_on_disks_with_room_for_twice_what_they_must_k
     });
 }
 
+/// A file gets its name once it is whole, so one that is short was confirmed and has been damaged since.
 #[test]
-fn a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning() {
+fn a_confirmed_file_that_has_lost_its_end_is_kept_and_reported() {
     run(607, async |bed| {
         let mut swarm = Swarm::training(bed, 6, 12).await;
         let node = swarm.voters()[1];
         swarm.rest().await;
         swarm.kill(&[node]);
-        let disk = swarm.machine(node).disk();
+        let disk = swarm.machine(node).disk().clone();
         let name = disk.names("copies-").remove(0);
-        let (file, (_, rest)) = (disk.read(&name).await.unwrap().unwrap(), name.split_once('_').unwrap());
-        for length in [0, 10, file.len() / 2, file.len() - 1] {
-            disk.replace(&format!("copies-{length:016x}_{rest}"), file.slice(..length)).await.unwrap();
-        }
-        // Nothing says that this one was ever to be longer.
-        disk.replace("copies-0123456789abcdef-0", file.slice(..100)).await.unwrap();
+        let file = disk.read(&name).await.unwrap().unwrap();
+        disk.replace(&name, file.slice(..file.len() - 1)).await.unwrap();
         swarm.restart(node).await;
-        assert_eq!(swarm.life(node).custody.status().unreadable, [("copies-0123456789abcdef-0".into(), 100)]);
+        assert_eq!(swarm.life(node).custody.status().unreadable, [(name, file.len() as u64 - 1)]);
     });
+}
+
+#[test]
+fn a_part_goes_on_after_a_blackout_that_only_its_spare_copies_outlive() {
+    run(608, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 18).await;
+        swarm.rest().await;
+        let (part, owner) = swarm.ordinary_part();
+        let (saved, holders) = (swarm.saved(part), swarm.holders(part));
+        swarm.set_install_time(10_000);
+        for gone in [owner].into_iter().chain(holders.into_iter().filter(|&holder| holder != owner)) {
+            swarm.kill(&[gone]);
+            swarm.wait(25).await;
+        }
+        swarm.until("the council is whole", 120, Swarm::has_whole_council).await;
+        assert_eq!(swarm.live_copies(part), 0);
+        let returning = swarm.up();
+        swarm.kill(&returning);
+        for node in returning {
+            swarm.restart(node).await;
+        }
+        swarm.serve_all(240).await;
+        swarm.until("the record has live holders again", 30, |swarm| swarm.live_copies(part) >= 3).await;
+        assert_eq!((swarm.history(part).restored(), swarm.losses()), (saved, 0));
+    });
+}
+
+#[test]
+fn no_save_is_lost_when_the_power_fails_while_a_file_is_rewritten() {
+    run(609, async |bed| {
+        let mut swarm = Swarm::training(bed, 5, 60).await;
+        swarm.config.room_bytes = Some(850);
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_room(Some(850)));
+        swarm.config.disk_bytes_max = Some(100 * 2400);
+        let mut cut_off = 0;
+        for node in (0..5).cycle().take(15) {
+            swarm.life(node).custody.set_disk_limit(Some(0));
+            let disk = swarm.machine(node).disk().clone();
+            let is_rewriting =
+                || disk.names("copies-").iter().any(|one| !disk.names(&format!("draft-{one}")).is_empty());
+            let began = swarm.bed.now();
+            while !is_rewriting() && swarm.bed.now() < began + seconds(12) {
+                swarm.bed.sleep(Duration::from_millis(2)).await;
+            }
+            cut_off += usize::from(is_rewriting());
+            swarm.kill(&[node]);
+            swarm.restart(node).await;
+            assert_eq!(swarm.life(node).custody.status().unreadable, []);
+            swarm.wait(25).await;
+        }
+        swarm.rest().await;
+        for part in swarm.parts() {
+            assert!(swarm.disks_with(part).await.len() >= 3);
+        }
+        assert!(cut_off > 0 && swarm.losses() == 0);
+    });
+}
+
+#[test]
+fn a_rewrite_that_fails_on_a_full_disk_leaves_no_draft() {
+    run(612, async |bed| {
+        let swarm = Swarm::training(bed, 5, 60).await;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_room(Some(850)));
+        swarm.wait(90).await;
+        swarm.rest().await;
+        for node in swarm.up() {
+            swarm.machine(node).disk().set_full(true);
+            swarm.life(node).custody.set_disk_limit(Some(0));
+        }
+        swarm.wait(12).await;
+        assert!(
+            swarm.up().into_iter().all(|node| swarm.machine(node).disk().names("draft-copies-").is_empty())
+        );
+    });
+}
+
+/// A slow leader gets more packets than it can read, and two holders of a save die. Returns how long the repair took, and
+/// whether the leader's `status` said why. On some draws it is voted out first, so there are three.
+fn repairs_under_a_backlog() -> [(Duration, bool); 3] {
+    [(616, 0.03, 2), (618, 0.05, 4), (620, 0.1, 10)].map(|(seed, speed, packets_per_ms)| {
+        run(seed, async |bed| {
+            let swarm = Swarm::training(bed, 16, 18).await;
+            swarm.rest().await;
+            let ((part, owner), leader) = (swarm.ordinary_part(), swarm.voters()[0]);
+            let other = swarm.holders(part).into_iter().find(|one| ![owner, leader].contains(one)).unwrap();
+            swarm.machine(leader).set_cpu(speed);
+            let (flooder, address) = (swarm.bed.machine(), swarm.machine(leader).address());
+            let (world, socket) = flooder.boot();
+            world.clone().spawn(async move {
+                loop {
+                    (0..packets_per_ms).for_each(|_| socket.send(address, &[0; 20]));
+                    world.sleep(Duration::from_millis(1)).await;
+                }
+            });
+            swarm.wait(8).await;
+            swarm.kill(&[owner, other]);
+            let (began, mut has_said) = (swarm.bed.now(), false);
+            while swarm.disks_with(part).await.len() < 3 {
+                assert!(swarm.bed.now() < began + seconds(240), "nobody has repaired the save");
+                has_said |= swarm.has_trouble(leader, "behind with its messages");
+                swarm.wait(1).await;
+            }
+            (swarm.bed.now() - began, has_said)
+        })
+    })
+}
+
+#[test]
+fn a_leader_with_a_backlog_says_so_and_has_saves_repaired_in_the_end() {
+    assert!(repairs_under_a_backlog().iter().any(|&(_, has_said)| has_said));
+}
+
+/// Spare copies wait for the leader's verdict too. See `journal/bug-repair-without-an-owner.md`.
+#[test]
+#[should_panic(expected = "the repair was late")]
+fn known_bug_a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute() {
+    assert!(repairs_under_a_backlog().iter().all(|&(took, _)| took < seconds(30)), "the repair was late");
 }
