@@ -142,3 +142,33 @@ fn copies_for_a_snapshot_that_their_holder_only_claims_are_made_again() {
         swarm.until("five others have each part", 400, are_repaired).await;
     });
 }
+
+/// Whether a shard has left its owner once all the others have complained of it for five minutes.
+fn complaints_move_a_shard(leader_listens: bool) -> bool {
+    run(607, async |bed| {
+        let swarm = Swarm::invited(bed, 8, 10).await;
+        let (shard, leader) = (PartId(9), swarm.voters()[0]);
+        swarm.wait(60).await;
+        let owner = swarm.owner(shard);
+        if !leader_listens {
+            swarm.life(leader).net.serve(|_, _: crate::wire::Complain| async { true });
+        }
+        for _ in 0..15 {
+            for node in swarm.up().into_iter().filter(|node| ![owner, leader].contains(node)) {
+                swarm.machine(node).run(swarm.life(node).archive.complain(vec![shard])).await;
+            }
+            swarm.wait(20).await;
+            if swarm.served().get(&shard).is_some_and(|&(_, node)| node != owner) {
+                return true;
+            }
+        }
+        false
+    })
+}
+
+#[test]
+#[should_panic(expected = "the complaints were ignored")]
+fn known_bug_a_shard_moves_though_its_leader_ignores_complaints() {
+    assert!(complaints_move_a_shard(true));
+    assert!(complaints_move_a_shard(false), "the complaints were ignored");
+}

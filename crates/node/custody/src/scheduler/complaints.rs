@@ -17,8 +17,11 @@ use crate::state_machine::CouncilState;
 const COUNTED_FOR: Duration = Duration::from_secs(75);
 /// A shard that anybody trains is saved sooner than this.
 const UNSAVED_MAX: Duration = Duration::from_secs(120);
-/// So that no one member can take anything from another.
+/// So that no one member can take anything from another by force.
 const COMPLAINERS_MIN: usize = 2;
+/// A run may have only one trainer. So once it has complained for this long of a shard that learns nothing, the owner is
+/// asked to hand the shard over, which loses no work.
+const LONE_HEARD_AFTER: Duration = Duration::from_secs(120);
 const SHUNNED_FOR: Duration = Duration::from_secs(3600);
 /// An owner that has not handed a shard over in this time loses it as if it had died.
 const HANDOVER_AWAITED: Duration = Duration::from_secs(45);
@@ -77,11 +80,13 @@ impl Scheduler {
         }
         let (complainers, shunned) = (by.len(), shunned.len());
         heard.insert(part, (epoch, first, by));
-        if complainers < COMPLAINERS_MIN || now < first + COUNTED_FOR / 2 || self.members.is_shunned(owner) {
+        let is_lone = complainers < COMPLAINERS_MIN;
+        let heard_after = if is_lone { LONE_HEARD_AFTER } else { COUNTED_FOR / 2 };
+        if now < first + heard_after || self.members.is_shunned(owner) {
             return None;
         }
         let members = self.members.available().count();
-        let is_believed = unsaved_for >= UNSAVED_MAX || 2 * complainers >= members;
+        let is_believed = unsaved_for >= UNSAVED_MAX || (!is_lone && 2 * complainers >= members);
         (is_believed && shunned < members.div_ceil(SHUNNED_ONE_IN)).then(|| {
             self.members.complaints.shunned.insert(owner, now);
             owner

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
-use hivemesh_model::ModelSpec;
+use hivemesh_model::{ModelSpec, Quantized};
 use hivemesh_protocol::trunk::Borrow;
 use hivemesh_testbed::Testbed;
 use hivemesh_train::{Activity, SavedShards, TrainConfig, Trainer};
@@ -237,5 +237,32 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
         assert_eq!(newcomer.status().steps, 0, "it has trained on a shard that nobody vouches for");
         council_answers.store(true, Relaxed);
         assert!(until_training(&bed, &newcomer).await < 15.0);
+    });
+}
+
+/// Its gradients are then false, and honest owners accuse it. See `journal/bug-shard-owners.md`.
+#[test]
+#[should_panic(expected = "it trains on weights that are unlike the save")]
+fn known_bug_a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
+    hivemesh_testbed::run(13, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), HOSTS, 2).await;
+        let _trainer = train_briefly(&bed, &swarm.members[HOSTS]).await;
+        let mut saved = BTreeMap::new();
+        for part in small_spec().shard_parts() {
+            let state = swarm.members[part.0 as usize % HOSTS].state(part).await;
+            let served = small_spec().weights_in(part, Some(&state.bytes)).unwrap();
+            let values = served.dequantize_row(served.width()).unwrap();
+            let opposite = Vec::from_iter(values.iter().map(|value| -value));
+            saved.insert(part, (state.version, Quantized::new(&opposite, served.width(), served.bits())));
+        }
+        let saves =
+            SavedShards(Arc::new(move |part| Box::pin(std::future::ready(saved.get(&part).cloned()))));
+        let (client, text) = (swarm.members[HOSTS + 1].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
+        let newcomer =
+            Trainer::start_with(client, text, TrainConfig { step_tokens_max: Some(128) }, Some(saves));
+        newcomer.set_running(true);
+        until_training(&bed, &newcomer).await;
+        bed.sleep(seconds(30)).await;
+        assert!(newcomer.take_jumped_shard().is_some(), "it trains on weights that are unlike the save");
     });
 }

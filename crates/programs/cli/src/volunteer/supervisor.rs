@@ -222,7 +222,7 @@ async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -
     let left_behind = tokio::select! {
         biased;
         left_behind = life::within(&life.world, async move { leaving.hand_over().await }) => left_behind,
-        () = run_out_of_time(&node, reason) => None,
+        () = run_out_of_time(|| node.is_holding_back(), reason) => None,
     };
     let LeftBehind { needs_folder, unsaved_parts } = left_behind
         .unwrap_or(LeftBehind { needs_folder: true, unsaved_parts: usize::from(node.is_holding_back()) });
@@ -239,12 +239,12 @@ async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -
 }
 
 /// Steps that are being held back are waited for only by a node that was told to stop. The volunteer's limits come first.
-async fn run_out_of_time(node: &Node, reason: Rest) {
+async fn run_out_of_time(is_holding_back: impl Fn() -> bool, reason: Rest) {
     let (mut left, mut has_said) = (HAND_OVER_TIMEOUT, false);
     while !left.is_zero() {
         sleep(TICK).await;
         left = left.saturating_sub(TICK);
-        if matches!(reason, Rest::Leaving | Rest::Paused) && node.is_holding_back() {
+        if matches!(reason, Rest::Leaving | Rest::Paused) && is_holding_back() {
             left = HAND_OVER_TIMEOUT;
             if !std::mem::replace(&mut has_said, true) {
                 eprintln!(
@@ -323,6 +323,23 @@ impl Volunteer {
         node.set_profile(state.usage.profile(&state.settings.name, wall));
         if state.phase == Phase::Running {
             node.set_allowance(state.allowance());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_node_that_was_told_to_stop_waits_for_steps_that_are_held_back() {
+        const HELD_BACK: Duration = Duration::from_secs(1500);
+        for (reason, extra) in
+            [(Rest::Leaving, HELD_BACK), (Rest::Paused, HELD_BACK), (Rest::InUse, Duration::ZERO)]
+        {
+            let began = tokio::time::Instant::now();
+            run_out_of_time(|| began.elapsed() <= HELD_BACK, reason).await;
+            assert!(began.elapsed().abs_diff(HAND_OVER_TIMEOUT + extra) <= TICK, "{:?}", began.elapsed());
         }
     }
 }
