@@ -170,8 +170,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A half-written file](bug-half-written.md): it warned for good.
 - [Repair waited for a failover](bug-repair-without-an-owner.md): holders now make spare copies.
 - [`leave` and elections cut short the wait for held-back work](bug-held-back-waits.md)
-- [Disks filled up with copies that had been dropped](bug-full-of-dropped-copies.md): and a torn file was kept for good.
+- [Disks filled up with copies that had been dropped](bug-full-of-dropped-copies.md)
 - [Clocks that were wrong together expired snapshots](bug-wrong-dates-together.md): and nobody challenged their copies.
+- [Weekly snapshots piled up](bug-snapshots-pile-up.md): what the catalog had forgotten was taken for an outage.
 - [Crude noise was saved after a minute of unsaved training](bug-crude-noise.md)
 - [A shard's owner could stall training or frame trainers](bug-shard-owners.md): and newcomers believed any lender.
 - [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.

@@ -15,9 +15,11 @@ go, so it needs room beside it, with or without a rollback. `status` says so, an
 
 **Cost.** While a file is rewritten, the folder is over its limit by up to that file, which is at most 2 MB.
 
-## A file that a power loss had cut off
+**Tried against it.** Nine power cuts in the middle of a rewrite lost nothing
+(`no_save_is_lost_when_the_power_fails_while_a_file_is_rewritten`). A rewrite's race with the file's removal was only read. Two things broke,
+and each test failed before its fix.
 
-`ordinary_blackouts_leave_no_warning_and_no_copy_behind` failed on two seeds of ten. A file that was being written was kept as
-unreadable, with a warning, for good. A file's name now has its length. One that is shorter than that, has this build's header
-and ends before its contents do is removed. Writing a draft and renaming it would have doubled the time of every sync.
-`a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning` plants such files.
+- A rewrite that failed on a full disk left its draft until the next start (`a_rewrite_that_fails_on_a_full_disk_leaves_no_draft`).
+- For a while a file's name had its length, and a shorter file was removed as one that a power loss had cut off. But files now
+  [get their names once they are whole](bug-half-written.md), so that could only remove a confirmed file that was damaged later, and without a word.
+  The rule is gone (`a_confirmed_file_that_has_lost_its_end_is_kept_and_reported`).

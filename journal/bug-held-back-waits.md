@@ -12,7 +12,10 @@ credits that time, and tells the owner in the part's task, so that it claims no 
 
 **Tests.** `an_owner_that_leaves_waits_until_work_that_is_held_back_is_saved` and
 `work_that_is_held_back_is_saved_though_no_leader_lasts_for_long` failed before. The story that expected `leave` to give up
-now has work that is held back for good. The command's own longer wait has no test.
+now has work that is held back for good. `only_a_node_that_was_told_to_stop_waits_for_steps_that_are_held_back` has the command's own longer wait, on virtual time.
 
 **Cost.** `leave` and `pause` may take many minutes. A second Ctrl-C, or a service manager's timeout, ends the wait as a crash
 would. A leader whose replica is newer than the part's last save credits only the time that it has seen.
+
+**Tried against it.** The stories pass on three other seeds. By reading, the commands `leave` and `pause` have no time limit of their own
+that would cut the wait short.

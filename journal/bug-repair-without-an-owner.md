@@ -14,9 +14,16 @@ for a minute with no running owner.
 **Tests.** The first three in `stories/repair.rs`, each of which failed before. We didn't run the whole `loom` again. Two stories
 need an heir that can't get a copy, so their leader now has no room for a spare.
 
-**Left as it is.** A leader with a backlog still takes up to a minute to notice a death, since one that doesn't wait
-[takes everybody for dead](an-overloaded-leader.md). Its `status` now says so, which no test covers. A review still waits for one of the
-recorded holders, so if only spares are left after a blackout, `order give-up` is needed to find them.
-
 **Cost.** A slow failover may make a copy or two of each part that the heir then makes again. A spare stays until the part's
 next save.
+
+**Tried against it.** After a blackout that only spares outlived, the review waited for a recorded holder until `order give-up`. Now a member
+that shows a spare, with the voucher of the leader who asked for it, counts as a holder once the others have been awaited for a minute.
+Like a recorded holder, it may have missed a later save that the council has forgotten too; that is then kept and reported.
+`a_part_goes_on_after_a_blackout_that_only_its_spare_copies_outlive` failed before.
+
+**Still open: a leader with a backlog.** Spares don't help, since they wait for its verdict too. With a slow leader that got more
+packets than it could read, a save had only two copies for 49 to 87 s, where it takes 8. The leader's `status` said why
+(`a_leader_with_a_backlog_says_so_and_has_saves_repaired_in_the_end`). One that doesn't wait [takes everybody for dead](an-overloaded-leader.md).
+We didn't try to have it pass the lead on: where all members are equally slow, the lead would go round for ever.
+`known_bug_a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute` shows it.

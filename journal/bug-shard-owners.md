@@ -14,9 +14,6 @@ member's word, so there the test asks for that victim's accusation.
 
 We accuse nobody of answering no pulls, since an overloaded link looks the same and a name lasts a week.
 
-**Not stopped.** An owner that leads the council can ignore complaints, and one trainer's alone do nothing. An owner that drifts
-away slowly, or lies from a trainer's first pull, makes no jump. Its victims check every shard once they are accused, as before.
-
 **Still open: framing through an expert.** One of very few trainers can make an expert's outputs unrelated to its save in 20
 steps, so that an honest trainer accuses the owner. Shards are excused what their steps could have done. We worked that out for an
 expert: ten steps can move it by its whole size, so the same rule would excuse nearly any answer, and hosts that serve other weights
@@ -24,3 +21,16 @@ than they save would go unnamed. `known_bug_a_trainer_that_swings_an_expert_cann
 
 **Cost.** A newcomer waits while a shard has neither an owner nor a save within reach. An honest shard that jumps gets no
 gradients from a trainer until that has been saved. An honest owner that is too slow for most trainers gets no shards for an hour.
+
+**Tried against it.** An honest swarm at ten times the rate, then paused, then at the usual rate, doubted no answer and kept its shards'
+owners on four seeds, and learned about as much as one that never doubts. A leader that answers no pulls loses its shards like any owner. A run's only
+trainer was never heard. Now the owner is asked to hand over after 2 minutes, but is not forced on one member's word
+(`the_only_trainer_can_have_a_shard_moved_from_an_owner_that_answers_no_pulls`, which failed before). So in a resting swarm one liar can have shards moved.
+
+**Still open: a leader that ignores complaints.** Only it can move a shard, and trainers can't tell it from one that rightly disbelieves them
+(`known_bug_a_shard_moves_though_its_leader_ignores_complaints`).
+
+**Still open: framing without a jump.** Victims that were restarted while the owner lied were named on three seeds of five. They found the
+owner out after 2 to 6 minutes. A slow drift makes no jump either. To compare every first answer with the save, a newcomer would have to fetch the
+trunk's checkpoints, which takes longer than it takes to be named, so we didn't build that. Comparing samples with other trainers might work, and was not tried.
+`known_bug_a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save` shows it.

@@ -13,7 +13,12 @@ one. A jump can't be told from an outage, so it must be believed in the end: her
 **Tests.** `no_snapshot_is_lost_while_every_calendar_is_a_year_ahead` failed before. Three stories begin from a snapshot that a
 wrong date has expired. They now let that date stand for 260 snapshots first, and assert what they did.
 
-**Cost.** A swarm that is often off keeps more snapshots, up to 21 of each kind, unless the disks need the room.
+**Cost.** A swarm that is often off keeps more snapshots, up to 21 of each kind, unless an ordered one needs the room.
+
+**Tried against it.** Calendars that were a year ahead still expired snapshots within minutes on full disks, and in a run with no tiers. Now only
+a snapshot that the organiser has ordered takes the room of those that the date alone has expired. With no tiers, a gap is a whole lifetime in which none was
+ordered. The two `a_wrong_date_expires_no_snapshot_` stories failed before. The cost is that full disks may take no automatic snapshot after an outage, until the
+hourly ones from before it have had their three hours. And in a swarm that never stopped, [weekly snapshots piled up](bug-snapshots-pile-up.md).
 
 ## Challenges
 

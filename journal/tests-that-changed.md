@@ -97,3 +97,9 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `a_salvaged_copy_is_not_called_saved_until_three_peers_have_it` | It rests before the kill. Without that it failed on 5 of 34 seeds, and in each no copy on two disks was ever made: twice the owner's last commit stayed open, and three times no holder took its next checkpoint. So the story was wrong. The assertions are the same, and it passed 24 other seeds. |
 | the founder's second disk, in stories, the node's tests and the lab | It has one, as `join --key` gives it. `stale_founder.rs` and a third of the simulator's first disks go without. |
 | the simulator's seeds with an old organiser's folder | They are new. They allow only owners that begin from the initial weights, no more of them than did, and name the known issue. |
+| The story in which `leave` gave up on held-back work is now two. | The old one asserted the bug. One new story has its workload and wants the steps saved. The other keeps its assertion, for work that is held back for good. As strict. |
+| The three stories in which a wrong date expires a snapshot (seeds 410, 411 and 137) | They began from what is now mended, so they had to let the date stand for longer. But their swarm also rested throughout, so a snapshot that was taken anew would have had the same bytes. They now train and save after the snapshot, rest only while the date stands, and train again. |
+| The leader has no disk room in the two stories of an heir that finds a holder and no leader. | A spare on the leader would take away the fault, and the stories assert that it happened. Seeds, waits and assertions are the same. As strict. |
+| `trainers_that_a_shards_owner_has_framed_find_it_out` | It now also fails if an honest member is named. It asks only for an accusation where there is one victim, which is right, and is not so on its own seed. It had lost the attacker's accusations, so its old workload is back as `..._framed_and_accused_find_it_out`. |
+| `noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` | It was an expected failure, and has the same body. |
+| `a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning` is gone. | It planted files that no power cut can leave, and wanted them removed, though only damage to a confirmed file makes one. `a_bundle_that_a_power_cut_has_left_half_written_is_no_cause_for_a_warning` has the real power cut. |
