@@ -261,7 +261,8 @@ fn snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders()
             swarm.life(node).custody.set_disk_limit(Some(2 * 2000 * copies));
         }
         swarm.set_clocks(swarm.up(), YEAR_S);
-        swarm.wait(100).await;
+        // The automatic ones that are due at that date would share the room while they take saves.
+        swarm.wait(700).await;
         let id = swarm.order_snapshot().await;
         swarm.wait(200).await;
         assert!(!swarm.snapshots().await.get(id).unwrap().is_complete(), "the disks had room");
