@@ -18,3 +18,8 @@ at a time, so a load that spans the instant can take some of each; our readers n
 
 **Tried against it.** An export of a snapshot removed the folder's `contributors.json`, which nothing can replace once the
 swarm is gone. It now stays, with a warning. The swap without links was [mended later](bug-swap-without-links.md).
+
+**A resumed export that the strict check flags** ([run 16](../check/PROMISES.md)) is no mixture. The attempt before it was under way while `rollback`
+had yet to return. It kept three parts that were 1 to 6 steps below the saves at the last start, but in those saves' epochs, and a rollback begins a new epoch.
+So they were fetched after their councils had gone back, and were only as old as that attempt, which the command says. To fetch again every
+part that has been saved since would be never to resume in a swarm that trains. We changed neither the export nor the judge.
