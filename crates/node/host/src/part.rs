@@ -27,6 +27,9 @@ const PENDING_GRADIENTS_MAX: usize = 8192;
 const STEP_INTERVAL_MIN: Duration = Duration::from_millis(50);
 /// An expert that nobody chooses steps this often all the same, so that its bias can rise.
 const IDLE_STEP_INTERVAL: Duration = Duration::from_secs(3);
+/// A count of fewer rows is made up to this with rows at an even load. The bias follows the load's logarithm, and if most
+/// counts are zero that is negative on average at any load, so that all of a layer's biases would rise to their limit.
+const FAIR_ROWS_MIN: f32 = 4.0;
 
 pub struct Part {
     pub id: PartId,
@@ -200,7 +203,8 @@ impl Part {
         if fair_rows > 0.0 {
             // The first message after a pause says nothing of the load during it.
             let covered = elapsed.min(world.since(counting_since) + IDLE_STEP_INTERVAL);
-            state.trainable.balance(rows / fair_rows, covered);
+            let padding = (FAIR_ROWS_MIN - fair_rows).max(0.0);
+            state.trainable.balance((rows + padding) / (fair_rows + padding), covered);
         }
 
         let parent = state.version;

@@ -112,7 +112,8 @@ pub struct HostNotice {
 }
 
 impl HostNotice {
-    pub const BIAS_UNIT: f32 = 1.0 / 256.0;
+    /// The finest that covers a bias's range. Balancing brings experts near to ties, which an export must break as trainers do.
+    pub const BIAS_UNIT: f32 = 1.0 / 4096.0;
     /// A host that is refusing work wants this much less of it. It is below 1, so that its experts still learn.
     const PRESSURE_RELIEF: f32 = 0.9;
 

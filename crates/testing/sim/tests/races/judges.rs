@@ -7,7 +7,7 @@ use hivemesh_scenario::DiskLeft;
 use hivemesh_sim::{Routine, small_text};
 use hivemesh_world::Attack;
 
-use crate::harness::{PART, play, race};
+use crate::harness::{PART, play, race, race_in};
 
 #[test]
 fn a_stall_that_no_fault_explains_fails_the_run_though_saving_resumes() {
@@ -74,5 +74,22 @@ fn a_squeeze_makes_experts_wait_for_room_and_they_come_back() {
         let (_, waiting) = futures::future::join(squeeze.play(swarm), count).await;
         assert!(waiting >= 2, "only {waiting} experts waited");
         swarm.recovers().await;
+    });
+}
+
+/// An expert then has a row in one report of several, and none in the rest.
+#[test]
+fn biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows() {
+    race_in(&["swarm.nodes=6", "swarm.train_share=0.3", "model.grid=[12,16]"], async |swarm| {
+        swarm.wait(240).await;
+        let hosted =
+            swarm.nodes().into_iter().flat_map(|host| swarm.node(host).unwrap().host().status().parts);
+        let mut biases =
+            Vec::from_iter(hosted.filter(|it| swarm.experts().contains(&it.part)).map(|it| it.bias));
+        biases.sort_by(f32::total_cmp);
+        let (median, highest) = (biases[biases.len() / 2], biases[biases.len() - 1]);
+        assert!(median.abs() < 1.0 && highest < 6.0, "the median is {median}, and the highest {highest}");
+        let trainers = swarm.plan().members.iter().filter(|member| member.trains()).map(|member| member.host);
+        swarm.judge_export(&small_text().held_out, &Vec::from_iter(trainers)).await.unwrap();
     });
 }
