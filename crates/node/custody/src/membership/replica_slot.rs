@@ -48,6 +48,9 @@ pub struct ReplicaSlot {
     /// removed, since a node that has no trace of a replica counts as one that lost its disk.
     id: Option<GenerationAndId>,
     running: Option<RunningReplica>,
+    /// The log of a replica that was sure of it, and stopped because it could not write. The next goes on from this and
+    /// not from the disk, so a full disk doesn't count as a restart.
+    unwritten: Option<PersistentState<CouncilState>>,
     /// When this node first heard that the council had removed that replica.
     removed: Option<Instant>,
     /// The replica is not started again before this.
@@ -72,6 +75,7 @@ impl ReplicaNews {
 
 impl ReplicaSlot {
     fn stop(&mut self, present_generation: u32) {
+        self.unwritten = None;
         let Some(RunningReplica { replica, .. }) = &self.running.take() else { return };
         if let Some(state) = replica
             .council_state()
@@ -317,7 +321,8 @@ impl CouncilMembership {
             (slot.is_outlived, slot.next_attempt) = (true, None);
         }
         // Otherwise a replica stops by itself only when it can't write its log.
-        if slot.running.take_if(|running| running.replica.has_stopped()).is_some() {
+        if let Some(stopped) = slot.running.take_if(|running| running.replica.has_stopped()) {
+            slot.unwritten = stopped.replica.state_if_sure();
             self.context.store.note_failure();
             slot.next_attempt = Some(now + REPLICA_RETRY);
         }
@@ -335,10 +340,15 @@ impl CouncilMembership {
         let Ok(on_disk) = replica::read(self.world().disk(), self.council).await else { return };
         let slot = &mut *self.slot.lock();
         let is_outlived = std::mem::take(&mut slot.is_outlived);
-        let state = on_disk.filter(|state| (state.generation, state.replica) == id && !is_outlived);
+        let is_its = |state: &PersistentState<_>| (state.generation, state.replica) == id && !is_outlived;
+        let unwritten = slot.unwritten.take().filter(is_its);
+        let (is_sure, state) = (unwritten.is_some(), unwritten.or(on_disk.filter(is_its)));
         let state = state.unwrap_or_else(|| PersistentState::blank(id.0, id.1));
         if slot.id == Some(id) {
-            slot.running = Some(self.run_replica(state, file_lock));
+            let running = slot.running.insert(self.run_replica(state, file_lock));
+            if is_sure {
+                running.replica.note_remembered();
+            }
         }
     }
 

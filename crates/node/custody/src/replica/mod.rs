@@ -214,6 +214,14 @@ impl Replica {
         }
     }
 
+    pub fn state_if_sure(&self) -> Option<PersistentState<CouncilState>> {
+        self.state.lock().raft.state_if_sure()
+    }
+
+    pub fn note_remembered(&self) {
+        self.state.lock().raft.note_remembered();
+    }
+
     pub fn has_stopped(&self) -> bool {
         self.stopped.load(Ordering::Relaxed)
     }

@@ -244,3 +244,20 @@ fn two_councils_do_not_pass_their_leads_to_and_fro_together() {
         }
     });
 }
+
+/// Neither the leader nor a follower has forgotten anything by failing to write.
+#[test]
+fn five_of_nine_voters_go_on_saving_after_their_disks_have_been_full() {
+    race_in(&[NINE_NODES], async |swarm| {
+        let mut voters = swarm.voters();
+        let away = swarm.dispensable(&voters[1..], 4);
+        voters.retain(|voter| !away.contains(voter));
+        swarm.kill(&away, DiskLeft::Own);
+        for is_full in [true, false] {
+            swarm.machines(&voters).iter().for_each(|machine| machine.disk().set_full(is_full));
+            swarm.wait(30).await;
+        }
+        swarm.until("the five have a leader", 60, || swarm.leader(0).is_some()).await;
+        swarm.recovers().await;
+    });
+}

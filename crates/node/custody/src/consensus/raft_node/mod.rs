@@ -116,6 +116,17 @@ impl<M: StateMachine> RaftNode<M> {
         raft
     }
 
+    /// All that its log would hold if every write had succeeded, if it is sure of that log.
+    pub fn state_if_sure(&self) -> Option<PersistentState<M>> {
+        self.sure.then(|| self.raw_node.store().persistent_state())
+    }
+
+    /// For a replica that was made from [`Self::state_if_sure`], which has forgotten no vote and no entry. It promises
+    /// nothing more until that state has been written.
+    pub fn note_remembered(&mut self) {
+        self.sure = true;
+    }
+
     pub fn id(&self) -> ReplicaId {
         self.raw_node.raft.id
     }
