@@ -107,6 +107,8 @@ pub const SCRUB_AFTER: Duration = seconds(30);
 pub const SCRUB_BYTES_PER_S: f64 = 200_000.0;
 /// An honest owner needs three: the saved copy, an attempt that failed, and the next.
 pub const COPIES_PER_SENDER_AND_PART_MAX: usize = 4;
+/// No training takes so many steps, and no epoch as many again.
+pub const STEP_BELIEVED_MAX: u64 = 1 << 52;
 
 /// How often a member looks whether anything is due: see `Member::tick`.
 pub const MEMBER_TICK: Duration = millis(400);

@@ -9,10 +9,8 @@ use hivemesh_world::Task;
 use super::draft::{Draft, SaveCost};
 use super::setback::Setback;
 use crate::checkpoint::{Checkpoint, Digest};
+use crate::limits::STEP_BELIEVED_MAX;
 use crate::scheduler::TaskKind;
-
-/// No training takes so many steps, and no epoch as many again.
-const STEP_BELIEVED_MAX: u64 = 1 << 52;
 
 /// It is dropped when the epoch ends, and an epoch that has ended never comes back, whatever a leader says.
 pub struct OwnedPart {

@@ -10,6 +10,7 @@ use hivemesh_ids::{PartId, PeerId};
 use super::members::MemberTable;
 use super::past_owners::PastOwners;
 use super::placement::{HostLoad, HostTable};
+use super::stagnation::Stagnation;
 use crate::config::Layout;
 use crate::limits::{COPIES_MIN, MEMBER_DOUBTED};
 use crate::state_machine::{Command, CouncilState, Owner, PartRecord};
@@ -31,6 +32,8 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(120);
 /// The capacity of a link that is too slow for shards. It is so small that the host gets one only if nobody else has
 /// room.
 const CAPACITY_SLOW: f32 = 1e-6;
+/// The same for any part, and an owner that has stopped saving.
+const SHARE_AVOIDED: f32 = 1e-9;
 /// Every trainer fetches a trained shard whole when it moves. With one move in this time, moves to faster links take
 /// 1% of the slowest planned downlink.
 const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
@@ -43,6 +46,7 @@ pub struct OwnerPlanner {
     /// Parts whose owners have not yet said that they run.
     starting: BTreeMap<PartId, Wait<()>>,
     past: PastOwners,
+    stagnation: Stagnation,
     last_spread: Duration,
     next_move_for_speed: Duration,
     /// Whether the last plan found nothing to move.
@@ -71,6 +75,7 @@ impl OwnerPlanner {
             handovers: BTreeMap::new(),
             starting: BTreeMap::new(),
             past: PastOwners::default(),
+            stagnation: Stagnation::default(),
             last_spread: Duration::ZERO,
             next_move_for_speed: Duration::ZERO,
             even: false,
@@ -115,6 +120,8 @@ impl OwnerPlanner {
                 self.starting.insert(part, Wait { epoch: record.epoch, since: now, on: () });
             }
         }
+        self.stagnation
+            .observe(self.layout, council_state, members, |part| !self.starting.contains_key(&part));
     }
 
     /// Makes the next plan wait a while for a pause in arrivals, so that a crowd's parts needn't move twice.
@@ -172,6 +179,9 @@ impl OwnerPlanner {
                 }
                 Some(owner) if members.withholds(owner.peer, part, record.epoch) => {
                     hosts.choose(part, is_shard, holders, |peer| !members.is_shunned(peer))
+                }
+                Some(owner) if self.stagnation.has(part) && !is_out_of_reach(part, record, members) => {
+                    hosts.choose(part, is_shard, holders, |peer| peer != owner.peer)
                 }
                 Some(owner) if self.is_stuck(part, record, members) => {
                     let other = |peer| peer != owner.peer;
@@ -343,6 +353,7 @@ impl OwnerPlanner {
         let host = |(peer, report): (PeerId, &super::MemberReport)| HostLoad {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.weight)
+                * if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 }
                 / f32::from(report.councils_served.max(1)),
             capacity: match (report.rating == 0 && spares_slow) || members.is_shunned(peer) {
                 true => CAPACITY_SLOW,

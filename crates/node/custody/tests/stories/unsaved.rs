@@ -298,3 +298,24 @@ fn owners_and_heirs_that_reach_no_follower_do_not_accuse_the_leader() {
         swarm.assert_no_leader_is_accused();
     });
 }
+
+/// It tells no lie that could be shown, and has nothing to save by its own account.
+#[test]
+fn an_owner_that_alone_saves_nothing_for_an_hour_loses_its_parts_and_a_pause_does_not_count() {
+    run(931, async |bed| {
+        let swarm = Swarm::training(bed, 4, 8).await;
+        let ((part, idler), epochs) = (swarm.ordinary_part(), swarm.epochs());
+        swarm.life(idler).host.is_idle.store(true, Relaxed);
+        for (trains, time_s) in [(true, 3300), (false, 600), (true, 60)] {
+            swarm.train(trains);
+            swarm.wait(time_s).await;
+        }
+        assert_eq!(swarm.epochs(), epochs);
+        let (saved, has_none) =
+            (swarm.saved(part), |swarm: &Swarm| swarm.life(idler).host.served().is_empty());
+        swarm.until("it has lost its parts", 360, has_none).await;
+        swarm.save_all(60).await;
+        swarm.wait(120).await;
+        assert!(swarm.saved(part) > saved && has_none(&swarm));
+    });
+}

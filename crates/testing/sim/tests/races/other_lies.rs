@@ -178,10 +178,8 @@ fn a_reader_that_has_met_a_lying_leader_finds_its_successor() {
     });
 }
 
-/// Only an owner knows that it has something to save.
 #[test]
-#[should_panic(expected = "the liar has kept its part")]
-fn known_bug_an_owner_that_saves_nothing_more_loses_its_parts() {
+fn an_owner_that_saves_nothing_more_loses_its_parts() {
     play(&[], async |swarm| {
         let liar = swarm.owner(PART).unwrap();
         swarm.turn(liar, Attack::LastStep);
@@ -189,6 +187,8 @@ fn known_bug_an_owner_that_saves_nothing_more_loses_its_parts() {
         let last = swarm.saved();
         swarm.wait(240).await;
         assert!(swarm.saved() > last, "the liar has kept its part");
+        assert_eq!(swarm.parts_on(liar), []);
+        swarm.recovers().await;
     });
 }
 
