@@ -37,8 +37,12 @@ fn at(epoch: u32, step: u64) -> (Version, Fingerprint) {
 impl Run {
     /// Five trainers, of which node 0 owns the part before time 0 is known.
     fn new(expert_share: f64) -> Self {
+        Self::lasting(100.0, expert_share)
+    }
+
+    fn lasting(train_s: f64, expert_share: f64) -> Self {
         let spec = ModelSpec { grid: vec![4, 5], ..ModelSpec::tiny() };
-        let (name, train_s, target_bpb) = ("paper".into(), 100.0, 3.0);
+        let (name, target_bpb) = ("paper".into(), 3.0);
         let setup = Setup { name, seed: 1, train_s, target_bpb, spec, expert_share, trainers: 5, slices: 1 };
         let (dir, now) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(ZERO_S - 7.0)));
         let clock = now.clone();
@@ -88,7 +92,11 @@ impl Run {
     }
 
     fn conclude(&self) -> (Value, u8) {
-        self.at(100.0).log.end();
+        self.conclude_at(100.0)
+    }
+
+    fn conclude_at(&self, t: f64) -> (Value, u8) {
+        self.at(t).log.end();
         let exit_code = conclude(&[self.dir.path().into()]).unwrap().exit_code();
         (
             serde_json::from_slice(&std::fs::read(self.dir.path().join("report.json")).unwrap()).unwrap(),
@@ -231,4 +239,22 @@ fn work_must_be_saved_amid_faults_while_its_owner_and_enough_voters_are_well() {
     let restarted =
         [(1.0, 2, down), (2.0, 2, up), (1.0, 3, down), (2.0, 3, up), (1.0, 4, down), (2.0, 4, up)];
     assert_eq!([6, 5].map(|lines| stalls(91.0, &restarted[..lines])), [1, 0]);
+}
+
+#[test]
+fn a_review_excuses_a_minute_more_only_while_it_has_somebody_to_wait_for() {
+    let stalls = |saved_s: f64, restarted: usize, absent: usize| {
+        let run = Run::lasting(160.0, 1.0);
+        run.at(0.0).log.voters(0, &[0, 1, 2, 3, 4, 5, 6].map(peer));
+        run.at(0.5).save([0, 1, 2], at(1, 0));
+        (1..=restarted)
+            .chain(7 - absent..7)
+            .for_each(|node| run.at(1.0).log.fault(peer(node), FaultEvent::Down));
+        (1..=restarted).for_each(|node| run.at(2.0).log.fault(peer(node), FaultEvent::Up));
+        run.at(5.0).step(0, at(1, 1), 8);
+        run.at(saved_s).save([0, 1, 2], at(1, 1));
+        run.conclude_at(160.0).0["stalls"].as_array().unwrap().len()
+    };
+    assert_eq!([149.0, 151.0].map(|saved_s| stalls(saved_s, 3, 1)), [0, 1]);
+    assert_eq!([stalls(91.0, 4, 0), stalls(91.0, 2, 1)], [1, 1]);
 }

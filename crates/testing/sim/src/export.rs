@@ -8,7 +8,6 @@ use hivemesh_ids::PartId;
 use hivemesh_links::Host;
 use hivemesh_model::{Batch, Model};
 use hivemesh_scenario::Role;
-use hivemesh_world::Attack;
 
 use crate::Swarm;
 use crate::limits::HEALING_MAX;
@@ -17,6 +16,7 @@ use crate::limits::HEALING_MAX;
 const GAP_BITS_MAX: f64 = 0.03;
 /// Enough to visit every expert of a small model many times, and few enough for one round of calls.
 const SCORED_TOKENS: usize = 512;
+pub const SCORES_DIFFER: &str = "the export scores";
 
 impl Swarm {
     /// Stops all work, downloads every part as `export` does, and has each of the `trainers` score `text` beside it.
@@ -46,14 +46,12 @@ impl Swarm {
         let tokens = Vec::from_iter(text.iter().take(SCORED_TOKENS).map(|&byte| u32::from(byte)));
         let exported = model.bits_per_token_over(&Vec::from_iter(tokens.chunks_exact(context + 1)), 1);
         for &host in trainers {
-            // The organiser may have banned that liar.
-            let node = self.node(host).filter(|node| !node.net().world().is_attacking(Attack::LastStep));
-            let Some(trainer) = node.and_then(|node| node.trainer().cloned()) else { continue };
+            let Some(trainer) = self.node(host).and_then(|node| node.trainer().cloned()) else { continue };
             let batch = Batch::new(tokens.clone(), context);
             let score = self.machine(host).run(async move { trainer.score(&[batch]).await }).await.flatten();
             let seen = f64::from(score.ok_or_else(|| format!("{host:?} can't score the model"))?);
             if !(..GAP_BITS_MAX).contains(&(exported - seen).abs()) {
-                return Err(format!("the export scores {exported:.3} bits, and {host:?} sees {seen:.3}"));
+                return Err(format!("{SCORES_DIFFER} {exported:.3} bits, and {host:?} sees {seen:.3}"));
             }
         }
         Ok(exported)

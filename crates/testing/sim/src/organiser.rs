@@ -1,16 +1,13 @@
 //! What a run's organiser does when the design calls for its key.
 
 use hivemesh_custody::ReplicaStatus;
-use hivemesh_ids::{PartId, PeerId};
-use hivemesh_run::Order;
+use hivemesh_ids::PeerId;
 use hivemesh_scenario::PlannedMember;
 use hivemesh_trust::FoundingKey;
-use hivemesh_world::Attack;
 
 use crate::growth::VOTERS_ENOUGH;
 use crate::known_issues::{RESTARTED_VOTER, SMALL_COUNCIL, SOLE_VOTER};
 use crate::limits::FORGETFUL_MAX;
-use crate::sequel::order;
 use crate::{CouncilGrowth, Swarm};
 
 impl Swarm {
@@ -63,18 +60,6 @@ impl Swarm {
                 (2 * running > voters.len()).then_some(issue)
             })
         })
-    }
-
-    /// Bans a member that has saved a part at the last step that a version can have, and still owns it. Returns whether
-    /// there was one.
-    pub async fn ban_unsaving_owner(&self) -> bool {
-        let mut parts = (0..).map(PartId).zip(self.saved_versions());
-        let liar = parts.find_map(|(part, saved)| {
-            let owner = self.owner(part).filter(|_| saved.is_some_and(|saved| saved.step == u64::MAX))?;
-            self.net(owner)?.world().is_attacking(Attack::LastStep).then(|| self.id(owner))
-        });
-        let Some(liar) = liar else { return false };
-        order(self, Order::Ban(liar)).await.is_ok()
     }
 
     /// Gives up, as an organiser would, the parts that wait for holders who are gone for good. Returns whether there were any.

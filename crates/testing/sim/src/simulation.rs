@@ -12,9 +12,10 @@ use hivemesh_scenario::{Action, Nemesis, Overrides, Plan, Role, Scenario};
 use hivemesh_world::{Attack, Offence};
 
 use crate::draw::{Draw, Extras, draw};
+use crate::export::SCORES_DIFFER;
 use crate::fault_budget::FaultBudget;
 use crate::history::events;
-use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, TWO_TRAINERS, UNSAVING_OWNER};
+use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, TWO_TRAINERS};
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
@@ -93,8 +94,13 @@ impl Simulation {
     }
 
     fn has_drawn(&self, wanted: Attack) -> bool {
+        self.drawn_at(wanted).is_some()
+    }
+
+    fn drawn_at(&self, wanted: Attack) -> Option<Duration> {
         let is_it = |kind: &FaultKind| matches!(*kind, FaultKind::Hostile { attack } if attack == wanted);
-        self.drawn.is_some() && self.scenario.faults.iter().any(|fault| is_it(&fault.kind))
+        let fault = self.scenario.faults.iter().find(|fault| self.drawn.is_some() && is_it(&fault.kind))?;
+        Some(Duration::from_secs_f64(fault.at_s.0[0]))
     }
 
     async fn play(
@@ -148,7 +154,7 @@ impl Simulation {
                 if every(SCORE_EVERY) {
                     let bits = score(swarm, &scorer, &mut view, elapsed + POLL_EVERY > length).await?;
                     let wrecked_at = *wrecked_at.get_or_insert(bits.clamp(8.0, 9.0) + WRECKED_BY_BITS);
-                    let is_patient = self.has_drawn(Attack::PatientWreck);
+                    let is_patient = self.drawn_at(Attack::PatientWreck).is_some_and(|at| at <= elapsed);
                     if !(..wrecked_at).contains(&lone_liar.discount(bits)) && !is_patient {
                         return Err(format!(
                             "the saved model was wrecked at {elapsed:?}: {bits} bits per byte"
@@ -201,11 +207,18 @@ impl Simulation {
         let trainers = swarm.plan().members.iter().filter(|member| member.trains() && !lies.contains(&true));
         let (text, trainers) = (&self.text.held_out, Vec::from_iter(trainers.map(|member| member.host)));
         let harm = match swarm.judge_export(text, &trainers).await {
-            // Parts that have begun again may not fit the rest.
-            Ok(bits) if bits < wrecked_at || swarm.losses() > 0 => return Ok(()),
+            Ok(bits) if bits < wrecked_at => return Ok(()),
+            Ok(bits) if bits.is_finite() && swarm.losses() > 0 => {
+                allowances.push(format!(
+                    "its export scores {bits:.1} bits, since parts that lost saves don't fit the rest"
+                ));
+                return Ok(());
+            }
             Ok(bits) => format!("the export is wrecked: {bits} bits per byte"),
             // Trainers leave out the experts that such a liar has blown up, but the export must still be had.
-            Err(why) if liar_was_unopposed => swarm.judge_export(text, &[]).await.map(|_| why)?,
+            Err(why) if liar_was_unopposed && why.starts_with(SCORES_DIFFER) => {
+                swarm.judge_export(text, &[]).await.map(|_| why)?
+            }
             Err(why) => return Err(why),
         };
         let is_patient = self.has_drawn(Attack::PatientWreck);
@@ -257,10 +270,6 @@ async fn demand_progress(
     let before = swarm.saved_versions();
     let stalled = async || swarm.stalled(&before).await;
     let mut result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
-    if result.is_err() && swarm.ban_unsaving_owner().await {
-        allowances.push(known_issues::met(UNSAVING_OWNER));
-        result = swarm.wait_until_clear(HEALING_MAX, stalled).await;
-    }
     let issue = swarm.why_stranded(growth);
     if result.is_err() && swarm.refound_hopeless_councils(growth).await {
         allowances.push(match issue {
@@ -311,7 +320,10 @@ impl Outcome {
     /// Sets aside the versions that a lying owner has itself forked, and the trainers that it has framed so.
     fn allow_false_weights(&mut self, frames: bool) {
         let suspects = self.report.figures.iter().flat_map(|figures| &figures.suspects);
-        let framed = suspects.filter(|one| frames && one.offence == Offence::FalseGradients);
+        // The attack's victims are those whose ids begin with a multiple of four.
+        let is_victim = |id: &str| u8::from_str_radix(&id[..2], 16).is_ok_and(|byte| byte.is_multiple_of(4));
+        let framed =
+            suspects.filter(|one| frames && one.offence == Offence::FalseGradients && is_victim(&one.node));
         let (framed, failures) = (Vec::from_iter(framed.map(ToString::to_string)), self.failures.len());
         self.failures.retain(|failure| !framed.contains(failure));
         self.known_violations = self.report.verdict.forks_by_liars;

@@ -18,6 +18,8 @@ const UNSAVED_S_MAX: f64 = 85.0;
 const FORGETFUL_MAX: usize = 2;
 /// A voter that has restarted counts again if its council was still saving this long afterwards.
 const CATCHING_UP_S: f64 = 30.0;
+/// A council that was elected by voters who may have forgotten waits this long for absent members (`docs/promises.md`).
+const REVIEW_S: f64 = 60.0;
 /// A long wait for a save is searched in steps of this.
 const SEARCH_STEP_S: f64 = 5.0;
 
@@ -67,9 +69,12 @@ impl Council<'_> {
             }
             let until = part.saves.get(save).map_or(f64::INFINITY, |save| save.t).min(self.end_of(part, own));
             let starts = (0..).map(|turn| step.t + SEARCH_STEP_S * f64::from(turn));
-            let t = starts
-                .take_while(|t| t + UNSAVED_S_MAX < until)
-                .find(|&t| self.is_well(&own.node, t) && self.could_save(t))?;
+            let holders = save.checked_sub(1).map_or(&[][..], |last| &part.saves[last].holders);
+            let is_stalled =
+                |t: f64| t + UNSAVED_S_MAX < until && self.is_well(&own.node, t) && self.could_save(t);
+            let t = starts.take_while(|t| t + UNSAVED_S_MAX < until).find(|&t| {
+                is_stalled(t) && (!self.may_await_absent(holders, t) || is_stalled(t + REVIEW_S))
+            })?;
             let (owner, version) = (own.node.clone(), step.version.to_string());
             Some(Stall { part: name.into(), owner, version, t: rounded(t) })
         })
@@ -91,25 +96,30 @@ impl Council<'_> {
         faults.during(node, t, until).next().is_none() && !faults.is_hostile(node, until)
     }
 
+    fn has_caught_up(&self, voter: &str, t: f64) -> bool {
+        let last_save_t = self.saves_t[..self.saves_t.partition_point(|&save_t| save_t <= t)].last();
+        self.data.faults.during(voter, f64::NEG_INFINITY, t).all(|fault| {
+            let restarts = fault.is(FaultEvent::Down) || fault.is(FaultEvent::DiskCorrupt);
+            !restarts || last_save_t.is_some_and(|&save_t| fault.until + CATCHING_UP_S < save_t)
+        })
+    }
+
+    /// Whether so many voters had restarted that the council must review its record, without a voter or a holder.
+    fn may_await_absent(&self, holders: &[String], t: f64) -> bool {
+        let Some((_, voters)) = self.voters.iter().rfind(|&&(since, _)| since <= t) else { return false };
+        let sure = voters.iter().filter(|voter| self.is_well(voter, t) && self.has_caught_up(voter, t));
+        2 * sure.count() < voters.len() && voters.iter().chain(holders).any(|node| !self.is_well(node, t))
+    }
+
     /// Whether, in the 85 s from `t`, each of its sets of voters had what promise 1 assumes.
     fn could_save(&self, t: f64) -> bool {
         let (faults, until) = (&self.data.faults, t + UNSAVED_S_MAX);
         let Some(first) = self.voters.iter().rposition(|&(since, _)| since <= t) else { return false };
-        let last_save_t = self.saves_t[..self.saves_t.partition_point(|&save_t| save_t <= t)].last();
-        let has_caught_up = |voter: &&&String| {
-            let mut earlier = faults.during(voter, f64::NEG_INFINITY, t);
-            earlier.all(|fault| {
-                // A replica that can't write its log stops, and starts again.
-                let restarts =
-                    fault.is(FaultEvent::Down) || fault.is(FaultEvent::DiskCorrupt) || fault.kind == "disk";
-                !restarts || last_save_t.is_some_and(|&save_t| fault.until + CATCHING_UP_S < save_t)
-            })
-        };
         self.voters[first..].iter().take_while(|&&(since, _)| since < until).all(|(_, voters)| {
             let well: Vec<_> = voters.iter().filter(|voter| self.is_well(voter, t)).collect();
             let majority = voters.len() / 2 + 1;
             let can_elect = well.len() >= voters.len().min(majority + FORGETFUL_MAX)
-                || well.iter().filter(has_caught_up).count() >= majority;
+                || well.iter().filter(|voter| self.has_caught_up(voter, t)).count() >= majority;
             // Any voter can take the lead, and a lying leader is given two minutes before it is accused.
             can_elect
                 && well.len() >= COPIES_MIN
