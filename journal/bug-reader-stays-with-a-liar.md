@@ -13,3 +13,7 @@ DHT and another replica who leads.
 
 **Cost.** A lookup and two small calls for each such answer. A reader that waits for a part's next save asks again only when that
 search has ended, which takes up to 5 s if a member is silent.
+
+**Tried against it.** Seed 5000373 had the same failure with no liar. A council was recovered on the node that the reader knew as its
+leader. The reader refused saves of a generation that it had not heard of, and that refusal alone made it look for nobody. It now
+does. The test is `a_reader_follows_a_council_that_is_recovered_on_its_old_leader`.

@@ -217,6 +217,8 @@ impl Archive {
         let (digest, version) = label.map(|label| (label.digest, label.version)).unzip();
         // Even a leader that signs alone can't begin a generation, so the organiser can always undo what it says.
         if version.is_some_and(|version| version.generation > self.directory.generation(council)) {
+            // Or the council has been recovered on the node that led it before.
+            self.doubt_leader(council).await;
             return false;
         }
         let question = CheckSaves {
