@@ -248,4 +248,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A save that one member remembers](bug-one-members-memory.md): a review didn't wait for it, and a census came to believe a false one.
 - [A forgotten give-up](bug-forgotten-give-up.md): its saves looked like a second council's.
 - [Councils that need an order](bug-councils-that-need-an-order.md): a founder's empty disk is mended, and a smaller quorum is not safe.
+- [Biases at their limit](bug-biases-at-their-limit.md): where each expert had few rows, all of them rose.
+- [A full disk counted as a restart](bug-full-disk-restart.md): a voter that had forgotten nothing came back unsure.
+- [An owner that saved nothing more](bug-unsaving-owner.md): it kept its parts until it was banned.
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.

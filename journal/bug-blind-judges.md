@@ -37,10 +37,8 @@ random numbers of their own, so each seed keeps its faults.
 **What they found.**
 
 - Seed 4100040: [a reader stayed with a deposed liar](bug-reader-stays-with-a-liar.md).
-- Seed 4100032: with four of nine voters away, two others whose disks had been full elected nobody. A replica that can't write its
-  log restarts, so this is the case of [four gone and a fifth restarted](bug-census-forgets.md), and the rule treats it so.
-- Seed 4100044: an owner that saves the last step that a version can have saves nothing more, and keeps its parts. Any owner can
-  stop saving, and only it knows that it has work to save. Callers see it run ahead of its save, but so does an honest owner whose leader lies.
+- Seed 4100032: [a full disk counted as a voter's restart](bug-full-disk-restart.md).
+- Seed 4100044: [an owner that saved nothing more kept its parts](bug-unsaving-owner.md).
 - With `frame` and `patient_wreck`, one version names two sets of weights. The hash comes from the owner too, and a caller
   can't know what the others were told unless it asks them on every call.
 - Seed 4100104 was the checker's fault: it couldn't follow an heir's descent through a version that a liar had made up.
@@ -52,10 +50,7 @@ random numbers of their own, so each seed keeps its faults.
   trainers had spoilt. In the second it went from 5 bits to 27 after the last score, so the last export is now judged for a wreck too.
 - In seed 4100375 the checker let a second council's owner use up the excuse of an earlier rollback. An order now excuses no owner
   that began after one of a higher epoch (`a_rollback_excuses_no_owner_of_a_lower_epoch`).
-- **Seed 4100399 fails, and is not mended.** It has 1,024 experts, steps of 16 tokens and no liar. The export scores 2.254 bits and a
-  trainer sees 2.294; on all of the held-out text they differ by 0.02. Routing is the whole cause: the saved weights give 2.295
-  with that trainer's biases. Many biases were at or near their limit of 8, and the trainers' were up to 0.17 under the saved ones,
-  presumably by the discount on positive biases. We don't know why they had risen so far.
+- Seed 4100399: [all biases rose to their limit](bug-biases-at-their-limit.md), and the export routed otherwise than the trainers.
 - Seed 4100211 was the simulator's: it wanted a save of a shard whose trainers had all gone for good before it had anything to save.
 - Seeds 4100200 and 4100206: a patient owner left experts whose outputs are too large to use, which is that known issue. A join to
   one counts as answered, and the sweep at the end still doesn't count it.
@@ -65,3 +60,12 @@ A seed that meets a known issue says so by name, and only the liar's own version
 **Not done.** The export is compared at rest, so a difference in routing that lasts only under load is left to
 `the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow`. On real processes only `scripts/long-run.py` compares the two.
 A download that fails amid faults is not judged. Stalls are not judged while a voter is hostile.
+
+**Tried against it.**
+
+- Seed 5000105 was the rule for stalls' fault. Three of seven voters restarted while a fourth was cut off, so the council reviewed its
+  record and waited its minute for that one. The rule now grants that minute, only if under half of the voters are sure and a voter or holder is away.
+- Seed 7700006 had the fault of seed 4100251, on an earlier build: the stall was found only in the 85 s that ended with a save. Four of its
+  voters were away and a fifth had restarted. Both pass now, and so do seeds 440 and 500, which name the founder's known issue.
+- Four excuses were wider than their issues. A wreck before a patient owner had turned, any failure of the last comparison after a lone
+  liar, and the naming of a trainer that `frame` had not lied to now fail. A wrecked export after a loss passed plainly, and now says so.

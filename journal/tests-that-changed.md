@@ -103,3 +103,13 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `trainers_that_a_shards_owner_has_framed_find_it_out` | It now also fails if an honest member is named. It asks only for an accusation where there is one victim, which is right, and is not so on its own seed. It had lost the attacker's accusations, so its old workload is back as `..._framed_and_accused_find_it_out`. |
 | `noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` | It was an expected failure, and has the same body. |
 | `a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning` is gone. | It planted files that no power cut can leave, and wanted them removed, though only damage to a confirmed file makes one. `a_bundle_that_a_power_cut_has_left_half_written_is_no_cause_for_a_warning` has the real power cut. |
+| the test of a broken trainer | It compares with a run in which that trainer pauses. The first form also counted the loss of its work, which no defence can prevent. Each seed has the first bound of 0.05 again. Right, and as strict. |
+| the saved routing with two slow hosts | 0.03 for 0.05. Stricter. |
+| the rotated rows | Both old widths have the old bounds. At one bit and widths under 64, which are new, the bound on the sum of equal rows is no more than that on one row, so it doesn't show that their errors cancel. No run sends such rows unless it sets `row_bits`. |
+| the two stories of a waiting heir, and that of an empty host | They force the case that they used to hope for, on every seed, and assert that it happened. Stricter. |
+| `with_many_shards` | Only the set-up's first placement is limited, before training and the fault. No limit has changed. At one shift of 24 it gives the slow node under ten shards, and the story says so. |
+| `a_deposed_owner_is_not_expected_to_answer` | The 3 s come after its assertions, and only let the newcomer write its record. As strict. |
+| a join counts an unusable output as an answer | The promise is the owner's answer within 10 s. The sweep at the end still refuses such an output. Right. |
+| a shard that was never saved may rest | Only at step 0 with no trainer up, when there is nothing to save. Right. |
+| the rule for stalls and a full disk | The excuse was wrong, and is gone: [the node is mended](bug-full-disk-restart.md). |
+| `an_owner_that_saves_nothing_more_loses_its_parts` | It was an expected failure, has the same waits, and asserts two things more. |

@@ -194,7 +194,7 @@ impl Simulation {
     }
 
     /// The swarm has trained on since the last score, while it healed.
-    async fn judge_last_model(
+    pub async fn judge_last_model(
         &self,
         swarm: &Swarm,
         wrecked_at: f64,

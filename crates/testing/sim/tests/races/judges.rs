@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use hivemesh_ids::PartId;
 use hivemesh_scenario::DiskLeft;
-use hivemesh_sim::{Routine, small_text};
+use hivemesh_sim::{Routine, Simulation, small_text};
 use hivemesh_world::Attack;
 
-use crate::harness::{PART, play, race, race_in};
+use crate::harness::{PART, play, race, race_in, scenario};
 
 #[test]
 fn a_stall_that_no_fault_explains_fails_the_run_though_saving_resumes() {
@@ -41,6 +41,17 @@ fn an_export_that_scores_otherwise_than_the_trainers_do_is_noticed() {
         swarm.nodes().into_iter().for_each(|host| swarm.turn(host, Attack::Garbage));
         let why = swarm.judge_export(&text, &[trainer]).await.unwrap_err();
         assert!(why.starts_with("the export scores"), "{why}");
+    });
+}
+
+#[test]
+fn a_last_export_that_scores_over_the_limit_for_a_wreck_is_noticed() {
+    play(&[], async |swarm| {
+        let simulation = Simulation { scenario: scenario(&[]), text: small_text(), drawn: None };
+        let bits = swarm.judge_export(&simulation.text.held_out, &[]).await.unwrap();
+        let judge = async |limit| simulation.judge_last_model(swarm, limit, false, &mut Vec::new()).await;
+        assert_eq!(judge(bits + 0.25).await, Ok(()));
+        assert!(judge(bits - 0.25).await.is_err_and(|why| why.starts_with("the export is wrecked")));
     });
 }
 

@@ -1,0 +1,13 @@
+# A full disk counted as a voter's restart
+
+**How it showed.** Seed 4100032: four of nine voters were away, and two of the others had had full disks. The five elected nobody
+until the four came back. For a while the guide to the promises and the judge of stalls excused this.
+
+**Cause.** A replica that can't write its log stops, and was started again from the disk, as unsure as after a crash.
+
+**Fix.** If it was sure, the next one begins from its log in memory, and is sure too. That is what a crash just after the write
+would have left, and it promises nothing more until the file has been written afresh. The guide has its old words, and the judge has no such excuse.
+
+**Test.** `five_of_nine_voters_go_on_saving_after_their_disks_have_been_full` had no leader without the fix. The seed passes.
+
+**Cost.** A copy of the council's state in memory while the disk is full.
