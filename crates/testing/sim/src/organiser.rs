@@ -2,10 +2,12 @@
 
 use hivemesh_custody::ReplicaStatus;
 use hivemesh_ids::PeerId;
+use hivemesh_links::Host;
 use hivemesh_scenario::PlannedMember;
 use hivemesh_trust::FoundingKey;
 
 use crate::growth::VOTERS_ENOUGH;
+use crate::history::events;
 use crate::known_issues::{RESTARTED_VOTER, SMALL_COUNCIL, SOLE_VOTER};
 use crate::limits::FORGETFUL_MAX;
 use crate::{CouncilGrowth, Swarm};
@@ -28,9 +30,12 @@ impl Swarm {
                     || self.replica(member.host, council).is_some_and(|replica| {
                         let hosts = || replica.voters.iter().map(|&id| self.host(id));
                         let running = hosts().filter(|&host| self.machine(host).is_up()).count();
-                        let sure = hosts()
-                            .filter(|&host| self.replica(host, council).is_some_and(|replica| replica.votes))
-                            .count();
+                        // A voter that has had no reason to forget is no excuse, whatever it says of itself.
+                        let is_sure = |&host: &Host| {
+                            self.replica(host, council)
+                                .is_some_and(|replica| replica.votes || !self.may_have_forgotten(host))
+                        };
+                        let sure = hosts().filter(is_sure).count();
                         let (gone, majority) = (replica.voters.len() - running, replica.voters.len() / 2 + 1);
                         gone >= gone_min && sure < majority && running < majority + FORGETFUL_MAX
                     })
@@ -44,6 +49,13 @@ impl Swarm {
             }
         }
         refounded
+    }
+
+    fn may_have_forgotten(&self, host: Host) -> bool {
+        let (id, faults) = (self.id(host).to_string(), events(self.record(), "fault"));
+        faults
+            .iter()
+            .any(|it| it["node"] == id.as_str() && (it["kind"] == "down" || it["kind"] == "disk_corrupt"))
     }
 
     /// The known issue for which a council has no leader. There is none if most of several voters have gone.
