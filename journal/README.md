@@ -236,6 +236,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Memory under churn](bug-memory-under-churn.md): the heap counted for 72 minutes; the rise was the allocator's.
 - [Waiting handlers](bug-waiting-handlers.md): they took the memory budget, and QUIC's buffers were outside it.
 - [Dead hosts in lookups](bug-dead-hosts-listed.md): on one member's word, or after a sleep.
+- [Lookups left out live hosts](bug-lookups-left-out-live-hosts.md): a paused owner counted as dead, and a read after a sleep took 6 s.
 - [Pure clients](bug-pure-clients.md): seven things that were shared by key and not by member.
 - [Banned keys and relays](bug-banned-keys-and-relays.md): they could take a relay's share and its places.
 - [Routers that filter by address](bug-address-filters.md): their nodes passed for open.

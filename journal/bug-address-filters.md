@@ -11,6 +11,10 @@ reached it only through some third member, and none ever directly, it counts as 
 
 **Not built.** A dial-back from a third peer that the node has never written to. A trainer writes to every host, so it would often have nobody to ask.
 
-**Cost.** 16 KB of memory. An open node that no stranger has yet dialled directly can be closed, until one does, by three members with limits on flows, or by three keys in an open run.
+**Cost.** 16 KB of memory. An open node that no stranger has yet dialled directly can be closed, until one does, by three members that dial only through others.
 
 **Its limit.** Just after a restart the router may still let in an address that the last process wrote to. If that one dials first, the node counts as open, and keeps relays as before.
+
+**Tried against it.** Four honest members with limits on flows closed an open node, since they dial through their own relays. Such a dial no longer counts.
+`members_that_are_short_of_flows_close_no_open_node` failed without that. Three keys in an open run still do it, and look just like three strangers at a filtering router:
+`known_bug_one_persons_keys_close_no_open_node_in_an_open_run`. The node stays reachable, but keeps no records and relays nothing meanwhile.

@@ -18,6 +18,8 @@ succeeded, in 0.63 s. A lookup that lists a dead host waits until that falls sil
 **Its limit.** The liar's record still lies in caches. Calls pass over it for the heir's, whose epoch is newer. And `live_experts`, which waits for nothing,
 still says what the client last knew until it hears from a peer.
 
+**Tried against it.** A paused host was left out. [That and most of the cost are mended](bug-lookups-left-out-live-hosts.md), by a new rule for which hosts are listed.
+
 | not built | why it isn't enough |
 | --- | --- |
 | The writer signs an expiry. | Clocks may be wrong by minutes, and the promise is 30 s. |

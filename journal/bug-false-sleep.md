@@ -22,4 +22,7 @@ to refute an alarm as have raised one in the last 15 s. `one_member_hides_no_sle
 **In an open run this can't be mended.** The node sees some keys whose clocks jumped and some whose clocks didn't. Either it slept and the second lot are one person's, or it didn't and the
 first lot are. We considered believing only keys that were known for longer, but a node forgets all clocks when it wakes, and the liar would be the first to be known again. Believing the alarm lets
 one person stop every host, and doubting it only lets records and leases run up to 26 s too long, on which no safety rests. So one contradiction is still enough there.
-`known_bug_one_persons_keys_hide_no_sleep_in_an_open_run` shows it. [`lookup` is not misled](bug-dead-hosts-listed.md).
+`known_bug_one_persons_keys_hide_no_sleep_in_an_open_run` shows it. [`lookup` is not misled](bug-lookups-left-out-live-hosts.md) if any honest peer's timestamp reaches the client.
+
+**Tried against it.** The cost of two liars is real: `known_bug_two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member`. Two alarms and one denial are also what
+a true sleep with one liar looks like, so to doubt them would let one member hide it again.

@@ -38,6 +38,6 @@ A profile of a like run put the growth mostly in the simulator's own disks and i
 ## The two leaks, and their cause
 
 - A client kept about 100 bytes for each host that was overloaded at its last call. The fix drops them when another is added. `hosts_that_were_last_seen_overloaded_are_forgotten` failed before.
-- A leader kept the id of everyone to whom it had shown its certificate, until that changed. It now keeps only those on its list. This has no test of its own.
+- A leader kept the id of everyone to whom it had shown its certificate, until that changed. It now keeps only those on its list. The test `a_leader_keeps_nothing_of_members_that_came_and_went` fails without that.
 
 Neither fix has a cost that we could see. The original run, of 24 nodes and 758 MB, was not repeated.

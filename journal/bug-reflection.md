@@ -34,3 +34,6 @@ The tests are `replies_cannot_be_turned_on_another_node_of_the_run` and `a_calle
 
 **What is left.** A relay's own client can draw replies onto it, which is what a relay is for, and someone who can forge IP addresses can turn two round trips' worth on anyone.
 A member can name any address in its contact, which peers then dial. A relay passes its bytes on to public addresses, one for one.
+
+**Tried against it.** An honest caller's link was cut in either direction for 2, 6 and 15 s, at round trips of 100 and 600 ms, while it went on asking for 8 KB.
+No call failed that began after the cut had ended (`an_honest_caller_is_answered_again_soon_after_a_cut_in_either_direction`). On real processes, 1,669 bytes made a node send 624, and its relay sent nothing.

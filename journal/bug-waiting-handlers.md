@@ -23,3 +23,6 @@ QUIC was given it, and nothing was charged until its header had been read.
 **Not built.** Dropping a handler that waits. Many are written to run to their end, and one that stopped between a write and its record could lose a save.
 
 **Its limit.** In an open run, some eighty keys can still have the one kind of call that they flood refused to others. No rule can tell them from eighty members.
+`known_bug_a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it` shows it, and that other kinds are answered.
+
+**Tried against it.** On real processes again, five keys' 5,000 challenges raised a holder's peak from 118 to 200 MB, and 63 MB of empty offers a node's from 104 to 166.

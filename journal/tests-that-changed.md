@@ -113,3 +113,7 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | a shard that was never saved may rest | Only at step 0 with no trainer up, when there is nothing to save. Right. |
 | the rule for stalls and a full disk | The excuse was wrong, and is gone: [the node is mended](bug-full-disk-restart.md). |
 | `an_owner_that_saves_nothing_more_loses_its_parts` | It was an expected failure, has the same waits, and asserts two things more. |
+| `a_node_sends_an_address_that_has_never_answered_little_more_than_it_was_sent` | The old one was wrong: its request no longer decoded, so nothing could be reflected. It has the same bound, and first checks that the reply is large. |
+| the lab's probe, two tests of `overload.rs` and one of `races/joins.rs` call `listed` | `listed` is the old `lookup`, so they test what they did. `lookup` returns only hosts that `listed` would, so the check of promise 5 holds for it too. Its time and wholeness are tested in `peers/lookups.rs`, and its deadline by the outside check. |
+| `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` | It had been moved to steady links and given 10 s more, which hid [two real bugs](bug-lookups-left-out-live-hosts.md). It has its first wait again, on both home and steady links. On home links its first lookup may be repeated too. It passes on 12 seeds. |
+| `one_member_that_dials_only_through_others_closes_no_open_node` | It has steady links and a cut in both directions. That was its set-up: in the old form, 3 of 96 dials on 12 seeds didn't get through the cut in 6 s, and the node stayed open in all. |

@@ -139,7 +139,7 @@ class Swarm:
         return self._connection.outcomes()
 
     def lookup(self, part: str) -> list[str]:
-        """The ids of the hosts that say they own the part and answer now, the newest claim first."""
+        """The ids of the live hosts that say they own the part, the newest claim first."""
         return self._connection.lookup(part)
 
     def forward(self, expert: str, rows: ArrayLike) -> Answer:

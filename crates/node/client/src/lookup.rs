@@ -29,33 +29,31 @@ const LISTINGS_PER_TURN: usize = 8;
 const WARMING_MAX: Duration = Duration::from_millis(1200);
 
 impl Client {
-    /// The hosts that claim the part and answer now, newest epoch first.
+    /// The live hosts that claim the part, newest epoch first. It times out if it can't yet tell of one of them.
     ///
     /// Records alone can't show that a host is alive. Any member can vouch for a dead one's, and they look young to a
     /// client whose clocks stood still while it slept.
     pub async fn lookup(&self, part: PartId) -> Result<Vec<PeerId>, CallError> {
-        let (world, began) = (self.world(), self.world().now());
+        let (world, dht, began) = (self.world(), &self.shared.dht, self.world().now());
         let deadline = began + GIVE_UP_AFTER;
-        let claims = self.claims(part, false, deadline).await?;
-        // `None` if it can't be told, as when the time runs out.
-        let is_alive = async |host| {
-            let falls_silent = async {
-                world.sleep(WARMING_MAX).await;
-                while !self.net().is_silent(host) {
-                    world.sleep(WARMING_MAX / 8).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                answers = self.shared.dht.answers(host, deadline) => answers.then_some(true),
-                () = falls_silent => Some(false),
+        // A claim often arrives well before the read is complete.
+        let dial_early = async {
+            let (key, _) = directory::leaf(self.spec(), part)?;
+            loop {
+                dht.next_update(key).await;
+                let hosts = self.cached_claims(part).into_iter().map(|claim| claim.host);
+                hosts.filter(|&host| host != self.net().id()).for_each(|host| self.net().warm(host));
             }
         };
-        let verdicts = join_all(claims.iter().map(|claim| is_alive(claim.host))).await;
-        let alive = claims.iter().zip(&verdicts).filter(|(_, verdict)| **verdict == Some(true));
-        let hosts: Vec<PeerId> = alive.map(|(claim, _)| claim.host).collect();
-        if hosts.is_empty() && verdicts.contains(&None) {
-            return Err(CallError::Timeout);
+        let claims = tokio::select! {
+            biased;
+            claims = self.claims(part, false, deadline) => claims?,
+            Some(never) = dial_early => never,
+        };
+        let verdicts = join_all(claims.iter().map(|claim| dht.is_alive(claim.host, began, deadline))).await;
+        let mut hosts = Vec::new();
+        for (claim, is_alive) in claims.iter().zip(verdicts) {
+            hosts.extend(is_alive.ok_or(CallError::Timeout)?.then_some(claim.host));
         }
         world.record(Event::Lookup { client: self.id(), took: world.since(began), hosts: &hosts });
         Ok(hosts)

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use crate::announcement::AnnouncementId;
 use crate::awake::AwakeProof;
 use crate::bootstrap::BootstrapList;
+use crate::life_signs::Unanswered;
 use crate::limits::{CALL_TIMEOUT, SHORTLIST, TIMEOUT_SLACK};
 use crate::lookup::{IterativeLookup, LookupStep};
 use crate::publish::OwnRecords;
@@ -35,6 +36,8 @@ pub(crate) struct DhtInner {
     pub world: World,
     pub publisher_wake: Notify,
     pub peer_met: Notify,
+    /// Told when [`DhtState::online_since`] changes.
+    pub woke: Notify,
     config: DhtConfig,
     started: Instant,
     /// The random origin of the clock that others see, so that a time from before a restart is never believed.
@@ -49,6 +52,7 @@ pub(crate) struct DhtState {
     pub watchlist: Watchlist,
     pub waiters: KeyWaiters,
     pub awake: AwakeProof,
+    pub unanswered: Unanswered,
     pub own_records: OwnRecords,
     pub bootstrap: BootstrapList,
     /// Peers that answered at a bootstrap address, and have yet to be pinged.
@@ -103,6 +107,7 @@ impl DhtInner {
             watchlist: Watchlist::default(),
             waiters: KeyWaiters::default(),
             awake: AwakeProof::new(world.now()),
+            unanswered: Unanswered::default(),
             own_records: OwnRecords::default(),
             bootstrap: BootstrapList::default(),
             met: Vec::new(),
@@ -111,8 +116,8 @@ impl DhtInner {
             server_since: None,
         };
         let (started, clock_start_ms) = (world.now(), world.rng().random_range(0..1 << 41));
-        let (state, [publisher_wake, peer_met]) = (Mutex::new(state), Default::default());
-        Self { net, world, publisher_wake, peer_met, config, started, clock_start_ms, state }
+        let (state, [publisher_wake, peer_met, woke]) = (Mutex::new(state), Default::default());
+        Self { net, world, publisher_wake, peer_met, woke, config, started, clock_start_ms, state }
     }
 
     /// All access goes through here, so that no record is ever seen that was leased before a sleep.
@@ -124,6 +129,7 @@ impl DhtInner {
             state.server_since = None;
             state.store.expire_all(self.world.now());
             state.watchlist.forget_reads();
+            self.woke.notify_waiters();
         }
         state
     }

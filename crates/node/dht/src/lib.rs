@@ -15,6 +15,7 @@ mod bootstrap;
 mod hostile_tests;
 mod inner;
 mod key;
+mod life_signs;
 mod limits;
 mod lookup;
 mod publish;
@@ -45,7 +46,7 @@ pub use limits::{LEASE, VALUE_BYTES_MAX};
 
 use inner::DhtInner;
 use limits::{REPLICAS, TIMEOUT_SLACK};
-use wire::{DhtRole, Revalidate};
+use wire::DhtRole;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DhtConfig {
@@ -178,9 +179,10 @@ impl Dht {
         self.inner.state().waiters.wait_for(key)
     }
 
-    /// Whether the writer itself answers now. A lease is only the word of whoever passed it on.
-    pub async fn answers(&self, writer: PeerId, deadline: Instant) -> bool {
-        self.inner.net.call(writer, &Revalidate, deadline).await.is_ok()
+    /// True if the writer itself has answered since `since`, or was heard here less than a lease ago. False if it has
+    /// answered nothing for 10 s. `None` if neither is known by the deadline.
+    pub async fn is_alive(&self, writer: PeerId, since: Instant, deadline: Instant) -> Option<bool> {
+        self.inner.is_alive(writer, since, deadline).await
     }
 
     /// Asks a member's neighbours for its newest contact. Returns whether `net` now has one.

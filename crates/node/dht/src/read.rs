@@ -89,7 +89,12 @@ impl DhtInner {
         if self.state().watchlist.last_read(key) > before {
             return true;
         }
-        let answered = read.await;
+        // After a sleep its answers would be thrown away, and it would go on waiting for any server that has died.
+        let answered = tokio::select! {
+            biased;
+            () = self.woke.notified() => false,
+            answered = read => answered,
+        };
         if answered {
             self.state().watchlist.mark_read(key, self.world.now());
         }

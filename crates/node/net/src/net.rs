@@ -206,6 +206,21 @@ impl Net {
         self.read(|transport| transport.is_silent(peer))
     }
 
+    /// Whether a handshake with the peer has begun since then, and has been completed.
+    pub fn has_connected_since(&self, peer: PeerId, since: Instant) -> bool {
+        self.read(|transport| transport.has_connected_since(peer, since))
+    }
+
+    /// When a connected peer's last packet came, if that is so recent and nobody has suggested that this node slept.
+    pub fn heard_within(&self, peer: PeerId, time: Duration) -> Option<Instant> {
+        self.read(|transport| transport.heard_within(peer, time, self.world().wall()))
+    }
+
+    /// Whether the peer has lately left, or let a dial or a connection time out.
+    pub fn has_given_up_on(&self, peer: PeerId) -> bool {
+        self.read(|transport| transport.peers.get(peer).is_some_and(|it| it.has_failed_lately(transport.now)))
+    }
+
     /// How long a byte of this class would wait if it were queued now, up or down.
     pub fn backlog(&self, class: Class) -> Duration {
         self.0.shared.engine().backlog(class)

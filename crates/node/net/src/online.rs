@@ -44,6 +44,8 @@ pub struct OnlineTracker {
     doubted_alarm: Option<(Instant, BTreeSet<PeerId>)>,
     /// The members that have lately raised such an alarm, and when.
     alarmed_by: BTreeMap<PeerId, Instant>,
+    /// The last alarm, whether or not it was believed.
+    last_alarm: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -74,6 +76,7 @@ impl OnlineTracker {
             alarms: (0, now),
             doubted_alarm: None,
             alarmed_by: BTreeMap::new(),
+            last_alarm: None,
         }
     }
 
@@ -82,6 +85,10 @@ impl OnlineTracker {
             OnlineState::OnlineSince(since) if !self.overslept(now, wall) => Some(since),
             _ => None,
         }
+    }
+
+    pub fn last_alarm(&self) -> Option<Instant> {
+        self.last_alarm
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -163,7 +170,7 @@ impl OnlineTracker {
             }
             return false;
         }
-        (clock.offset, clock.alarmed) = (offset, Some(now));
+        (clock.offset, clock.alarmed, self.last_alarm) = (offset, Some(now), Some(now));
         if now - self.alarms.1 > ALARM_MEMORY {
             self.alarms = (0, now);
         }

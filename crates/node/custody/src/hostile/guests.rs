@@ -121,6 +121,17 @@ fn a_crowd_of_readers_keeps_nobody_from_a_leader() {
 
 #[test]
 fn a_pure_client_cannot_have_a_loss_reported_after_a_recovery() {
+    no_false_loss_is_reported(true);
+}
+
+/// An honest member that alone had heard of the last save would say the same.
+#[test]
+#[should_panic(expected = "a false loss is reported")]
+fn known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery() {
+    no_false_loss_is_reported(false);
+}
+
+fn no_false_loss_is_reported(by_pure_client: bool) {
     run(76, async |bed| {
         let swarm = Swarm::invited(bed, 8, 12).await;
         swarm.rest().await;
@@ -129,6 +140,7 @@ fn a_pure_client_cannot_have_a_loss_reported_after_a_recovery() {
         let is_saved_again = |swarm: &Swarm, part| swarm.saved(part).unwrap().generation == 1;
         swarm.until("saved again", 120, |swarm| swarm.parts().all(|part| is_saved_again(swarm, part))).await;
         let (losses, (_machine, net)) = (swarm.losses(), pure_client(&swarm, 4));
+        let net = if by_pure_client { net } else { swarm.life(4).net.clone() };
         let made_up = Version { generation: 0, epoch: 1000, step: 1 };
         let audit = Audit {
             spares: Vec::new(),
@@ -143,6 +155,32 @@ fn a_pure_client_cannot_have_a_loss_reported_after_a_recovery() {
             net.call(swarm.life(node).net.id(), &audit, net.world().now() + seconds(15)).await.unwrap();
         }
         swarm.save_all(60).await;
-        assert_eq!(swarm.losses(), losses);
+        assert_eq!(swarm.losses(), losses, "a false loss is reported");
+    });
+}
+
+#[test]
+fn a_leader_keeps_nothing_of_members_that_came_and_went() {
+    run(77, async |bed| {
+        bed.set_links(Links::steady(100.0));
+        let mut swarm = Swarm::invited(bed, 5, 12).await;
+        let leader = swarm.leaders()[0].0;
+        let replica = swarm.life(leader).custody.member().memberships[0].replica().unwrap();
+        let visitor = swarm.up().len();
+        for _ in 0..2 {
+            // Keys that join after the council is full change no certificate, which would clear the set.
+            swarm.grow(6).await;
+            swarm.wait(40).await;
+        }
+        let idle = |&node: &usize| {
+            node >= visitor && swarm.life(node).custody.member().memberships[0].replica().is_none()
+        };
+        let gone: Vec<_> = swarm.up().into_iter().filter(idle).take(2).collect();
+        let ids: Vec<_> = gone.iter().map(|&node| swarm.life(node).net.id()).collect();
+        assert!(ids.len() == 2 && ids.iter().all(|&id| replica.has_shown_certificate_to(id)));
+        swarm.kill(&gone);
+        let is_forgotten = |_: &Swarm| !ids.iter().any(|&id| replica.has_shown_certificate_to(id));
+        swarm.until("they are forgotten", 300, is_forgotten).await;
+        assert_eq!(swarm.leaders()[0].0, leader);
     });
 }

@@ -107,6 +107,11 @@ impl LeaderState {
 }
 
 impl Replica {
+    #[cfg(test)]
+    pub fn has_shown_certificate_to(&self, peer: PeerId) -> bool {
+        self.state.lock().leader_state.as_ref().is_some_and(|leader_state| leader_state.shown.contains(&peer))
+    }
+
     /// Creates or drops the leader state as Raft's role changes, reports the `effects` of applied entries, and wakes
     /// those who waited for them.
     pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState, mut effects: Vec<Effect>) {

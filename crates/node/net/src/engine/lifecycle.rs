@@ -67,8 +67,8 @@ impl Engine {
 
     pub(super) fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>) {
         if self.transport.connections.can_accept() && self.make_room() {
-            let was_missed = self.nat.on_dial(&mut self.transport, route);
-            self.transport.accept(incoming, route, preamble, was_missed);
+            let missed_via = self.nat.on_dial(&mut self.transport, route);
+            self.transport.accept(incoming, route, preamble, missed_via);
         } else {
             self.transport.connections.ignore(incoming);
         }
@@ -99,9 +99,6 @@ impl Engine {
         }
         if let Some(code) = transport.peers.why_refused(id) {
             return self.close_connection(number, code.into());
-        }
-        if established.was_missed {
-            self.nat.on_missed_by(transport.peers.member_behind(id));
         }
         let (displaced, waiting) = transport.activate(number, id);
         if let Some(displaced) = displaced {

@@ -191,10 +191,13 @@ impl Engine {
         let Some(peer) = connection.peer() else { return };
         match message {
             ControlMessage::Hello(contact) => {
-                let is_first = !connection.is_greeted();
+                let (is_first, missed_via) = (!connection.is_greeted(), connection.missed_via());
                 if transport.on_hello(number, *contact).is_err() {
                     self.close_connection(number, CloseCode::Misbehaved.into());
                 } else if is_first {
+                    if let Some(relay) = missed_via {
+                        nat.on_missed_by(transport, peer, relay);
+                    }
                     calls.accept_requests(transport, number);
                 }
             }

@@ -80,15 +80,15 @@ impl NatTraversal {
         !self.is_open() || self.was_missed.is_some_and(|missed| now - missed < RELAYS_KEPT_FOR)
     }
 
-    /// A dial has arrived, and nothing has been sent in answer. Returns whether it is a stranger's that should have come
-    /// directly and didn't. One such sign makes the node keep relays, but any member could fake it.
-    pub fn on_dial(&mut self, transport: &mut Transport, route: Route) -> bool {
+    /// A dial has arrived, and nothing has been sent in answer. Returns its relay, if it is a stranger's that should
+    /// have come directly. One such sign makes the node keep relays, but any member could fake it.
+    pub fn on_dial(&mut self, transport: &mut Transport, route: Route) -> Option<SocketAddr> {
         let ip = route.remote().ip();
         let is_stranger = is_public(ip) && transport.link.written_to.is_stranger(ip);
         match route {
-            Route::Relayed(_) if self.is_open() => {
+            Route::Relayed(path) if self.is_open() => {
                 self.was_missed = Some(transport.now);
-                return is_stranger;
+                return is_stranger.then_some(path.relay);
             }
             Route::Direct(_) if is_stranger => {
                 self.strangers = Strangers::GetThrough;
@@ -96,12 +96,16 @@ impl NatTraversal {
             }
             _ => {}
         }
-        false
+        None
     }
 
-    /// Such a dial has turned out to be this member's.
-    pub fn on_missed_by(&mut self, member: PeerId) {
-        self.strangers.note_miss(member);
+    /// Such a dial has turned out to be this peer's. If the relay is its own, it may be short of flows, and never
+    /// have tried the direct way.
+    pub fn on_missed_by(&mut self, transport: &Transport, peer: PeerId, relay: SocketAddr) {
+        let Some(contact) = transport.peers.contact_of(peer) else { return };
+        if contact.candidates().relays.iter().flatten().all(|own| own.relay != relay) {
+            self.strangers.note_miss(transport.peers.member_behind(peer));
+        }
     }
 
     pub fn reachability(&self) -> Reachability {

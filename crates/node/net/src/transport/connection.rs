@@ -52,8 +52,8 @@ pub(super) struct Handshake {
     pub urgent: bool,
     /// The peer's `Hello` has arrived. No request is served before that.
     pub greeted: bool,
-    /// It is a stranger's dial that came through another member, although this node counts as open.
-    pub was_missed: bool,
+    /// It is a stranger's dial that came through the member at this address, although this node counts as open.
+    pub missed_via: Option<SocketAddr>,
 }
 
 /// Which way packets go, and whether that way works.
@@ -181,6 +181,10 @@ impl Connection {
     /// Whether they have gone unacknowledged, though the peer may still be sending.
     pub fn is_deaf(&self, now: Instant) -> bool {
         self.path.unacked_since.is_some_and(|since| now - since > self.patience())
+    }
+
+    pub fn missed_via(&self) -> Option<SocketAddr> {
+        self.handshake.missed_via
     }
 
     fn patience(&self) -> Duration {

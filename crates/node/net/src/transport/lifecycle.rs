@@ -1,5 +1,6 @@
 //! A connection's life, from being accepted or established until it is removed.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
@@ -57,14 +58,19 @@ pub struct Established {
     /// The peer that we meant to dial. Another may have answered at its address.
     pub expected: Option<PeerId>,
     pub why_not_callable: Option<CallError>,
-    pub was_missed: bool,
 }
 
 impl Transport {
-    pub fn accept(&mut self, incoming: Incoming, route: Route, preamble: Option<Preamble>, was_missed: bool) {
+    pub fn accept(
+        &mut self,
+        incoming: Incoming,
+        route: Route,
+        preamble: Option<Preamble>,
+        missed_via: Option<SocketAddr>,
+    ) {
         let (urgent, newest_version) =
             preamble.map_or((false, 0), |theirs| (theirs.urgent, theirs.versions.newest));
-        let handshake = Handshake { urgent, newest_version, was_missed, ..Handshake::default() };
+        let handshake = Handshake { urgent, newest_version, missed_via, ..Handshake::default() };
         if let Some(number) = self.connections.accept(self.now, incoming, route, handshake) {
             // The MAC has shown that the peer knows the run's secret, so our `Hello` can leave with the handshake.
             self.greet(number);
@@ -78,7 +84,7 @@ impl Transport {
         if peer == self.peers.own().id() {
             return Err(CloseReason::Refused(DialError::Myself));
         }
-        let (dial, was_missed) = (connection.handshake.dial.take(), connection.handshake.was_missed);
+        let dial = connection.handshake.dial.take();
         tracing::debug!(?peer, dialled = dial.is_some(), route = ?connection.route(), "connected");
         (connection.handshake.peer, connection.handshake.first_flight) = (Some(peer), Vec::new());
         connection.sending.with_parity = connection.handshake.urgent;
@@ -95,7 +101,7 @@ impl Transport {
             }
             None => self.connections.end_incoming_handshake(),
         }
-        Ok(Established { peer, expected, why_not_callable, was_missed })
+        Ok(Established { peer, expected, why_not_callable })
     }
 
     /// Puts an established connection to use. Returns an older one that must now be closed, and the calls that were

@@ -1,6 +1,6 @@
 //! Telling a peer's silence from our own. [`crate::online`] keeps the verdict; this feeds it and acts on it.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use hivemesh_ids::PeerId;
 
@@ -18,6 +18,17 @@ impl Transport {
             current.is_some_and(|connection| connection.is_silent(self.now))
                 || peer.has_failed_lately(self.now)
         })
+    }
+
+    pub fn has_connected_since(&self, id: PeerId, since: Instant) -> bool {
+        self.connection_to(id).is_some_and(|connection| connection.opened >= since)
+    }
+
+    pub fn heard_within(&self, id: PeerId, time: Duration, wall: SystemTime) -> Option<Instant> {
+        let (heard, since) = (self.connection_to(id)?.path.last_received?, self.online_since(wall)?);
+        let is_recent = |then: Instant| self.now - then < time;
+        (since <= heard && is_recent(heard) && !self.online.last_alarm().is_some_and(is_recent))
+            .then_some(heard)
     }
 
     pub fn online_since(&self, wall: SystemTime) -> Option<Instant> {

@@ -130,6 +130,30 @@ fn calls_that_wait_in_one_handler_leave_room_for_a_save_and_for_a_modest_caller_
     });
 }
 
+/// Nothing tells one person's keys from as many members.
+#[test]
+#[should_panic(expected = "the honest calls are refused")]
+fn known_bug_a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it() {
+    run(14, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let (caller, host) = pair(&bed);
+        let world = host.net.world().clone();
+        host.net.serve(move |_, request: Echo<CONTROL>| {
+            let wait =
+                world.sleep(s(if request.body.is_empty() && request.reply_bytes == 0 { 50.0 } else { 0.0 }));
+            async move {
+                wait.await;
+                pattern(10)
+            }
+        });
+        let _liars = pester::<CONTROL>(&bed, &host, (100, 56), (0, 0, 60.0), |_| ()).await;
+        bed.sleep(s(10.0)).await;
+        assert_eq!(caller.call(&host).await.err(), None, "another kind of call fails");
+        let outcome = caller.echo::<CONTROL>(&host, 0, 10, s(30.0)).await;
+        assert_eq!(outcome.err(), None, "the honest calls are refused");
+    });
+}
+
 #[test]
 fn callers_that_lose_most_of_their_short_replies_leave_the_uplink_to_others() {
     run(11, |bed| async move {
@@ -168,6 +192,32 @@ fn a_caller_that_goes_on_asking_and_acknowledges_nothing_is_soon_sent_no_more() 
             bed.within(s(15.0), join_all((0..200).map(ask))).await;
             let sent = host.machine.sent_bytes() - before;
             assert!(sent < 1_200_000, "it was sent {sent} bytes, in replies of {reply_bytes}");
+        });
+    }
+}
+
+#[test]
+fn an_honest_caller_is_answered_again_soon_after_a_cut_in_either_direction() {
+    let cases = [100.0, 600.0].into_iter().flat_map(|ms| [2.0, 6.0, 15.0].map(|cut_s| (ms, cut_s)));
+    for ((round_trip_ms, cut_s), loses_replies) in cases.flat_map(|case| [(case, true), (case, false)]) {
+        run(15, |bed| async move {
+            bed.set_links(Links::steady(round_trip_ms));
+            let (caller, host) = pair(&bed);
+            caller.meet(std::slice::from_ref(&host)).await;
+            let ask = async |turn: u32| {
+                bed.sleep(s(0.25) * turn).await;
+                caller.echo::<CALL>(&host, 300, 8000, DEADLINE).await.err().map(|_| f64::from(turn) / 4.0)
+            };
+            let cut = async {
+                bed.sleep(s(2.0)).await;
+                let (from, to) = if loses_replies { (&host, &caller) } else { (&caller, &host) };
+                bed.block(&[&from.machine], &[&to.machine]);
+                bed.sleep(s(cut_s)).await;
+                bed.heal();
+            };
+            let (failures, ()) = futures::future::join(join_all((0..120).map(ask)), cut).await;
+            let last_s = failures.into_iter().flatten().last().unwrap_or(0.0) - 2.0 - cut_s;
+            assert!(last_s < 2.0, "a call failed that began {last_s} s after a cut of {cut_s} s");
         });
     }
 }

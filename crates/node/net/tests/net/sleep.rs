@@ -175,3 +175,29 @@ fn one_member_hides_no_sleep() {
 fn known_bug_one_persons_keys_hide_no_sleep_in_an_open_run() {
     no_sleep_is_hidden(false);
 }
+
+/// It looks just like a sleep that one member denies.
+#[test]
+#[should_panic(expected = "the liars are still believed")]
+fn known_bug_two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member() {
+    run(6, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let member = |seed| node(&bed, seed, Some(certificate(ORGANISER, seed)));
+        let (victim, [honest, first, second]) = (member(10), [11, 12, 13].map(member));
+        victim.net.set_access_policy(policy());
+        join_all([&honest, &first, &second].map(|peer| peer.meet(std::slice::from_ref(&victim)))).await;
+        keep_calling(&bed, std::slice::from_ref(&honest), &victim);
+        let is_believed = async |liars: &[&Node]| {
+            liars.iter().for_each(|liar| liar.machine.set_clock(0.0, 9e6));
+            let mut before = None;
+            for turn in 0..80 {
+                let lies = join_all(liars.iter().map(|liar| liar.echo::<CONTROL>(&victim, 0, 0, s(60.0))));
+                join(lies, bed.sleep(s(1.0))).await;
+                before = if turn < 40 { victim.net.online_since() } else { before };
+            }
+            before.is_none() || victim.net.online_since() != before
+        };
+        assert!(!is_believed(&[&first]).await, "one liar is enough");
+        assert!(!is_believed(&[&first, &second]).await, "the liars are still believed");
+    });
+}

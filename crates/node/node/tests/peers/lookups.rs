@@ -1,0 +1,96 @@
+//! A lookup's answer is whole, or it is an error.
+
+use futures::future::join;
+
+use super::*;
+
+/// One of the experts of a member that is not the founder, and that member.
+fn a_host(swarm: &Swarm) -> (PartId, &Member) {
+    let host = swarm.members[1..].iter().find(|member| !member.experts().is_empty()).unwrap();
+    (host.experts()[0], host)
+}
+
+#[test]
+fn a_lookup_leaves_out_no_host_that_is_paused_for_a_moment() {
+    run(seed(), |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let swarm = Swarm::of(&bed, 8, 16).await;
+        let (part, host) = a_host(&swarm);
+        let ((_a, acquainted), (_b, newcomer)) = (swarm.guest().await, swarm.guest().await);
+        bed.sleep(seconds(2)).await;
+        assert_eq!(acquainted.client.lookup(part).await, Ok(vec![host.id()]));
+        host.machine.pause(false);
+        let began = bed.now();
+        let (known, new) = join(acquainted.client.lookup(part), newcomer.client.lookup(part)).await;
+        assert!(bed.now() - began < seconds(3));
+        host.machine.resume();
+        assert_eq!(known, Ok(vec![host.id()]));
+        assert!(new.iter().all(|hosts| *hosts == [host.id()]), "a newcomer was told {new:?}");
+        assert_eq!(newcomer.client.lookup(part).await, Ok(vec![host.id()]));
+    });
+}
+
+#[test]
+fn every_lookup_is_answered_through_a_failover() {
+    run(seed(), |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let swarm = Swarm::of(&bed, 8, 16).await;
+        let ((part, dead), (_machine, guest)) = (a_host(&swarm), swarm.guest().await);
+        bed.sleep(seconds(2)).await;
+        assert_eq!(guest.client.lookup(part).await, Ok(vec![dead.id()]));
+        dead.machine.kill();
+        let crashed = bed.now();
+        while bed.now() - crashed < seconds(40) {
+            let after = bed.now() - crashed;
+            let hosts = guest.client.lookup(part).await.unwrap_or_else(|error| panic!("{after:?}: {error}"));
+            assert!(after < seconds(30) || !hosts.contains(&dead.id()) && hosts.len() == 1, "{after:?}");
+            bed.sleep(seconds(1)).await;
+        }
+    });
+}
+
+#[test]
+fn nearly_every_newcomers_first_lookup_is_answered_on_home_links() {
+    run(seed(), |bed| async move {
+        let (swarm, mut failures) = (Swarm::of(&bed, 16, 16).await, 0);
+        for turn in 0..100 {
+            let ((machine, guest), part) = (swarm.guest().await, PartId(turn % 16));
+            let began = bed.now();
+            match guest.client.lookup(part).await {
+                Ok(hosts) => {
+                    let mut owners = swarm.members.iter().filter(|member| member.experts().contains(&part));
+                    assert!(owners.any(|owner| hosts.contains(&owner.id())), "the owner is left out");
+                }
+                Err(_) => failures += 1,
+            }
+            assert!(bed.now() - began < seconds(3));
+            machine.kill();
+        }
+        assert!(failures <= 10, "{failures} of 100 first lookups failed");
+    });
+}
+
+/// There are many sleepers, since only some would ask the one that has died.
+#[test]
+fn the_first_read_after_a_sleep_waits_for_no_server_that_died_meanwhile() {
+    run(seed(), |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let swarm = Swarm::of(&bed, 6, 16).await;
+        let mut sleepers = Vec::new();
+        for part in (0..16).map(PartId) {
+            let (machine, guest) = swarm.guest().await;
+            guest.client.listed(part).await.unwrap();
+            bed.sleep(seconds(5)).await;
+            sleepers.push((part, machine, guest));
+        }
+        sleepers.iter().for_each(|(_, machine, _)| machine.pause(true));
+        a_host(&swarm).1.machine.kill();
+        bed.sleep(seconds(60)).await;
+        let mut late = Vec::new();
+        for (part, machine, guest) in sleepers {
+            machine.resume();
+            late.extend(guest.client.listed(part).await.is_err().then_some(part));
+        }
+        assert!(late.is_empty(), "{late:?} were not found in time");
+    });
+}
