@@ -219,6 +219,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A run that is founded twice](bug-founded-twice.md): why its first invite leads to either swarm.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
 - [Clients after a merge](bug-clients-after-a-merge.md): they took the true owners for impostors.
+- [Short-lived leaders](bug-short-lived-leaders.md): none lasted for long enough to find its predecessors dead.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.
 - [An honest checkpoint was held back for ever, and nothing repaired the last save](bug-held-back-saves.md)
 - [An owner of over 134 MB stopped saving](bug-large-owners.md)

@@ -115,7 +115,7 @@ impl Replica {
     /// Creates or drops the leader state as Raft's role changes, reports the `effects` of applied entries, and wakes
     /// those who waited for them.
     pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState, mut effects: Vec<Effect>) {
-        let ReplicaState { raft, leader_state, candidacy, last_saves, .. } = state;
+        let ReplicaState { raft, leader_state, candidacy, last_saves, former_leaders, .. } = state;
         let term = raft.established_term();
         if let Some(closed) =
             leader_state.take_if(|leader_state| Some(leader_state.leader_certificate.term) != term)
@@ -133,7 +133,7 @@ impl Replica {
             (leader_state.leader_certificate, leader_state.shown, leader_state.behind) =
                 (renewed.clone(), BTreeSet::new(), BTreeSet::new());
         }
-        if let (None, Some(term), Some((_, council_state)), Some(leader_certificate)) =
+        if let (None, Some(term), Some((configuration, council_state)), Some(leader_certificate)) =
             (&leader_state, term, raft.state(), &candidacy.leader_certificate)
         {
             let (me, leader_certificate) = (self.directory.net.id(), leader_certificate.clone());
@@ -145,7 +145,8 @@ impl Replica {
                 parts.map(|&part| (part, last_saves.unsaved_for(council_state, part, now))).collect();
             *leader_state = Some(LeaderState {
                 scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt)
-                    .having_seen(&unsaved),
+                    .having_seen(&unsaved)
+                    .having_missed(former_leaders.missed(configuration, now)),
                 leader_certificate,
                 certifying: false,
                 number_wanted: match council_state.authority.chain.signers() {

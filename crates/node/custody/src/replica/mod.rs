@@ -28,6 +28,7 @@ mod chain_growth;
 mod commit;
 mod configuration_check;
 mod cross_checks;
+mod former_leaders;
 mod last_saves;
 mod leader;
 mod reconfiguration;
@@ -61,6 +62,7 @@ use crate::wire::{CreateReplica, RaftCall};
 use crate::{Outage, ReplicaStatus};
 use barred_suspects::BarredSuspects;
 use chain_growth::ChainGrowth;
+use former_leaders::FormerLeaders;
 use last_saves::LastSaves;
 use leader::LeaderState;
 pub use review::OpenReview;
@@ -99,6 +101,7 @@ struct ReplicaState {
     heard: Heard,
     /// The newest term for which a leader certificate has been shown, and that leader.
     leader: Option<(u64, PeerId)>,
+    former_leaders: FormerLeaders,
     candidacy: Candidacy,
     /// The number of the newest signers' certificate that has been passed on to the directory.
     chain_shared: u64,
@@ -164,6 +167,7 @@ impl Replica {
             unknown_sender: None,
             heard: BTreeMap::new(),
             leader: None,
+            former_leaders: FormerLeaders::default(),
             candidacy: Candidacy::default(),
             chain_shared: 0,
             chain_growth: ChainGrowth::new(world.now()),

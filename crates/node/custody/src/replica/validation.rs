@@ -93,7 +93,10 @@ impl Replica {
                         == (self.council, (self.generation, term), from);
                 let is_later = state.leader.is_none_or(|(known, _)| known < term);
                 if is_its && is_later && self.directory.is_genuine(leader_certificate) && is_signer() {
-                    state.leader = Some((term, from));
+                    let former = state.leader.replace((term, from));
+                    former
+                        .into_iter()
+                        .for_each(|(_, peer)| state.former_leaders.note(peer, self.world().now()));
                 }
                 self.is_authorized(state, from, message, None)
             }

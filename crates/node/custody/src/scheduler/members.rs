@@ -38,6 +38,8 @@ pub struct MemberTable {
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
     pub distrusted: BTreeSet<PeerId>,
+    /// Earlier leaders found these absent, so their first reports are not awaited for long.
+    pub missed: BTreeSet<PeerId>,
     pub spares: Spares,
     pub complaints: Complaints,
 }
@@ -176,6 +178,7 @@ impl MemberTable {
 
     pub fn is_dead(&self, peer: PeerId) -> bool {
         let patience = match self.all.get(&peer).filter(|member| member.report.is_some()) {
+            None if self.missed.contains(&peer) => MEMBER_LATE,
             None => MEMBER_AWAITED,
             Some(member) if member.is_in_touch => MEMBER_CONGESTED,
             Some(_) => MEMBER_DEAD,

@@ -115,6 +115,12 @@ impl Scheduler {
         Self { unsaved_s: unsaved.iter().map(in_seconds).collect(), ..self }
     }
 
+    /// The same, for one that has reason to think these members gone.
+    pub fn having_missed(mut self, missed: BTreeSet<PeerId>) -> Self {
+        self.members.missed = missed;
+        self
+    }
+
     /// Time is counted in ticks and not by the clock, so a leader that was paused or starved doesn't find everybody
     /// dead.
     pub fn tick(&mut self, slowdown: u32) {

@@ -204,3 +204,23 @@ fn an_heir_finds_a_holder_and_no_leader(sleeps: bool) {
     };
     (19..25).for_each(|seed| run(seed, story));
 }
+
+/// No leader lasts for long enough to find a member dead by itself.
+#[test]
+fn the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another() {
+    run(228, async |bed| {
+        let mut swarm = Swarm::training(bed, 14, 14).await;
+        let mut dead = Vec::new();
+        for _ in 0..9 {
+            dead.push(swarm.voters()[0]);
+            swarm.kill(&dead[dead.len() - 1..]);
+            swarm.grow(1).await;
+            swarm.until("the council is whole", 90, Swarm::has_whole_council).await;
+            swarm.wait(5).await;
+        }
+        for part in swarm.parts() {
+            let owner = swarm.index(*swarm.history(part).owners.last().unwrap());
+            assert!(!dead[..5].contains(&owner), "{part:?} is still with {owner}, of {dead:?}");
+        }
+    });
+}
