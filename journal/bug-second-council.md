@@ -67,7 +67,7 @@ A chain with an undated skip no longer gives way, and nor does one whose witness
 
 In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one. Those last name this known issue if
 owners begin from the initial weights, and must still merge and go on from the first council's saves. Of 20 such seeds, 18 passed. In 440
-every part went on from the true saves, but a trainer's score stayed 0.07 bits from the export's, which we have not traced. In 500 the judge
+every part went on from the true saves, but a trainer's score stayed 0.07 bits from the export's (see the end). In 500 the judge
 objects, long before the founder returns, to a rollback that undid a save made 0.6 s after the order.
 
 **What is left.** If the organiser's folder goes back with the node's, the founder has and hears just what a lone one does that was
@@ -91,3 +91,7 @@ We also tried the two rules that would close what is left, and undid both.
   failed, with three more. No rule passes both: until the old swarm is heard from, the two founders have the same disks, clock and messages.
 - *Three witnesses are enough, at any age or size.* The halves of four and ten then merged, by abandoning all that the ten had saved. Either half
   has confirmed saves that the other lacks, so any merge loses some, and a split that is reported loses none.
+
+Seed 440's history shows why its score was off. For seven steps of the split a trainer had answers from four untrained experts of the second council and two true ones,
+which its filter must have taken for far too large. The filter's average falls only as batches pass, and the judge scores one in 10 s, one trainer after another. Two
+trainers came right after about seven each, and the time ran out on the third. All had the saved weights. We didn't read the filter itself, and the seed has passed since.

@@ -11,4 +11,4 @@ recording saves. But the dead leaders' parts had no owner for minutes, nothing r
 **Cost.** At such a time, a former leader that is alive, no longer a replica and slow to answer loses its unsaved steps. Another member that dies
 meanwhile still keeps its parts until some leader lasts for 9.5 s.
 
-**Test.** `the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another`.
+**Test.** `the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another`, which failed before.
