@@ -248,6 +248,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Nine stories that failed on other seeds](bug-stories-on-other-seeds.md)
 - [A download that was never confirmed](bug-unconfirmed-downloads.md): it didn't wait for what a review had adopted to be saved.
 - [A save that one member remembers](bug-one-members-memory.md): a review didn't wait for it, and a census came to believe a false one.
+- [A give-up in a review](bug-give-up-in-a-review.md): it let a version fall, and stayed in force.
 - [A forgotten give-up](bug-forgotten-give-up.md): its saves looked like a second council's.
 - [Councils that need an order](bug-councils-that-need-an-order.md): a founder's empty disk is mended, and a smaller quorum is not safe.
 - [Biases at their limit](bug-biases-at-their-limit.md): where each expert had few rows, all of them rose.

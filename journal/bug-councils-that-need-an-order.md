@@ -15,6 +15,14 @@ that the council has grown. A run that began from an import is left out, since t
 
 **Cost.** If the organiser's folder has gone back too, and the founder meets only members that never saw the council grow, it can start a second council, as it can from its first disk.
 
+**Tried against it.** It could undo confirmed saves. The first ones come about a second before the newcomers vote, and a founder that lost its disk
+just then began those parts from random weights, if it met only a member that held none. To wait for the members that the chain names was not
+enough, since the chain lags. The organiser's folder now has a list of the first members too, and all but one of them must answer, or else
+`order recover` is needed as before. `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` failed before.
+
+The second council is the lesser harm. Without this fix `status` advises `order recover` there, and by reading, that census would hear the same members, begin
+every part anew, and outrank the true council for good. This one gives way: `a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_that_it_forgot`.
+
 ## Those that stay
 
 Each waits and loses nothing, and its test also asserts that `status` names `order recover`.
@@ -35,3 +43,6 @@ An owner starts a part that has gone back only once it has the order, since that
 other member's word can stand in for the organiser's. A follower takes a rollback into its log only if it has the order, so this needs the file of orders to be lost on every
 node while the logs are kept. The owners waited in silence. `status` now says so, and that the order must be given again:
 `owners_that_lack_the_order_of_a_rollback_say_so_and_go_on_when_it_is_given_again` failed before. The wait is `known_bug_owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost`.
+
+**Tried against it.** There was a way to lose that file with no damage to any disk. A write that failed was never repeated, so an order that came while the disks were full
+was gone after the next blackout. It is now repeated every 20 s: `an_order_that_came_while_the_disks_were_full_outlasts_a_later_blackout` failed before.

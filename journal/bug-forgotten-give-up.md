@@ -14,3 +14,8 @@ was given up, with and without a blackout in the forgotten time. `a_save_with_fe
 
 **Cost.** None in time. The rule is now the leader's, and not the state machine's, but a step was always its owner's word. If those saves are on newcomers
 alone, they are still passed over, kept and reported.
+
+**Tried against it.** A second council's epochs begin with a leap, and those that follow a give-up don't. So a save within 1,024 epochs of the record is now
+taken from newcomers too: `a_review_passes_over_no_save_on_newcomers_that_it_can_tell_from_a_lie_and_from_a_second_councils`. If the true council has leapt
+as well, one second council in a thousand lands there. What is left needs a forgotten blackout too. By reading, a lying leader gains nothing from the rule's move:
+it still needs a second member's signature for a version beyond the record, holders sign only what they have checked, and the old copies are kept and reported.

@@ -15,6 +15,7 @@ neither undone nor made again, and failed only on that report.
 
 A reshuffled seed of the first test later gave one part other weights. The old disks had the snapshot's beginning, so it counted as being
 taken, and nobody asked a lone holder of such a snapshot for its voucher. A leader in doubt now does, and that seed passes.
+`a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_still_has` forces the case, and fails without that.
 
 **Cost.** After a blackout, snapshots wait for the review, and 75 s at most. Their list waits 35 s at most.
 

@@ -23,6 +23,17 @@ lesser harm. A save is still passed over, to be kept and reported, if its one wi
 Nothing tells those from made-up ones, and to wait for them would let any liar stop a council after every blackout:
 `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record`.
 
+**Tried against it.** The wait for a liar stays, since [no evidence that a replica keeps](#what-is-left) tells it from an honest one. But nobody
+could tell whom to blame, and a ban changed nothing. `status` now names the witness, and a review forgets what only banned members have said:
+`a_replica_whose_false_memory_holds_up_a_review_is_named_and_its_ban_ends_the_wait_with_nothing_given_up` failed before.
+
+Holders that are newer than the record are now waited for if a second member knows of any later copy on a newcomer, which one liar's word
+can't bring about. The next leader would have dropped that wait, because the other parts have gone on by then. So a leader that takes a review over heeds
+any member, and a liar can use that for the parts that are still open. `a_part_waits_for_a_remembered_save_on_members_that_are_newer_than_the_record`
+failed before. The expected failure keeps the case in which the witness alone knows of newcomers.
+
+The order that ends such a wait had [two bugs of its own](bug-give-up-in-a-review.md).
+
 ## A review adopted a save that no disk had
 
 **How it showed.** With two of eight other seeds, `voters_that_return_with_the_forgotten_entries_catch_up_and_vote` ended with parts that waited.

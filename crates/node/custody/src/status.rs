@@ -79,6 +79,8 @@ pub struct WaitingPart {
     pub saved: Option<Version>,
     /// Any one of them will do. Empty if the council doesn't know who has a copy.
     pub holders: Vec<PeerId>,
+    /// The member on whose word alone a review waits for a later save. Banning it ends the wait.
+    pub remembered_by: Option<PeerId>,
 }
 
 /// A checkpoint that turned up after its part had gone on without it. Its holder keeps it until the

@@ -184,7 +184,7 @@ impl OrderGossip {
     /// Calls `apply_orders` whenever the set has changed.
     pub async fn gossip(&self, apply_orders: impl Fn()) {
         let world = self.net.world();
-        let mut fanout = 1;
+        let (mut fanout, mut is_written) = (1, true);
         loop {
             let exchange = async {
                 self.count_met();
@@ -198,7 +198,12 @@ impl OrderGossip {
             };
             if fanout == GOSSIP_FANOUT {
                 apply_orders();
-                FILE.write_or_warn(world, &self.read(OrderSet::signed)).await;
+            }
+            // A disk that was full must get them later. After a blackout, these files may be all that is left of them.
+            if fanout == GOSSIP_FANOUT || !is_written {
+                let written = FILE.write(world, &self.read(OrderSet::signed)).await;
+                is_written =
+                    written.inspect_err(|error| tracing::info!(%error, "can't write the orders")).is_ok();
             }
         }
     }

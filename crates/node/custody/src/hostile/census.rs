@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
 use hivemesh_testbed::{Testbed, run};
 
 use super::claims::{forgery, villain};
@@ -219,5 +219,51 @@ fn a_census_takes_no_import_from_the_founder_of_a_run_that_had_none() {
         swarm.wait(90).await;
         let waiting = swarm.machine(organiser).run(swarm.life(organiser).archive.waiting()).await;
         assert!(waiting.unwrap().unwrap().iter().any(|one| (one.part, one.saved) == (part, None)));
+    });
+}
+
+#[derive(Debug)]
+struct Zeros;
+
+#[async_trait::async_trait]
+impl crate::Import for Zeros {
+    async fn read(&self, _: PartId) -> std::io::Result<(Fingerprint, bytes::Bytes)> {
+        Ok((Fingerprint([1; 8]), vec![0; 2000].into()))
+    }
+}
+
+/// Every member has that chain. The founder is away with the only copies.
+#[test]
+fn a_census_takes_no_import_from_a_member_that_shows_the_founders_chain() {
+    run(77, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.import = Some(Arc::new(Zeros));
+        swarm.config.parts_max = Some(0);
+        swarm.grow(5).await;
+        swarm.wait(60).await;
+        let chain = swarm.life(1).custody.member().memberships[0].first_chain().unwrap();
+        let inventory = DiskInventory {
+            held: swarm.parts().map(|part| (part, forgery(part, crate::IMPORTED).label)).collect(),
+            first_council: FirstCouncil::ImportedByMe(chain.into()),
+            ..DiskInventory::default()
+        };
+        let has_lied = Arc::new(AtomicBool::new(false));
+        let lied = has_lied.clone();
+        swarm.life(1).net.serve(move |_, _: Search| {
+            lied.store(true, Relaxed);
+            std::future::ready(Some(inventory.clone()))
+        });
+        swarm.grow(9).await;
+        swarm.wait(30).await;
+        let has_replica = |&node: &usize| node != 1 && !swarm.life(node).custody.status().replicas.is_empty();
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(has_replica).chain([0])));
+        let organiser = swarm.up()[1];
+        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(90).await;
+        let replica = swarm.life(organiser).custody.member().memberships[0].replica().unwrap();
+        for (part, record) in replica.council_state().unwrap().records {
+            assert_ne!(record.saved_digest(), Some(forgery(part, crate::IMPORTED).label.digest));
+        }
+        assert!(has_lied.load(Relaxed));
     });
 }

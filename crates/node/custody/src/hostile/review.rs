@@ -12,7 +12,7 @@ use crate::checkpoint::Label;
 use crate::receipt::{ReceiptEntry, Voucher};
 use crate::replica::attack::Usurper;
 use crate::state_machine::{Command, Copies, EPOCH_LEAP_MAX, LaterSave};
-use crate::wire::{AskLaterSaves, FetchCheckpoint, Testimony};
+use crate::wire::{AskLaterSaves, FetchCheckpoint, Search, Testimony};
 
 fn entries(part: PartId, label: Label) -> Vec<ReceiptEntry> {
     vec![ReceiptEntry { digest: label.hash(part), serial: 1, base: None, elapsed_s: Some(1) }]
@@ -113,7 +113,7 @@ fn a_leader_that_declares_a_doubt_can_neither_choose_the_weights_nor_use_up_the_
 
 /// After a blackout a learner remembers a later save of every part. It names made-up holders, and if `is_one_away`, a
 /// member that has not returned.
-async fn review_with_false_memories(bed: Testbed, is_one_away: bool) {
+async fn review_with_false_memories(bed: Testbed, is_one_away: bool) -> (Swarm, usize) {
     let mut swarm = Swarm::invited(bed, 14, 16).await;
     swarm.rest().await;
     let (voters, everyone) = (swarm.voters(), swarm.up());
@@ -136,17 +136,58 @@ async fn review_with_false_memories(bed: Testbed, is_one_away: bool) {
     let lies: Vec<_> = swarm.parts().map(testimony).collect();
     net.serve(move |_, _: AskLaterSaves| std::future::ready(Some(lies.clone())));
     swarm.wait(120).await;
+    (swarm, liar)
+}
+
+async fn assert_no_part_waits(bed: Testbed, is_one_away: bool) {
+    let (swarm, _) = review_with_false_memories(bed, is_one_away).await;
     assert_eq!(swarm.served().len(), 16, "parts wait for the organiser");
 }
 
 #[test]
+fn a_replica_whose_false_memory_holds_up_a_review_is_named_and_its_ban_ends_the_wait_with_nothing_given_up() {
+    run(212, async |bed| {
+        let (swarm, liar) = review_with_false_memories(bed, true).await;
+        let saved = Vec::from_iter(swarm.parts().map(|part| swarm.saved(part)));
+        let honest = Vec::from_iter(swarm.up().into_iter().filter(|&node| node != liar));
+        let waiting = swarm.life(honest[0]).custody.status().waiting;
+        assert!(!waiting.is_empty());
+        assert!(waiting.iter().all(|one| one.remembered_by == Some(swarm.life(liar).net.id())));
+        swarm.shun(&honest, &[liar]);
+        swarm.serve_all(20).await;
+        assert_eq!(Vec::from_iter(swarm.parts().map(|part| swarm.history(part).restored())), saved);
+        assert!(swarm.losses() == 0 && swarm.life(honest[0]).custody.status().lost_count == 0);
+    });
+}
+
+/// The liar also keeps the leader's search waiting, so the owners start first. Nobody trains.
+#[test]
+fn a_give_up_that_ends_a_review_does_not_cover_holders_that_go_away_later() {
+    run(212, async |bed| {
+        let (swarm, liar) = review_with_false_memories(bed, true).await;
+        swarm.life(liar).net.serve(|_, _: Search| std::future::pending());
+        let (voters, parts) = (swarm.voters(), Vec::from_iter(swarm.parts()));
+        let given_up = swarm.life(voters[0]).archive.give_up(&swarm.organiser, &parts);
+        assert_eq!(swarm.machine(voters[0]).run(given_up).await.unwrap().unwrap().len(), 16);
+        swarm.serve_all(60).await;
+        swarm.wait(120).await;
+        let replica = swarm.life(voters[0]).custody.member().memberships[0].replica().unwrap();
+        let state = replica.council_state().unwrap();
+        assert!(
+            state.records.values().all(|record| !record.may_resume(None, 0)),
+            "a save may be passed over"
+        );
+    });
+}
+
+#[test]
 fn a_review_waits_for_no_holder_that_a_learner_makes_up() {
-    run(212, async |bed| review_with_false_memories(bed, false).await);
+    run(212, async |bed| assert_no_part_waits(bed, false).await);
 }
 
 /// An honest learner that alone remembers the last saves says just the same.
 #[test]
 #[should_panic(expected = "parts wait for the organiser")]
 fn known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review() {
-    run(212, async |bed| review_with_false_memories(bed, true).await);
+    run(212, async |bed| assert_no_part_waits(bed, true).await);
 }

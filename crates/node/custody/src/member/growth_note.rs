@@ -4,20 +4,24 @@
 //! along, and neither hears from anybody who knows better. Only something that did not go back can tell them apart, so
 //! a founder that lacks it waits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
+use hivemesh_ids::PeerId;
 use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 
 use super::Member;
-use crate::limits::MEMBER_TICK;
+use crate::limits::{MEMBER_TICK, MEMBERS_MAX};
 
 /// For each council, the generation and the revision of the last configuration that had another voter.
 type Note = BTreeMap<u16, (u32, u64)>;
 
 const NOTE: Format<Note> = Format::new("growth note", 1);
+/// The members that may hold saves from before a council grew. Those can come a second or so before it does.
+const MET: Format<BTreeSet<PeerId>> = Format::new("first members", 1);
 /// The folder may be on a drive that is unplugged now and then.
 const RETRY: Duration = Duration::from_secs(10);
 
@@ -27,27 +31,28 @@ impl Member {
     }
 
     /// Only the note makes that safe. The members that this node meets may all be out of date.
-    async fn make_up_for_a_lost_log(self: Arc<Self>, council: u16) {
+    async fn make_up_for_a_lost_log(self: Arc<Self>, council: u16, met: BTreeSet<PeerId>) {
         let membership = &self.memberships[usize::from(council)];
         while membership.replica().is_none() && membership.last_poll().is_none() {
-            membership.begin_again_if_only_voter().await;
+            membership.begin_again_if_only_voter(&met).await;
             self.world().sleep(MEMBER_TICK).await;
         }
     }
 
     async fn keep_noting(self: Arc<Self>, disk: Arc<dyn Disk>) {
         let name = format!("grown-{:.16}", self.context.id());
-        let mut note: Note = loop {
-            match disk.load(&name, &NOTE).await {
-                Ok(note) => break note.unwrap_or_default(),
+        let met_name = format!("met-{:.16}", self.context.id());
+        let (mut note, mut met) = loop {
+            match try_join(disk.load(&name, &NOTE), disk.load(&met_name, &MET)).await {
+                Ok((note, met)) => break (note.unwrap_or_default(), met.unwrap_or_default()),
                 Err(error) => tracing::info!(name, %error, "can't read the note in the organiser's folder"),
             }
             self.world().sleep(RETRY).await;
         };
         for membership in self.memberships.iter().filter(|one| !note.contains_key(&one.council)) {
-            self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council));
+            self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council, met.clone()));
         }
-        let mut written = note.clone();
+        let (mut written, mut met_written) = (note.clone(), met.len());
         loop {
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
@@ -55,8 +60,17 @@ impl Member {
                 note.extend(
                     noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
                 );
+                met.extend(
+                    replica.possible_holders().into_iter().take(MEMBERS_MAX.saturating_sub(met.len())),
+                );
             }
             let mut pause = MEMBER_TICK;
+            if met.len() != met_written {
+                match disk.replace(&met_name, MET.encode(&met).into()).await {
+                    Ok(()) => met_written = met.len(),
+                    Err(_) => pause = RETRY,
+                }
+            }
             if note != written {
                 match disk.replace(&name, NOTE.encode(&note).into()).await {
                     Ok(()) => written.clone_from(&note),
@@ -74,4 +88,5 @@ impl Member {
 #[test]
 fn golden() {
     hivemesh_testbed::golden::file(&NOTE);
+    hivemesh_testbed::golden::file(&MET);
 }

@@ -96,6 +96,7 @@ impl Member {
         open: &OpenReview,
         waited: Duration,
     ) {
+        review.lock().disbelieve(|member| self.context.directory.net.is_banned(member));
         let has_heard_all = review.lock().unheard(open.members.iter().copied()).is_empty();
         let (mut commands, mut to_copy, mut awaited) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &(part, ref record) in &open.records {
@@ -107,7 +108,7 @@ impl Member {
                     commands.push(vec![Command::Reviewed { part, epoch: record.epoch, later: None }])
                 }
                 Verdict::Wait => {}
-                Verdict::Await(holders) => _ = awaited.insert(part, holders),
+                Verdict::Await(memory) => _ = awaited.insert(part, memory),
                 Verdict::GoOn(later) => {
                     let report = lost.map(|lost| Command::ReportMissedSaves { saves: vec![(part, lost)] });
                     let go_on = Command::Reviewed { part, epoch: record.epoch, later };

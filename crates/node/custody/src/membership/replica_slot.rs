@@ -1,10 +1,11 @@
 //! Starting, restarting and stopping this node's Raft replica of a council, as its leader and its disk direct.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate, Signers};
 use hivemesh_world::Task;
@@ -15,10 +16,10 @@ use tokio::sync::OwnedMutexGuard;
 use super::CouncilMembership;
 use crate::checkpoint::Label;
 use crate::consensus::{PersistentState, ReplicaId};
-use crate::limits::{LEADER_MISSED, SEEK_EVERY_MIN};
+use crate::limits::{CALL_TIME, COPIES_MIN, LEADER_MISSED, SEEK_EVERY_MIN};
 use crate::replica::{self, Replica, RunningReplica};
 use crate::state_machine::{Copies, CouncilState};
-use crate::wire::{CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
+use crate::wire::{AskConfiguration, CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
 
 /// A leader's certificate on disk. It fences off older generations, and a founder that signs alone, after a restart too.
 const FENCE: Format<LeaderCertificate> = Format::new("mandate", 1);
@@ -202,13 +203,24 @@ impl CouncilMembership {
 
     /// If this node has no log, and the members know of no other voter than itself, it begins again as it would from its
     /// first disk: it asks the swarm for a later configuration, and then reviews its record. An import would be forgotten.
-    pub async fn begin_again_if_only_voter(&self) {
+    /// `met` are the members that it has noted as the only voter.
+    pub async fn begin_again_if_only_voter(&self, met: &BTreeSet<PeerId>) {
         let (context, me) = (&self.context, self.context.id());
-        if self.slot.lock().id.is_some() || context.config.is_imported || self.silence() < LEADER_MISSED {
+        let is_alone = |chain: &Chain| chain.founder() == Some(me) && chain.has_only_its_founder();
+        let is_due = || {
+            self.slot.lock().id.is_none() && !context.config.is_imported && self.silence() >= LEADER_MISSED
+        };
+        let Some(chain) = self.first_chain().filter(|chain| is_due() && is_alone(chain)) else { return };
+        // It may have confirmed saves before its learners came to vote. Each is on two others, and the review needs one.
+        let others: BTreeSet<_> =
+            chain.signers().peers.iter().chain(met).filter(|&&peer| peer != me).collect();
+        let question = AskConfiguration { council: self.council };
+        let ask = |&peer| context.directory.call(peer, &question, CALL_TIME);
+        let answers = join_all(others.into_iter().map(ask)).await;
+        let away = answers.iter().filter(|answer| answer.is_err()).count();
+        if away >= COPIES_MIN - 1 || !is_due() || self.first_chain().as_ref() != Some(&chain) {
             return;
         }
-        let is_alone = |chain: &Chain| chain.founder() == Some(me) && chain.has_only_its_founder();
-        let Some(chain) = self.first_chain().filter(is_alone) else { return };
         let salt = self.world().rng().random();
         let mut state = CouncilState::new(chain, salt, context.layout.parts_of(self.council));
         state.catalog.require_seconding();

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use hivemesh_ids::PeerId;
 
 use super::Replica;
-use crate::limits::CALL_TIME;
+use crate::limits::{CALL_TIME, COPIES_MIN};
 use crate::state_machine::CouncilState;
 use crate::wire::AskConfiguration;
 
@@ -50,6 +50,15 @@ impl Replica {
         let (state, me) = (self.state.lock(), self.directory.net.id());
         let (configuration, _) = state.raft.state()?;
         configuration.voters().any(|(_, one)| one != me).then(|| (self.generation, configuration.revision()))
+    }
+
+    /// The running members, if it leads as the only voter so far and they are enough to make a save.
+    pub fn possible_holders(&self) -> Vec<PeerId> {
+        let state = self.state.lock();
+        let is_first = state.raft.state().is_some_and(|(_, one)| one.authority.chain.has_only_its_founder());
+        let led = state.leader_state.as_ref().filter(|_| is_first && self.generation == 0);
+        let members = led.map(|led| led.scheduler.live_members());
+        members.filter(|members| members.len() >= COPIES_MIN).unwrap_or_default()
     }
 
     /// Takes the newest [`Self::shared_configuration`] that this node has had in any life, if it has had one.

@@ -15,6 +15,7 @@ use super::leader::LeaderState;
 use super::{Replica, ReplicaState};
 use crate::limits::{CALL_TIME, POLL_EVERY, REPLICAS_MAX};
 use crate::opinions::Opinion;
+use crate::scheduler::Memory;
 use crate::state_machine::{Command, CouncilState, EPOCH_LEAP_MAX, PartRecord, SignedCommand};
 use crate::wire::CompareSnapshot;
 
@@ -65,9 +66,9 @@ impl Replica {
         })
     }
 
-    pub fn set_awaited(&self, holders: BTreeMap<PartId, Vec<PeerId>>) {
+    pub fn set_awaited(&self, saves: BTreeMap<PartId, Memory>) {
         if let Some(leader_state) = &mut self.state.lock().leader_state {
-            leader_state.scheduler.set_awaited(holders);
+            leader_state.scheduler.set_awaited(saves);
         }
     }
 

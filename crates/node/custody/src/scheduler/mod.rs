@@ -34,7 +34,7 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
-pub use review::{KnownMembers, Review, STRANGERS_AWAITED, Verdict};
+pub use review::{KnownMembers, Memory, Review, STRANGERS_AWAITED, Verdict};
 pub use salvage::SearchResults;
 pub use spares::DueSpare;
 pub use voter_planner::VoterPlan;
@@ -73,8 +73,8 @@ pub struct Scheduler {
     revisions: u64,
     /// Members that want to leave, and that no snapshot needs.
     dispensable: BTreeSet<PeerId>,
-    /// The holders of the later saves that a review waits for.
-    awaited: BTreeMap<PartId, Vec<PeerId>>,
+    /// The later saves that a review waits for.
+    awaited: BTreeMap<PartId, Memory>,
     /// For [`PartTask::unsaved_s`].
     unsaved_s: BTreeMap<PartId, u32>,
 }
@@ -309,11 +309,11 @@ impl Scheduler {
             .collect()
     }
 
-    pub fn set_awaited(&mut self, holders: BTreeMap<PartId, Vec<PeerId>>) {
-        self.awaited = holders;
+    pub fn set_awaited(&mut self, saves: BTreeMap<PartId, Memory>) {
+        self.awaited = saves;
     }
 
-    pub fn awaited_in_review(&self, part: PartId, record: &PartRecord) -> Option<&Vec<PeerId>> {
+    pub fn awaited_in_review(&self, part: PartId, record: &PartRecord) -> Option<&Memory> {
         self.awaited.get(&part).filter(|_| record.is_in_review() && !record.given_up)
     }
 
@@ -334,9 +334,10 @@ impl Scheduler {
         };
         council_state.records.iter().filter_map(move |(&part, record)| {
             let recorded = || record.saved.as_ref().map(|saved| saved.holders.clone()).unwrap_or_default();
-            let awaited = self.awaited_in_review(part, record).cloned();
+            let (remembered_by, awaited) =
+                self.awaited_in_review(part, record).map(|one| (one.witness, one.holders.clone())).unzip();
             let holders = awaited.or_else(|| waits(part, record).then(recorded))?;
-            Some(WaitingPart { part, saved: record.saved_version(), holders })
+            Some(WaitingPart { part, saved: record.saved_version(), holders, remembered_by })
         })
     }
 

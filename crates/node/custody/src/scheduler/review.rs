@@ -21,6 +21,9 @@ pub const STRANGERS_AWAITED: Duration = Duration::from_secs(12);
 const ABSENT_AWAITED: Duration = Duration::from_secs(60);
 /// After this many failures to send a copy, a member's word counts only beside another's.
 const FAILED_FETCHES_MAX: u32 = 3;
+/// A council's own epochs follow one another, and a second council's begin with a leap. One leap in a thousand ends this
+/// near to the record's epoch, and only if that has leapt too.
+const EPOCHS_NEAR: u32 = 1 << 10;
 
 /// The members that the record names when the review begins. Anybody else may be made up, or of a second council.
 #[derive(Clone, Default)]
@@ -29,6 +32,8 @@ pub struct KnownMembers {
     /// With the owners and the holders.
     all: BTreeSet<PeerId>,
     founder: Option<PeerId>,
+    /// An earlier leader has let some parts go on. The record may since have stopped naming those that it waited for.
+    is_taken_over: bool,
 }
 
 #[derive(Default)]
@@ -39,6 +44,8 @@ pub struct Review {
     answered: BTreeSet<PeerId>,
     evidence: BTreeMap<PartId, BTreeMap<Label, Evidence>>,
     failed_fetches: BTreeMap<PeerId, u32>,
+    /// Those who have told of a later checkpoint on a member that the record doesn't name.
+    know_newcomers: BTreeSet<PeerId>,
 }
 
 #[derive(Default)]
@@ -61,7 +68,13 @@ pub enum Verdict {
     Copy(PeerId, Label),
     /// One member remembers a later save on these holders, who are away. One word can't make it the part's save, but
     /// neither can it be ruled out.
-    Await(Vec<PeerId>),
+    Await(Memory),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Memory {
+    pub witness: PeerId,
+    pub holders: Vec<PeerId>,
 }
 
 impl KnownMembers {
@@ -74,6 +87,7 @@ impl KnownMembers {
             all: holders.chain(owners).chain(replicas.clone()).collect(),
             replicas,
             founder: chain.founder(),
+            is_taken_over: !records().all(PartRecord::is_in_review),
         }
     }
 }
@@ -93,6 +107,10 @@ impl Review {
     pub fn add(&mut self, member: PeerId, testimonies: Vec<Testimony>) {
         self.answered.insert(member);
         for Testimony { part, copies: Copies { label, holders }, since, vouchers } in testimonies {
+            let mut named = holders.iter().chain(vouchers.iter().map(|voucher| &voucher.receipt.holder));
+            if named.any(|one| !self.known.all.contains(one)) {
+                self.know_newcomers.insert(member);
+            }
             let evidence = self.evidence.entry(part).or_default().entry(label).or_default();
             evidence.witnesses.insert(member);
             evidence.since = evidence.since.max(since);
@@ -106,6 +124,14 @@ impl Review {
                 let is_new = evidence.vouchers.iter().all(|one| one.receipt.holder != voucher.receipt.holder);
                 evidence.vouchers.extend((is_new && evidence.vouchers.len() < 2).then_some(voucher));
             }
+        }
+    }
+
+    /// Forgets what only banned members have told of.
+    pub fn disbelieve(&mut self, is_banned: impl Fn(PeerId) -> bool) {
+        let banned: BTreeSet<_> = self.answered.iter().copied().filter(|&one| is_banned(one)).collect();
+        for labels in self.evidence.values_mut() {
+            labels.retain(|_, evidence| !evidence.witnesses.is_subset(&banned));
         }
     }
 
@@ -147,19 +173,14 @@ impl Review {
         }
         let newest_first = self.evidence.get(&part).into_iter().flatten().rev();
         for (&label, evidence) in newest_first.filter(|&(&label, _)| record.may_be_followed_by(label)) {
-            // Such a save follows a loss that the council has forgotten, unless it is of a founder's second council.
-            // Only the founder and its newcomers would sign for that.
-            if record.has_more_steps_than(label) && self.old_signers(evidence) < evidence.vouchers.len() {
+            if record.has_more_steps_than(label) && !self.follows_a_loss(record, label, evidence) {
                 continue;
             }
             let Ok(vouchers) = <[Voucher; 2]>::try_from(evidence.vouchers.clone()) else {
-                let could_know = |one| self.known.replicas.contains(one) || named().any(|peer| peer == one);
-                let is_away = |one: &&PeerId| self.known.all.contains(one) && !has_answered(one);
-                let away: BTreeSet<_> = evidence.holders.iter().filter(is_away).copied().collect();
-                if away.is_empty() || record.given_up || !evidence.witnesses.iter().any(could_know) {
-                    continue;
+                match self.memory(evidence, |one| named().any(|peer| peer == one)) {
+                    Some(memory) if !record.given_up => return Verdict::Await(memory),
+                    _ => continue,
                 }
-                return Verdict::Await(away.into_iter().take(PARTNERS).collect());
             };
             if self.is_lost(record, label, evidence) {
                 continue;
@@ -212,13 +233,27 @@ impl Review {
             && label.version.epoch < record.epoch
     }
 
-    /// How many of those who bear it out are known members other than the founder.
-    fn old_signers(&self, evidence: &Evidence) -> usize {
+    /// One member's word for a save, if that is worth waiting for. A liar could make holders up, so they must be on record,
+    /// unless something else than its word suggests that the record lacks members.
+    fn memory(&self, evidence: &Evidence, has_a_share: impl Fn(&PeerId) -> bool) -> Option<Memory> {
+        let KnownMembers { replicas, all, is_taken_over, .. } = &self.known;
+        let could_know = |one: &&PeerId| *is_taken_over || replicas.contains(one) || has_a_share(one);
+        let &witness = evidence.witnesses.iter().find(could_know)?;
+        let may_lack_members = *is_taken_over || self.know_newcomers.iter().any(|&one| one != witness);
+        let is_away = |one: &&PeerId| (may_lack_members || all.contains(one)) && !self.answered.contains(one);
+        let away: BTreeSet<_> = evidence.holders.iter().filter(is_away).copied().collect();
+        (!away.is_empty()).then(|| Memory { witness, holders: away.into_iter().take(PARTNERS).collect() })
+    }
+
+    /// Whether a save with fewer steps than the recorded one follows a loss that the council has forgotten, and is not of
+    /// a founder's second council. Only the founder and its newcomers would sign for that, and only after a leap.
+    fn follows_a_loss(&self, record: &PartRecord, label: Label, evidence: &Evidence) -> bool {
+        let last = record.saved_version().unwrap_or_default().max(record.lineage.since);
         let signers = evidence.vouchers.iter().map(|voucher| &voucher.receipt.holder);
         let all: BTreeSet<_> = signers.chain(&evidence.witnesses).collect();
-        all.into_iter()
-            .filter(|&&one| self.known.all.contains(&one) && Some(one) != self.known.founder)
-            .count()
+        let is_old = |&&one: &&PeerId| self.known.all.contains(&one) && Some(one) != self.known.founder;
+        label.version.epoch.saturating_sub(last.epoch) < EPOCHS_NEAR
+            || all.into_iter().filter(is_old).count() >= evidence.vouchers.len()
     }
 }
 
@@ -247,7 +282,8 @@ mod tests {
     /// The record names 1 to 9. Of those, 1 is the founder, 1 to 3 are replicas, 4 and 5 hold the part, and 9 is away.
     fn verdict_on(claims: &[(u8, Copies)]) -> Verdict {
         let ids = |last| (1..=last).map(|number| member(number).id()).collect();
-        let known = KnownMembers { replicas: ids(3), all: ids(9), founder: Some(member(1).id()) };
+        let founder = Some(member(1).id());
+        let known = KnownMembers { replicas: ids(3), all: ids(9), founder, is_taken_over: false };
         let mut review = Review::new([], known);
         (1..9).for_each(|number| review.add(member(number).id(), Vec::new()));
         for (number, copies) in claims.iter().cloned() {
@@ -267,7 +303,8 @@ mod tests {
     fn one_members_memory_holds_a_part_up_only_if_it_could_know_and_names_a_member_that_is_away() {
         let remembers = |number, holders| verdict_on(&[(number, copies(1, 60, holders))]);
         for witness in [3, 4] {
-            assert_eq!(remembers(witness, &[5, 9, 20]), Verdict::Await(vec![member(9).id()]));
+            let memory = Memory { witness: member(witness).id(), holders: vec![member(9).id()] };
+            assert_eq!(remembers(witness, &[5, 9, 20]), Verdict::Await(memory));
         }
         assert_eq!(remembers(6, &[5, 9, 20]), Verdict::GoOn(None));
         assert_eq!(remembers(3, &[5, 20, 21]), Verdict::GoOn(None));
@@ -282,12 +319,20 @@ mod tests {
         assert!(matches!(held_by(&[20, 21, 6, 7]), Verdict::GoOn(Some(_))));
     }
 
-    /// A liar would name holders that don't exist, and a second council's saves are on newcomers too.
+    #[test]
+    fn a_review_passes_over_no_save_on_newcomers_that_it_can_tell_from_a_lie_and_from_a_second_councils() {
+        let remembered = verdict_on(&[(3, copies(1, 60, &[20, 21, 22])), (23, copies(1, 55, &[23]))]);
+        assert!(matches!(remembered, Verdict::Await(_)));
+        let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(3, 5, &[one]))));
+        assert!(matches!(since_a_loss, Verdict::GoOn(Some(_))));
+    }
+
+    /// A liar would say just the same. So would a second council's members, of saves that follow a leap.
     #[test]
     #[should_panic(expected = "the later save is passed over")]
     fn known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record() {
         let remembered = verdict_on(&[(3, copies(1, 60, &[20, 21, 22]))]);
-        let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(3, 5, &[one]))));
+        let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(1 << 17, 5, &[one]))));
         assert!(![remembered, since_a_loss].contains(&Verdict::GoOn(None)), "the later save is passed over");
     }
 }

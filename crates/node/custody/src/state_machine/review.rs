@@ -145,6 +145,10 @@ impl CouncilState {
             }
             (record.previous, record.rollback) = (record.saved_digest(), label.rollback);
             (record.saved, record.salvaged, record.given_up) = (Some(later.copies), true, false);
+        } else if record.given_up {
+            // Readers may have seen a later save, so they wait for the next. That also ends the order, which would
+            // otherwise cover holders that go away afterwards.
+            (record.salvaged, record.rewound) = (true, true);
         }
         let since = Version { generation, epoch: record.epoch, step: 0 };
         (record.lineage, record.in_census) = (record.lineage.branch(record.saved_version(), since), false);

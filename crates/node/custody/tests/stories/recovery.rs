@@ -264,7 +264,8 @@ fn a_census_that_finds_no_trace_of_a_part_waits_for_a_holder_or_the_organiser() 
             swarm.recover(node, &swarm.organiser, 1).await.unwrap();
             swarm.wait(if holder_returns { 700 } else { 60 }).await;
             let waiting = swarm.machine(node).run(swarm.life(node).archive.waiting()).await.unwrap().unwrap();
-            assert!(waiting.contains(&WaitingPart { part, saved: None, holders: Vec::new() }), "{waiting:?}");
+            let unknown = WaitingPart { part, saved: None, holders: Vec::new(), remembered_by: None };
+            assert!(waiting.contains(&unknown), "{waiting:?}");
 
             if holder_returns {
                 swarm.restart(holders[0]).await;

@@ -2,7 +2,7 @@
 
 use hivemesh_custody::ArchiveError;
 use hivemesh_ids::{PartId, Version};
-use hivemesh_testbed::{Testbed, run};
+use hivemesh_testbed::{Nat, Testbed, run};
 
 use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
 use crate::swarm::Swarm;
@@ -103,6 +103,72 @@ fn a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers() {
             assert_eq!(swarm.history(part).restored(), Some(saved));
         });
     }
+}
+
+/// Every older member but a learner goes back, and the newcomers that hold a part's last save are away. Returns the part,
+/// the save and those holders.
+async fn remembered_on_newcomers(bed: Testbed) -> (Swarm, PartId, Option<Version>, Vec<usize>) {
+    let mut swarm = Swarm::training(bed, 14, 44).await;
+    swarm.wait(60).await;
+    let old = Vec::from_iter(0..14);
+    let mut disks = copy_disks(&swarm, &old);
+    let old_voters = swarm.voters();
+    let has_replica = |swarm: &Swarm, node| !swarm.life(node).custody.status().replicas.is_empty();
+    let mut learners = old.clone();
+    learners.retain(|&node| has_replica(&swarm, node) && !old_voters.contains(&node));
+    // Members behind routers don't take the replicas' places.
+    for _ in 0..8 {
+        swarm.grow_behind(Nat::Symmetric).await;
+    }
+    swarm.wait(120).await;
+    swarm.save_all(40).await;
+    swarm.rest().await;
+    let witness = learners.into_iter().find(|&node| has_replica(&swarm, node)).unwrap();
+    disks.retain(|&(node, _)| node != witness);
+
+    let new_holders = |part| Vec::from_iter(swarm.holders(part).into_iter().filter(|&node| node >= 14));
+    let fits = |&part: &PartId| !new_holders(part).is_empty() && !swarm.holders(part).contains(&witness);
+    let part = swarm.parts().filter(fits).min_by_key(|&part| new_holders(part).len()).unwrap();
+    let (saved, away) = (swarm.saved(part), new_holders(part));
+    let surviving = swarm.parts().map(|part| swarm.saved(part).filter(|_| !new_holders(part).is_empty()));
+    forget_all_since(&swarm, &Vec::from_iter(surviving));
+    swarm.kill(&away);
+    go_back(&mut swarm, &disks).await;
+    swarm.wait(240).await;
+    assert!(!swarm.served().contains_key(&part) && swarm.served().len() > 20);
+    (swarm, part, saved, away)
+}
+
+#[test]
+fn a_part_waits_for_a_remembered_save_on_members_that_are_newer_than_the_record() {
+    run(243, async |bed| {
+        let (mut swarm, part, saved, away) = remembered_on_newcomers(bed).await;
+        // The other parts have gone on, so the next leader sees no sign that the record went back.
+        swarm.kill(&swarm.voters()[..1]);
+        swarm.wait(120).await;
+        assert!(!swarm.served().contains_key(&part));
+        swarm.restart(away[0]).await;
+        swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+        assert_eq!(swarm.history(part).restored(), saved);
+    });
+}
+
+/// Nobody trains, and the older save has all its copies, so nothing else would have the part saved again.
+#[test]
+fn a_give_up_in_a_review_lets_no_version_fall() {
+    run(243, async |bed| {
+        let (swarm, part, saved, _) = remembered_on_newcomers(bed).await;
+        swarm.histories.lock().get_mut(&part).unwrap().saved = None;
+        let (leader, parts) = (swarm.voters()[0], [part]);
+        let (machine, archive) = (swarm.machine(leader), &swarm.life(leader).archive);
+        // The leader's search waits for this newcomer, so the part's owner starts first.
+        swarm.machine(*swarm.up().last().unwrap()).pause(false);
+        assert_eq!(machine.run(archive.give_up(&swarm.organiser, &parts)).await, Some(Ok(vec![part])));
+        swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+        swarm.wait(60).await;
+        let shown = machine.run(archive.saved(part)).await.unwrap().unwrap().map(|one| one.version);
+        assert!(shown > saved, "{shown:?} is shown after {saved:?}");
+    });
 }
 
 #[test]

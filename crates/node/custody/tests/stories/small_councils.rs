@@ -1,8 +1,11 @@
 //! Councils with few voters to spare. Those that stop must say what mends it.
 
+use std::time::Duration;
+
 use hivemesh_testbed::{SimDisk, Testbed, run};
 
 use crate::deaths::kill_voters;
+use crate::stale::last_saves;
 use crate::swarm::Swarm;
 
 async fn assert_one_leads(swarm: &Swarm) {
@@ -66,6 +69,76 @@ fn a_founder_with_an_empty_disk_does_not_begin_again_on_the_word_of_a_member_tha
         swarm.wait(240).await;
         assert!(swarm.leaders().is_empty() && swarm.served().is_empty());
     });
+}
+
+/// The same, and the organiser's folder is empty too. `order recover` would found a council that never gave way.
+#[test]
+fn a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_that_it_forgot() {
+    for newcomers in [0, 3] {
+        run(253, async |bed| {
+            let mut swarm = Swarm::new(bed, 16);
+            swarm.grow(2).await;
+            swarm.settle(60).await;
+            swarm.kill(&[1]);
+            let mut swarm = swarm.trained_by(8).await;
+            swarm.kill(&[0]);
+            swarm.settle(180).await;
+            swarm.rest().await;
+            let (old, saves) = (swarm.up(), last_saves(&swarm));
+            swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+            old.iter().for_each(|&node| swarm.machine(node).pause(false));
+            swarm.isolate(&old);
+            swarm.machine(0).disk().wipe();
+            swarm.organiser_folder.iter().for_each(|folder| folder.wipe());
+            swarm.restart(1).await;
+            swarm.restart(0).await;
+            swarm.grow(newcomers).await;
+            swarm.isolate(&old);
+            old.iter().for_each(|&node| swarm.machine(node).resume());
+            swarm.train(true);
+            swarm.until("both halves have leaders", 120, |swarm| swarm.leaders().len() == 2).await;
+            swarm.wait(60).await;
+
+            swarm.bed.heal();
+            swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+            swarm.settle(180).await;
+            swarm.save_all(40).await;
+            swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
+            swarm.save_all(40).await;
+            for (part, save) in swarm.parts().zip(saves) {
+                assert!(swarm.history(part).descends(swarm.saved(part), save.unwrap()), "{part:?}");
+            }
+        });
+    }
+}
+
+/// The first saves are made before the newcomers vote. All but one of those are then away for a while.
+#[test]
+fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter() {
+    for stays in [2, 5, 9] {
+        run(263, async |bed| {
+            let mut swarm = Swarm::new(bed, 16);
+            swarm.train(true);
+            swarm.grow(2).await;
+            swarm.settle(60).await;
+            swarm.grow(8).await;
+            while last_saves(&swarm).iter().all(Option::is_none) {
+                swarm.bed.sleep(Duration::from_millis(10)).await;
+            }
+            let away = Vec::from_iter((1..10).filter(|&node| node != stays));
+            swarm.kill(&away);
+            swarm.kill(&[0]);
+            swarm.machine(0).disk().wipe();
+            swarm.restart(0).await;
+            swarm.wait(150).await;
+            for node in away {
+                swarm.restart(node).await;
+            }
+            swarm.settle(180).await;
+            swarm.save_all(40).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
 }
 
 /// The others can't tell it from one that is cut off, and goes on with newcomers.

@@ -53,6 +53,48 @@ fn a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weight
     }
 }
 
+/// The old disks have the snapshot's beginning and none of its parts, so it still counts as being taken.
+#[test]
+fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_still_has() {
+    run(233, async |bed| {
+        let mut swarm = Swarm::training(bed, 26, 26).await;
+        swarm.wait(60).await;
+        let limit_disks = |swarm: &Swarm, limit| {
+            swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(limit));
+        };
+        limit_disks(&swarm, Some(0));
+        let id = swarm.order_snapshot().await;
+        swarm.wait(5).await;
+        assert_eq!(swarm.snapshots().await.get(id).unwrap().missing, 26);
+        let voters = swarm.voters();
+        let disks = copy_disks(&swarm, &voters);
+        limit_disks(&swarm, None);
+        swarm.fill_snapshot(id, 90).await;
+        let before = swarm.read_snapshot(id).await;
+        swarm.save_all(40).await;
+
+        let has_replica = |&node: &usize| !swarm.life(node).custody.status().replicas.is_empty();
+        let outside = |part| {
+            Vec::from_iter(swarm.snapshot_holders(id, part).into_iter().filter(|node| !voters.contains(node)))
+        };
+        let fits = |&part: &PartId| !outside(part).iter().all(has_replica);
+        let part = swarm.parts().filter(fits).min_by_key(|&part| outside(part).len()).unwrap();
+        let mut others = outside(part);
+        others.remove(others.iter().position(|node| !has_replica(node)).unwrap());
+        forget_the_voters_saves(&swarm, &voters);
+        swarm.kill(&others);
+        let prefix = format!("snapshot-{id}-{}-", part.0);
+        for node in others {
+            swarm.machine(node).disk().remove_where(|name| name.starts_with(&prefix));
+            swarm.restart(node).await;
+        }
+        go_back(&mut swarm, &disks).await;
+        swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+        swarm.fill_snapshot(id, 150).await;
+        assert_eq!(swarm.read_snapshot(id).await[&part].version, before[&part].version);
+    });
+}
+
 #[test]
 fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() {
     run(231, async |bed| {
