@@ -46,3 +46,7 @@ node while the logs are kept. The owners waited in silence. `status` now says so
 
 **Tried against it.** There was a way to lose that file with no damage to any disk. A write that failed was never repeated, so an order that came while the disks were full
 was gone after the next blackout. It is now repeated every 20 s: `an_order_that_came_while_the_disks_were_full_outlasts_a_later_blackout` failed before.
+
+**An attempt that failed.** We let an owner start after 20 s without the order. Every part was then served and saved, with no warning. But an owner puts no rollback
+that it hasn't seen ordered into a checkpoint, so those saves looked like what the order throws away. After a census, a member that still had the order made the
+council go back again, and confirmed saves were undone. To take the leader's number instead would let a liar put a part [beyond any rollback](bug-beyond-a-rollback.md). We undid it.

@@ -164,11 +164,12 @@ fn a_node_whose_link_falls_to_one_mbps_finds_out_and_is_rid_of_its_shards() {
 fn trained_shards_move_to_a_faster_link_one_at_a_time() {
     run(48, async |bed| {
         let swarm = with_many_shards(bed).await;
-        let (_, slower) = swarm.ordinary_part();
-        swarm.life(slower).net.set_upload_limit(Some(400_000));
         // A handover that is still under way must not be taken for the first move.
-        let (took, epochs) = (swarm.settle(30).await, swarm.epochs());
-        swarm.until("a shard moves", 80 - took.as_secs(), |swarm| swarm.epochs() > epochs).await;
+        swarm.settle(30).await;
+        let (_, slower) = swarm.ordinary_part();
+        let epochs = swarm.epochs();
+        swarm.life(slower).net.set_upload_limit(Some(400_000));
+        swarm.until("a shard moves", 80, |swarm| swarm.epochs() > epochs).await;
         swarm.wait(30).await;
         assert!((3..=5).contains(&(swarm.epochs() - epochs)), "{} moves", swarm.epochs() - epochs);
     });
