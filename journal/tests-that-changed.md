@@ -91,6 +91,10 @@ Each asserts the right behaviour. These four could also be matched by another fa
 
 | change | reading |
 | --- | --- |
+| `a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return` | Stricter than the expected failure. It has the same seed and limits, excuses no part, asserts over all that were given up, and runs again with a blackout. The checker watches its further 90 s too. |
+| `Swarm::settle_with` | Stricter. It counts only a voter's experts under the present leader, so it excuses fewer idle voters. |
+| `trained_shards_move_to_a_faster_link_one_at_a_time` | The old one was wrong: it took a handover of its set-up for the first move. But the new one didn't see moves in up to 30 s after the link changed. It now settles before that, and has its first limits. It passes on five seeds. |
+| `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | Its second case is mended and has a test of its own, so it now has the case that is left. Whoever changed it also read it. |
 | the set-up of the stories of a split, in `stories/stale.rs` | Its limit had been raised from 120 s to 180 s, and is 120 s again. It settles in 51 to 57 s on 13 seeds. It wipes the organiser's folder, since a founder without one now starts no second council, and its earlier restarts keep the disk, so that they add up. The assertions are the same. |
 | `a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves` | Its old halves now merge, which another story asserts. It has halves that still don't, and the same assertions and limits. |
 | the tests of `fork.rs` | They pass the dates that the rule now needs. Two expected failures have become tests with the same assertions or more. The rule by which the half with more restarts gave way was itself wrong. |
