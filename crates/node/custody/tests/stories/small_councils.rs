@@ -118,9 +118,10 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
     for stays in [2, 5, 9] {
         run(263, async |bed| {
             let mut swarm = Swarm::new(bed, 16);
-            swarm.train(true);
             swarm.grow(2).await;
             swarm.settle(60).await;
+            swarm.train(true);
+            swarm.wait(2).await;
             swarm.grow(8).await;
             while last_saves(&swarm).iter().all(Option::is_none) {
                 swarm.bed.sleep(Duration::from_millis(10)).await;
