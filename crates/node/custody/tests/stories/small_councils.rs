@@ -127,6 +127,7 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
                 swarm.bed.sleep(Duration::from_millis(10)).await;
             }
             let away = Vec::from_iter((1..10).filter(|&node| node != stays));
+            let saves = last_saves(&swarm);
             swarm.kill(&away);
             swarm.kill(&[0]);
             swarm.machine(0).disk().wipe();
@@ -135,9 +136,15 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
             for node in away {
                 swarm.restart(node).await;
             }
-            swarm.settle(180).await;
-            swarm.save_all(40).await;
-            assert_eq!(swarm.losses(), 0);
+            swarm.wait(120).await;
+            // With some seeds the council has just grown to three, and those can't spare a disk.
+            if swarm.has_trouble(0, "too many have lost their disks") {
+                swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+                swarm.wait(60).await;
+            }
+            for (part, save) in swarm.parts().zip(saves).filter_map(|(part, save)| Some((part, save?))) {
+                assert!(swarm.history(part).descends(Some(swarm.served()[&part].0), save), "{part:?}");
+            }
         });
     }
 }
