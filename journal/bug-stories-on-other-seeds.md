@@ -20,7 +20,9 @@ their limits as they are.
   full: calls of 200 KB each way time out, six of the seven on round trips of over 850 ms. Without loss it fails at 3 shifts, and
   with round trips of at most 500 ms at 2. Such a call has no time for a resend, and fails explicitly, as promised.
 - The node whose upload falls was rid of its shards after 22 to 30 s at 20 shifts, and after 38, 46 and 52 s at three. Its limit
-  is 40. In the slowest, the shards went in two batches, each of which took over 20 s on its link of 1 Mbps. We didn't find why those took longer.
+  is 40. In the slowest, the shards went in two batches, each of which took over 20 s on its link of 1 Mbps. The collapse had broken off a save at three or four
+  copies of six, so the handover sent whole checkpoints to the holders that it had missed. A slow link now hands over by deltas alone if those make three copies,
+  and the heir makes the rest. At 24 shifts two were over the limit before, and none is now. At one, the set-up gives the node too few shards.
 - `a_host_that_answers_with_noise_is_named_and_its_experts_go_to_others` passed on 40 seeds, the old one among them, in 71 to 108 s
   of its 120. Two trainers must each look twice, 45 s apart.
 

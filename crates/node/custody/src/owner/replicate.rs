@@ -46,7 +46,14 @@ impl PartOwner {
         let resent_bytes: usize = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum();
         let is_sparing =
             resent_bytes as u64 > context.directory.net.uplink_bytes_per_s() * SPARING_FROM.as_secs();
-        let mut unsent = plan_transfers(drafts, &candidates, |draft| {
+        // A collapsed link hands over by deltas alone, if those make three copies. The heir makes the rest.
+        let was_slow = context.link.lock().is_slow();
+        let is_worth_asking = |draft: &Draft, peer| {
+            let has_base = |&&peer: &&PeerId| draft.extra_bytes_for(peer) == 0;
+            let is_hurried = was_slow && !may_give_way && !draft.is_urgent;
+            !is_hurried || has_base(&&peer) || candidates.iter().filter(has_base).count() < COPIES_MIN
+        };
+        let mut unsent = plan_transfers(drafts, &candidates, is_worth_asking, |draft| {
             match is_sparing && draft.is_resent && draft.is_urgent {
                 true => COPIES_MIN,
                 false => context.layout.copies_wanted(draft.part()),
@@ -60,7 +67,6 @@ impl PartOwner {
         let (mut deadline, mut has_enough) = (began + timeout, false);
         let (mut sending, mut refusers) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut unanswered, mut dropped_out) = (BTreeMap::<PeerId, usize>::new(), Vec::new());
-        let was_slow = context.link.lock().is_slow();
         loop {
             let is_ready = |(peer, places): &mut Transfer| {
                 places.iter().all(|&place| !self.awaits_check(*peer, &drafts[place], &dropped_out))
@@ -117,11 +123,16 @@ impl PartOwner {
             }
             let spares: Vec<PeerId> =
                 candidates.iter().copied().filter(|peer| !dropped_out.contains(peer)).collect();
-            unsent.extend(plan_transfers(drafts, &spares, |draft| {
-                let was_asked_in_vain =
-                    |peer: &&PeerId| dropped_out.contains(peer) && !draft.holders.contains(peer);
-                COPIES_MIN + draft.asked.iter().filter(was_asked_in_vain).count()
-            }));
+            unsent.extend(plan_transfers(
+                drafts,
+                &spares,
+                |_, _| true,
+                |draft| {
+                    let was_asked_in_vain =
+                        |peer: &&PeerId| dropped_out.contains(peer) && !draft.holders.contains(peer);
+                    COPIES_MIN + draft.asked.iter().filter(was_asked_in_vain).count()
+                },
+            ));
         }
         let FailedTransfers(failures) = &mut self.council(council).failed_transfers;
         for (peer, bundles) in unanswered {
@@ -224,13 +235,17 @@ fn straggler_wait(drafts: &[Draft], took: Duration) -> Duration {
 fn plan_transfers(
     drafts: &mut [Draft],
     candidates: &[PeerId],
+    is_worth_asking: impl Fn(&Draft, PeerId) -> bool,
     wanted: impl Fn(&Draft) -> usize,
 ) -> Vec<Transfer> {
     let mut bundles = BTreeMap::<PeerId, Vec<Vec<usize>>>::new();
     for place in 0..drafts.len() {
         let wanted = wanted(&drafts[place]);
         for peer in drafts[place].heir.into_iter().chain(candidates.iter().copied()) {
-            if drafts[place].asked.len() >= wanted || drafts[place].asked.contains(&peer) {
+            if drafts[place].asked.len() >= wanted
+                || drafts[place].asked.contains(&peer)
+                || !is_worth_asking(&drafts[place], peer)
+            {
                 continue;
             }
             drafts[place].asked.push(peer);
