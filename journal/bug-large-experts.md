@@ -28,3 +28,8 @@ count as learned. Nothing was run at `loom`'s size, where an answer is a row or 
 
 **Tried against it.** One trainer with batches of 32 tokens and 128 experts, so that an answer was a row or two, as at `loom`'s size. After 1,000, 2,000 and 3,000 turnarounds
 no expert was left out, and the export's loss was the trainer's. What the penalty costs in learning there was not measured.
+
+At `a1f9dc96`, seed 4100032 ended with an honest expert left out, about a minute after a rollback, and its export was 0.032 bits worse than a trainer saw. We didn't find
+why it had grown, and the seed no longer does it. No expert was ever left out in 14 other seeds, or in 64 runs of one trainer with widths of 8 to 32 and batches of 32
+or 128 tokens. An export can't apply the filter, which goes by each trainer's recent batches. So one that is taken before such an expert has come back still differs:
+`known_bug_an_export_is_what_trainers_see_while_an_expert_is_outside_their_filter`.
