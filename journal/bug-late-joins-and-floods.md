@@ -5,27 +5,64 @@
 **Cause.** A request's first 256 KB keep to no grant, and the owner can't refuse what its router drops. The client throttles forward calls, but nothing slowed pushes.
 
 **Fix.** When a push of over 4 KB times out, and some of it is unacknowledged or over a ninth was lost, the caller limits its pushes to that peer to 32 KB/s, and to 4 KB/s after a second (`net/src/pace/request_limit.rs`).
-What is over the limit is refused at the caller, as `busy`. Each push that gets through with little loss doubles it.
+What is over the limit is refused at the caller, as `busy`. Each push that gets through with little loss raises it by half, and one that needs over a sixteenth sent again halves it.
 
 **Tests.** `a_newcomer_joins_through_and_reaches_an_owner_whose_downlink_is_flooded` had been expected to fail, and passes on 32 seeds of 32. With a rule very like this one, the slowest of 480 joins took over 9 s. The rehearsal of `loom` has not been repeated.
 
 **Attempts that failed.** Going by the losses that QUIC reports was too slow: a caller none of whose packets arrived learned of no loss for 9 s. Limiting forward calls too, on top of
 the client's throttle, left a storm's callers too little of the link. A gentler rule, which halved the limit and raised it fourfold, left the link so full that one join in 180 was late.
 
-**Cost.** After an outage of a few seconds, a trainer's next push to that owner may be refused for up to 48 s, and pushes of 128 KB take about a minute to get their pace back.
+**Cost.** After an outage of a few seconds, a trainer's next push to that owner may be refused for up to 48 s, and pushes of 128 KB take about a minute and a half to get their pace back.
+
+**Tried against it.** The rule was first to double the limit, and to lower it only when a push was lost altogether. Callers then kept the link so full that, on 18 other seeds, the slowest of 30 joins took over 9.5 s on three,
+and was late on one. With the present rule it took under 7 s on 32 seeds of 33, and one join of those 990 was late. We didn't trace that one. A refused push is sent again with its own ticket, so its owner still
+judges its age.
+
+## An owner with a capped uplink
+
+**How it showed.** On real processes, an owner with `--upload-mbps 1` answered a newcomer `Busy` for 11 to 15 s.
+
+**Cause.** A host refused every forward call while its uplink had over a second waiting, though the refusal waits there as long as a short answer would.
+
+**Fix.** That queue doesn't count against a member that has lately had no more than 4 KB, with its new reply.
+
+**Test.** `a_newcomer_reaches_an_owner_whose_capped_uplink_is_full`. The story on real processes has not been repeated. If the owner's own calls keep two seconds waiting, neither an answer nor a refusal is in time.
 
 ## Joins in a rollback
 
 Three joins once took 10.1 to 10.7 s during a rollback, on a busy machine. Each owner lets go of its parts and loads them again, and a newcomer waits for that. We could not repeat it:
 `newcomers_reach_their_experts_all_through_a_rollback` starts 80 joins around one, and the slowest on four seeds took 8.1 s. On real processes, none of 1,112 joins in four rollbacks was late, and the slowest took 7.4 s.
 
-## Still open: a starved owner
+## A starved owner
 
-On real processes, 1 of 184 joins was late while the busiest hosts had about 1.4% of a core, and 46 of 184 with a quarter of that. Such an owner answers its leader's polls, which wait far longer than a call, so it keeps its parts.
-On virtual time, under light load, no join was late at 0.002 of a core, and at 0.001 they were for 30 to 40 s. Taking its parts sooner would shorten that, at the price of their unsaved steps, and was not tried. It has a `known_bug_` test.
+**How it showed.** On real processes, 1 of 184 joins was late while the busiest hosts had about 1.4% of a core, and 46 of 184 with a quarter of that.
+
+**Cause.** Such an owner answers its leader's polls, which wait far longer than a call, so it keeps its parts. If it is taken for dead, its callers leave, it catches up, and it is given parts again.
+On virtual time, with a thousandth of a core, joins were late for 20 to 30 s in every minute and a half.
+
+**Fix.** A node whose thread or whose packets have lagged by half a second for 8 s says so in its reports, for five minutes. Its leader has it hand its parts over, and gives it none while others have room.
+That holds only while at most half of the members say so. `a_starved_owners_expert_goes_to_another_and_stays_there` tests it. The story on real processes has not been repeated.
+
+**Cost.** One byte in each report. A node that has recovered may host nothing for five minutes.
+
+**Still open.** Joins are late for the first 30 s, which the `known_bug_` test shows. A leader that took such an owner for dead within a join's 10 s would do the same to one whose link has collapsed, and drop its unsaved steps.
+And with 0.004 of a core and calls of 256 rows, the owner showed no lag and kept its parts, while 23 of 24 joins were late.
 
 ## Still open: a downlink of 2 Mbps
 
-A client that calls 4,096 experts on 200 hosts within 4 s reaches all of them on an uplink of 2 Mbps, and 10 to 18% on such a downlink. With 40 hosts it reaches over 90%. By our reading, the downlink's
-estimate stays at 10 Mbps, since it falls only when replies have been held back, and these are too small for that. [What was tried](pacer.md#not-fixed-a-link-far-slower-than-the-first-guess).
-It has a `known_bug_` test.
+A client that calls 4,096 experts on 200 hosts within 4 s reaches all of them on an uplink of 2 Mbps, and 10 to 18% on such a downlink. With 40 hosts it reaches over 90%. It has a `known_bug_` test, of 2,048 experts on 100 hosts.
+
+There the link is full from the first second, and soon over four fifths of what arrives is the DHT's replies, which reserve no room. No request is ever held back, so the estimate stays at 10 Mbps. But that is only half of the cause.
+
+| tried, one run each | reached |
+| --- | --- |
+| nothing | 21% |
+| the true rate, given from the start | 21% |
+| the estimate falls when most of a second's 30 or more acknowledgements are late; it is then right after 3 s | 21% |
+| that, and each of the DHT's replies reserves 2 KB | 16% |
+| that, with 4 KB, and certificates reserve too | 21% |
+| the estimate falls so, and under 4 Mbps the DHT has at most 48 calls in flight, or 16 | 30%, 46% |
+| the true rate from the start, and at most 32 | 91% |
+
+So a limit on the DHT's calls helps, but only if it holds from the first second, before any rate can be known. We didn't put it on every newcomer, whose first lookups would wait for it on any link.
+[Earlier attempts](pacer.md#not-fixed-a-link-far-slower-than-the-first-guess) were for the uplink.

@@ -13,3 +13,5 @@
 
 **Cost.** One more call on the wire. Anyone can say that it refuses, which costs a council two signatures for each part every 30 s at most, and the part is served meanwhile.
 If the council's own chain is at fault, new signatures don't help.
+
+**Tried against it.** By reading only. A false refusal can't get an heir a certificate that its leader hasn't confirmed, since only a part that has been confirmed is renewed, and the old certificate is shown until the new one is whole.

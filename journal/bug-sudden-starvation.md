@@ -31,3 +31,5 @@ and with eight its whole process once stood still for 20 s. So there too the lim
 a round trip of a second needs for one resend.
 
 **Cost.** A starved node gives more calls up as `starved`: 25,900 against 20,900 in those runs, with 4,100 fewer timeouts.
+
+**Tried against it.** By reading only. Overdue calls can't starve Raft, leases or saves: each ends in its next turn, and what would ask for a new one yields too.

@@ -25,3 +25,7 @@ of 16 nodes. With `loom`'s parts on 10 Mbps (6 nodes, 120 s, one run each), usef
 was 3.29 before and 3.30 after. A Python program that submits more than its link carries gets `Busy` where it used to wait.
 
 **Tried.** With instalments of 0.75 s, the large round lost calls on five of six other seeds. With 0.3 s it does on four, and before this change it did on ten of twenty.
+
+**Tried against it.** We traced the large round's lost calls. Each is a timeout, to a host about 0.9 s away, whose call of 200 KB takes 1.4 s if nothing has to be sent again. It lost some on 11 of 22 seeds, on 5 of 24 with the pace at 0.6 of
+the link in place of 0.75, and on 3 of 23 at 0.2. So the path's own loss causes some, which no pace mends. The rest seem to be near hosts' replies that meet far ones' on the downlink. Neither a smaller burst nor sending to near hosts
+at once helped. We kept the pace, since those calls fail in time and are 5% of a round, and the slower pace would cost a fifth. In ten runs of the 64 threads, on four crowded cores, the slowest batch took 2.47 s.

@@ -121,3 +121,10 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | the lab's probe, two tests of `overload.rs` and one of `races/joins.rs` call `listed` | `listed` is the old `lookup`, so they test what they did. `lookup` returns only hosts that `listed` would, so the check of promise 5 holds for it too. Its time and wholeness are tested in `peers/lookups.rs`, and its deadline by the outside check. |
 | `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` | It had been moved to steady links and given 10 s more, which hid [two real bugs](bug-lookups-left-out-live-hosts.md). It has its first wait again, on both home and steady links. On home links its first lookup may be repeated too. It passes on 12 seeds. |
 | `one_member_that_dials_only_through_others_closes_no_open_node` | It has steady links and a cut in both directions. That was its set-up: in the old form, 3 of 96 dials on 12 seeds didn't get through the cut in 6 s, and the node stayed open in all. |
+| the large round, in `overload.rs` | The old one started each call's clock late, which was the bug. It has the same seed, bytes and bounds, and now also checks the record's times and that each answer is its own call's. It [passes on half of other seeds](bug-waits-before-the-deadline.md), as before. |
+| `a_trainers_wait_in_the_pacer_is_within_the_deadline` | It has the same workload and bound, and also wants an answer, a refusal and a true record. |
+| `a_batchs_wait_for_its_link_is_within_the_deadline` | It follows `RemoteMoE`, which no longer waits for room; the Python test of 64 threads times that itself. It would have passed if every call were refused, and now wants an answer. |
+| the Python trainer's count of tokens | The expected failure asked a function to guess what only a council knows. The guest's assertion in its place fails, with no count, if the guest doesn't ask the councils. |
+| `test_the_example_learns_and_is_short` | Its old text, steps and bound stay, and a stricter case is added. The example's new norm mends the model, whose loss was at fault. |
+| the flooded downlink and the refused certificate, in `joins.rs` | Each lost only its `should_panic`. |
+| the unit test of spaced-out pushes | Its pushes come back in eleven steps, where they took seven, because [the rule has changed](bug-late-joins-and-floods.md). |

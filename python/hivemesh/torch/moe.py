@@ -42,7 +42,8 @@ class RemoteMoE(nn.Module):
     `backward` sends them. An expert that fails is left out and the others' weights are renormalised;
     a `CallError` is raised only if all fail. If an expert answers but then gives no gradient, `backward`
     raises one, since the input's gradient would be wrong. Both passes release the GIL while they wait,
-    and end within 3 seconds. Making the module waits up to 10 seconds to hear of the layer's experts.
+    and each batch ends within 3 seconds of being sent. Making the module waits up to 10 seconds to hear of
+    the layer's experts.
 
     Args:
         swarm: from `hivemesh.connect`. The width, the grid and `top_k` come from its run.

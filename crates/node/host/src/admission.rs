@@ -33,6 +33,9 @@ const CODEL_TARGET: Duration = Duration::from_millis(50);
 const CODEL_INTERVAL: Duration = Duration::from_secs(3);
 /// A caller is greedy if it lately took more than this many times the median caller's bytes.
 const GREED_FACTOR: f64 = 3.0;
+/// A caller that has lately had no more than this, with its new reply, is not refused for the uplink's queue. It is a
+/// newcomer's first rows, and a refusal would wait in the same queue.
+const SLIGHT_BYTES_MAX: f64 = 4096.0;
 /// For each message.
 const PRESSURE_EMA_RATE: f64 = 0.05;
 /// Half the pressure at which greedy callers are refused.
@@ -45,6 +48,8 @@ const CALLERS_MAX: usize = 8192;
 #[derive(Clone, Copy, Debug)]
 pub struct Estimate {
     pub wait: Duration,
+    /// The same, if the link had no queue.
+    pub processor_wait: Duration,
     pub work: Duration,
     pub reply_bytes: usize,
 }
@@ -81,7 +86,9 @@ impl Admission {
             Op::Forward => WAIT_MAX_FORWARD,
             Op::Backward => WAIT_MAX_BACKWARD,
         };
-        let admitted = estimate.wait <= wait_max && estimate.wait + estimate.work <= FINISH_MAX;
+        let is_slight = op == Op::Forward && used + estimate.reply_bytes as f64 <= SLIGHT_BYTES_MAX;
+        let wait = if is_slight { estimate.processor_wait } else { estimate.wait };
+        let admitted = wait <= wait_max && wait + estimate.work <= FINISH_MAX;
         if admitted && (used > 0.0 || self.usage.len() < CALLERS_MAX) {
             self.usage.insert(caller, used + estimate.reply_bytes as f64);
         }
@@ -122,7 +129,16 @@ mod tests {
     use super::*;
 
     fn estimate(wait_ms: u64, work_ms: u64, reply_bytes: usize) -> Estimate {
-        Estimate { wait: Duration::from_millis(wait_ms), work: Duration::from_millis(work_ms), reply_bytes }
+        let wait = Duration::from_millis(wait_ms);
+        Estimate { wait, processor_wait: wait, work: Duration::from_millis(work_ms), reply_bytes }
+    }
+
+    #[test]
+    fn a_full_uplink_admits_only_a_callers_first_few_rows() {
+        let mut admission = Admission::default();
+        let estimate = Estimate { processor_wait: Duration::ZERO, ..estimate(1200, 1, 2000) };
+        let admitted = [(); 3].map(|()| admission.admit(PeerId([0; 32]), Op::Forward, estimate));
+        assert_eq!(admitted, [true, true, false]);
     }
 
     #[test]

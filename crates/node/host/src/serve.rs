@@ -114,8 +114,10 @@ impl Host {
         let flops: f64 = costs.iter().map(|cost| cost.flops).sum();
         let reply_bytes: usize = costs.iter().map(|cost| cost.reply_bytes).sum();
         let sending = Duration::from_secs_f64(reply_bytes as f64 / self.net.uplink_bytes_per_s() as f64);
+        let (reading, computing) = (self.net.read_backlog(), self.cpu.wait(queue));
         let estimate = Estimate {
-            wait: self.net.read_backlog() + self.cpu.wait(queue).max(self.net.backlog(Class::Call)),
+            wait: reading + computing.max(self.net.backlog(Class::Call)),
+            processor_wait: reading + computing,
             work: self.cpu.time_for(flops) + sending,
             reply_bytes,
         };

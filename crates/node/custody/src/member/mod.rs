@@ -11,6 +11,7 @@ mod polls;
 mod review;
 mod room;
 mod serve;
+mod starvation;
 mod successors;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 
 pub use leave::LeftBehind;
 
+use self::starvation::Starvation;
 use crate::context::Context;
 use crate::holder::CopyHolder;
 use crate::limits::MEMBER_TICK;
@@ -40,6 +42,7 @@ pub struct Member {
     pub preferences: Mutex<Preferences>,
     /// The named suspects, surest first. A leader relies on them for nothing.
     pub suspects: Mutex<Vec<PeerId>>,
+    starvation: Mutex<Starvation>,
 }
 
 /// What this node is willing to do, as it tells its leaders.
@@ -69,6 +72,7 @@ impl Member {
                 councils: None,
             }),
             suspects: Mutex::default(),
+            starvation: Mutex::default(),
             memberships,
             context,
         })
@@ -94,6 +98,8 @@ impl Member {
 
     async fn keep_ticking(self: Arc<Self>) {
         loop {
+            let lag = self.world().lag().max(self.context.directory.net.read_backlog());
+            self.starvation.lock().note_lag(self.world().now(), lag);
             self.memberships.iter().for_each(|membership| self.tick(membership));
             self.world().sleep(MEMBER_TICK).await;
         }

@@ -134,6 +134,7 @@ impl Member {
                 link_bytes_per_s,
                 context.config.checkpoint_bytes.1,
             ),
+            is_starved: self.starvation.lock().is_starved(self.world().now()),
         }
     }
 }

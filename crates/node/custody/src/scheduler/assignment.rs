@@ -122,6 +122,8 @@ pub struct MemberReport {
     /// The speed of its link, in shards a second. It is given shards and copies in proportion. Zero says that the
     /// link is too slow for any shard.
     pub rating: u8,
+    /// It has lately been too short of processor to answer calls in time.
+    pub is_starved: bool,
 }
 
 /// The memory that a member's parts may take.

@@ -34,6 +34,8 @@ const HANDOVER_PATIENCE: Duration = Duration::from_secs(120);
 const CAPACITY_SLOW: f32 = 1e-6;
 /// The same for any part, and an owner that has stopped saving.
 const SHARE_AVOIDED: f32 = 1e-9;
+/// The same, for a host that has too little processor to answer calls.
+const SHARE_STARVED: f32 = 1e-6;
 /// Every trainer fetches a trained shard whole when it moves. With one move in this time, moves to faster links take
 /// 1% of the slowest planned downlink.
 const MOVE_FOR_SPEED_EVERY: Duration = Duration::from_secs(10);
@@ -350,10 +352,14 @@ impl OwnerPlanner {
         // to take them all.
         let slow = members.available().filter(|(_, report)| report.rating == 0).count();
         let spares_slow = 2 * slow <= members.available().count();
+        // The same goes for sparing starved hosts any part.
+        let starved = members.available().filter(|(_, report)| report.is_starved).count();
+        let spares_starved = 2 * starved <= members.available().count();
         let host = |(peer, report): (PeerId, &super::MemberReport)| HostLoad {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.weight)
                 * if self.stagnation.avoids(peer) { SHARE_AVOIDED } else { 1.0 }
+                * if report.is_starved && spares_starved { SHARE_STARVED } else { 1.0 }
                 / f32::from(report.councils_served.max(1)),
             capacity: match (report.rating == 0 && spares_slow) || members.is_shunned(peer) {
                 true => CAPACITY_SLOW,

@@ -284,3 +284,14 @@ fn a_member_that_keeps_giving_its_parts_back_is_given_the_same_again() {
     println!("it has had {} parts, of a share of 6", visited.len());
     assert!(visited.len() <= 2 * 6 + 4, "{visited:?}");
 }
+
+#[test]
+fn starved_hosts_hand_their_parts_over_unless_most_are_starved() {
+    for (starved, expected) in [(2, [6, 6, 0, 0]), (3, [3; 4])] {
+        let mut harness = Harness::of(4, 12, 0);
+        harness.run(A_WHILE);
+        harness.reports.values_mut().rev().take(starved).for_each(|report| report.is_starved = true);
+        harness.run(3 * A_WHILE);
+        assert_eq!(harness.counts(false), expected);
+    }
+}

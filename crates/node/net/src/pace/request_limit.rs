@@ -61,11 +61,14 @@ impl RequestLimit {
         }
     }
 
-    /// One that needed few retransmissions shows that there is room.
+    /// One that needed few retransmissions shows that there is room. If callers slowed down only once their requests were
+    /// lost altogether, they would keep the link so full that a newcomer's packets are lost too.
     pub fn answered(&mut self, now: Instant, admitted: Delivery) {
         let (acked, lost) = self.since(admitted);
-        if acked > 16 * lost || self.lost_at.is_none_or(|then| now > then + CALM_AFTER) {
-            self.limit = self.limit.map(|limit| 2.0 * limit).filter(|&limit| limit < INITIAL_RATE / 4.0);
+        if acked > 32 * lost || self.lost_at.is_none_or(|then| now > then + CALM_AFTER) {
+            self.limit = self.limit.map(|limit| 1.5 * limit).filter(|&limit| limit < INITIAL_RATE / 4.0);
+        } else if acked < 16 * lost {
+            self.limit = self.limit.map(|limit| (limit / 2.0).max(LIMIT_MIN));
         }
     }
 
@@ -85,10 +88,23 @@ fn lost_requests_are_spaced_out_until_some_get_through_and_slow_answers_change_n
     let lost = [(); 2].map(|()| admit(&mut limit, 0).unwrap());
     lost.into_iter().for_each(|admitted| limit.timed_out(start, bytes, admitted));
     assert!(admit(&mut limit, 15).is_none());
-    for at_s in [16, 24, 28, 30, 31, 32, 33] {
+    for at_s in [16, 27, 35, 40, 44, 47, 49, 50, 51, 52, 53] {
         let admitted = admit(&mut limit, at_s).unwrap();
         limit.count(bytes, 0);
         limit.answered(start, admitted);
     }
-    assert!(admit(&mut limit, 33).is_some());
+    assert!(admit(&mut limit, 53).is_some());
+}
+
+#[test]
+#[allow(clippy::disallowed_methods, reason = "any instant will do")]
+fn a_request_that_gets_through_with_many_retransmissions_lowers_the_limit() {
+    let (mut limit, start, bytes) = (RequestLimit::default(), Instant::now(), 64_000);
+    let admit = |limit: &mut RequestLimit, at_s| limit.admit(start + Duration::from_secs(at_s), bytes, 0.5);
+    let lost = admit(&mut limit, 0).unwrap();
+    limit.timed_out(start, bytes, lost);
+    let lossy = admit(&mut limit, 2).unwrap();
+    limit.count(bytes, bytes / 10);
+    limit.answered(start, lossy);
+    assert!(admit(&mut limit, 5).is_none() && admit(&mut limit, 6).is_some());
 }

@@ -196,7 +196,7 @@ fn a_batchs_wait_for_its_link_is_within_the_deadline() {
             let calls = (0..8).map(|expert| (PartId(expert), input.clone())).collect();
             client.forward_paced(None, calls).all().await
         };
-        join_all((0..18).map(batch)).await;
+        assert!(join_all((0..18).map(batch)).await.iter().flatten().any(Result::is_ok));
     });
     assert!(took <= CALL_DEADLINE, "the last call ended after {took:?}");
 }
@@ -252,7 +252,7 @@ fn reached_by_a_sweep(down_mbps: f64) -> f64 {
     })
 }
 
-/// It takes its downlink for 10 Mbps, and asks for replies that the router drops.
+/// The DHT's replies reserve no room on the downlink, and fill it.
 #[test]
 #[should_panic(expected = "on 2 Mbps it reached")]
 fn known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once() {
