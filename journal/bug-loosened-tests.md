@@ -42,3 +42,6 @@ were not.
 | test | change | reading |
 | --- | --- | --- |
 | `trainers_that_a_shards_owner_has_framed_find_it_out` | the attacker makes the accusations itself, and `outcome.failures` is ignored | It no longer shows that a framing owner is found out unaided, and a node that exited would pass. [Since restored](bug-shard-owners.md). |
+
+**Tried against it.** With the new weights, the flood of tiny gradients among twelve trainers stayed harmless on four more seeds. No liar can count for over three
+medians, before or after. What a `flip` at a weak signal now costs in learning was not measured. The rotation of rows was read for widths under 8 and between powers of two, and nothing was found.
