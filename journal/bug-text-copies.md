@@ -6,7 +6,7 @@ Each paragraph says how one bug showed, its cause and the fix.
 Now a claim counts for those two only once the holder has hashed the piece with a fresh number and its own id
 ([`proofs.rs`](../crates/node/corpus/src/store/proofs.rs)). `a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` and
 `..._neither_keeps_the_organiser_nor_lets_a_volunteer_go` both failed before. A holder can still delete a piece afterwards, or fetch it only to
-answer. Volunteers who decide what to copy still believe claims.
+answer.
 
 **A piece at three copies.** With a corpus of eight caches, some piece had three copies 300 s after the holders of
 another had died. Only a piece's 16 keepers would copy it, and they may all be full of pieces that they can't spare. Now a holder that has seen a piece short
@@ -34,3 +34,20 @@ heard from only two peers in one round, and said at once to keep its folder. It 
 
 **Cost.** Two new calls, and a few small ones before a piece is given up. Each time that the organiser's node starts, it reads its text four times over and each holder reads its share, at
 up to 100 MB/s. A volunteer who hands over reads its cache three times, which by that pace is 30 s for a full one of 1 GB.
+
+**Tried against it.** A volunteer with a full cache still gave pieces up on others' word. With three liars that claimed just what it
+held, it dropped four of its seven chunks. The nearer holders must now show the piece first, and one that fails counts for nothing
+there for a minute. `a_volunteer_gives_up_no_piece_for_holders_that_lie` failed before. It costs up to four small calls for each piece
+that is given up, and at most one wasted download for each liar and minute.
+
+A volunteer that lacks a piece has nothing to check a claim against, short of fetching the piece from each who claims it. So liars still make a
+piece look safe enough not to be copied, unless the volunteer is among the eight nearest to it and has room. One liar can keep a piece at three
+copies, and many can keep it from any. The organiser isn't told that it may leave then, but a loss after it has left goes unrepaired.
+That is `known_bug_volunteers_copy_the_pieces_that_only_liars_claim`. The remedy would be for holders to challenge each other regularly
+and plead for copies, and we have not tried it.
+
+No rule can avoid every false warning of lost text: a node can't tell a holder that it has yet to meet from one that is gone. The warning
+says only that no member in touch has the piece, and ends when one does.
+
+`add-data` of the founding text adds it a second time. But `init` with the same files made the same pieces byte for byte, so
+[those can be copied back](../docs/data.md).

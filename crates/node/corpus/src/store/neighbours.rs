@@ -157,21 +157,31 @@ impl StoreInner {
         }
     }
 
-    /// Removes the piece if so many nearer members have it. They are asked again first: what they said may be a minute
+    /// Removes the piece if so many nearer members show it. They are asked again last of all: what they said may be a minute
     /// old, and if they have died since, this may be the last copy.
     pub(super) async fn give_up(&self, corpus: &Corpus, piece: usize, nearer_min: usize) -> Option<()> {
         let is_spare = || (self.nearer_replicas(corpus, piece) >= nearer_min).then_some(());
         is_spare()?;
+        self.is_shown_nearer(corpus, piece, nearer_min.min(COPIES_WANTED)).await.then_some(())?;
         let holders = Vec::from_iter(corpus.availability.lock().replicas(piece));
         self.ask(corpus, holders.into_iter()).await;
         is_spare()?;
-        self.cache.remove(corpus.manifest.pieces[piece]).await;
+        let digest = corpus.manifest.pieces[piece];
+        let shown = self.nearer_holders(corpus, piece).into_iter().filter(|&one| self.is_shown(one, digest));
+        (shown.count() >= nearer_min.min(COPIES_WANTED)).then_some(())?;
+        self.cache.remove(digest).await;
         Some(())
     }
 
     pub(super) fn nearer_replicas(&self, corpus: &Corpus, piece: usize) -> usize {
+        self.nearer_holders(corpus, piece).len()
+    }
+
+    pub(super) fn nearer_holders(&self, corpus: &Corpus, piece: usize) -> Vec<PeerId> {
         let distance = |peer| corpus.manifest.pieces[piece].distance_to(peer);
         let own = distance(self.net.id());
-        corpus.availability.lock().replicas(piece).filter(|&holder| distance(holder) < own).count()
+        let mut holders = Vec::from_iter(corpus.availability.lock().replicas(piece));
+        holders.retain(|&holder| distance(holder) < own && !self.is_doubted(holder));
+        holders
     }
 }

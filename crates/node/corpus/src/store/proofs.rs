@@ -1,4 +1,4 @@
-//! A peer's word that it holds a piece is enough to fetch from it, but not to let anybody's folder go. Before that, it
+//! A peer's word that it holds a piece is enough to fetch from it, but not to let any other copy go. Before that, it
 //! must hash the piece with a number that it couldn't have foreseen.
 //!
 //! It shows each piece once. Nothing can stop a peer from deleting it afterwards, which is why there are several copies.
@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::future::join_all;
 use hivemesh_ids::PeerId;
 use rand::Rng;
 
@@ -24,6 +25,8 @@ const CALLS_AT_ONCE: usize = 4;
 const PIECES_PER_ROUND: usize = 16 * PROOFS_AT_ONCE;
 /// A peer that has been out of the sample for this long must show its pieces again.
 const FORGET_AFTER: Duration = Duration::from_secs(600);
+/// No copy is given up for a peer that has failed within this time. Each try costs the download that was to take its place.
+const DOUBT_FOR: Duration = Duration::from_secs(60);
 const IDLE_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -99,6 +102,24 @@ impl StoreInner {
                 return;
             }
         }
+    }
+
+    pub(super) fn is_doubted(&self, peer: PeerId) -> bool {
+        self.proofs.lock().failed(peer).is_some_and(|when| self.net.world().since(when) < DOUBT_FOR)
+    }
+
+    /// Has the piece's nearer holders show it until so many have, and returns whether they did.
+    pub(super) async fn is_shown_nearer(&self, corpus: &Corpus, piece: usize, wanted: usize) -> bool {
+        let (digest, now) = (corpus.manifest.pieces[piece], self.net.world().now());
+        self.proofs.lock().0.retain(|_, shown| now < shown.seen + FORGET_AFTER);
+        let (mut shown, mut others): (Vec<_>, Vec<_>) =
+            self.nearer_holders(corpus, piece).into_iter().partition(|&one| self.is_shown(one, digest));
+        while shown.len() < wanted && !others.is_empty() {
+            let asked = others.split_off(others.len().saturating_sub(wanted - shown.len()));
+            join_all(asked.iter().map(|&holder| self.challenge(holder, vec![digest]))).await;
+            shown.extend(asked.into_iter().filter(|&holder| self.is_shown(holder, digest)));
+        }
+        shown.len() >= wanted
     }
 
     /// The organiser has the text's holders show it, until each piece has been shown often enough.

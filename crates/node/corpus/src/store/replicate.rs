@@ -76,7 +76,8 @@ impl StoreInner {
         }
         // The organiser may be counting on this copy. So look again, in case the shortage has passed.
         self.ask(corpus, self.dht.peers().into_iter()).await;
-        let (_, spare) = self.spare_for(corpus, wanted)?;
+        let (nearer, spare) = self.spare_for(corpus, wanted)?;
+        self.is_shown_nearer(corpus, spare, nearer.min(COPIES_WANTED)).await.then_some(())?;
         self.cache.remove(corpus.manifest.pieces[spare]).await;
         Some(())
     }
