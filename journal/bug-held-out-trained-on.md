@@ -22,3 +22,9 @@ stored. The tests are `a_short_passage_of_the_held_out_text_is_left_out_too`,
 
 Without `--held-out`, `init` now reads its files twice. A source that is one text about fifty times over is nearly all
 held-out text, and is refused as too short.
+
+**Tried against that.** A document that was twice in the held-out end, as in any corpus with copies, was not looked for at all, so its third
+copy was trained on. What the held-out text has up to four times is now cut out from 256 bytes on.
+`a_document_that_is_twice_in_the_held_out_end_is_not_trained_on` failed before. What it has more often is as common in any other
+sample of the source, so training on it flatters no score (`a_line_that_the_held_out_end_has_again_and_again_is_still_trained_on`).
+The cost is that one text of some length is refused up to about 200 times over, where 120 passed. No test, guide or script has such a text.

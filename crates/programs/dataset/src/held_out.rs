@@ -10,14 +10,18 @@ const PASSAGE_BYTES_MIN: usize = 64;
 /// A block begins this often, and is so long that any such passage has a whole one in it.
 const BLOCK_EVERY_BYTES: usize = 16;
 const BLOCK_BYTES: usize = PASSAGE_BYTES_MIN - BLOCK_EVERY_BYTES + 1;
+/// What the held-out text has more often than this is common stuff, such as a licence, and is not looked for.
+const TIMES_MAX: u8 = 4;
+/// What it has more than once may be a stock phrase too. From this length it is taken for a copy of a document.
+const REPEATED_BYTES_MIN: usize = 256;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Of a table that spares nearly every byte a look into the map.
 const FILTER_BITS: u32 = 23;
 
 pub(crate) struct HeldOut<'a> {
     text: &'a [u8],
-    /// Where each block begins, by its hash. One that the text itself repeats is common stuff, and is left out.
-    blocks: BTreeMap<u64, usize>,
+    /// Where each block begins, and how many times the text has it, by its hash.
+    blocks: BTreeMap<u64, (usize, u8)>,
     filter: Vec<u64>,
 }
 
@@ -45,14 +49,13 @@ fn passes(filter: &[u64], hash: u64) -> bool {
 impl<'a> HeldOut<'a> {
     pub fn new(text: &'a [u8]) -> Self {
         let mut blocks: BTreeMap<_, _> =
-            windows(text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, at)).collect();
+            windows(text).step_by(BLOCK_EVERY_BYTES).map(|(at, hash)| (hash, (at, 0_u8))).collect();
         let mut filter = vec![0; (1 << FILTER_BITS) / 64];
         blocks.keys().map(|&hash| slot(hash)).for_each(|(word, bit)| filter[word] |= bit);
-        for (at, hash) in windows(text) {
-            if passes(&filter, hash) && blocks.get(&hash).is_some_and(|&block| block != at) {
-                blocks.remove(&hash);
-            }
+        for (_, hash) in windows(text).filter(|&(_, hash)| passes(&filter, hash)) {
+            blocks.entry(hash).and_modify(|(_, times)| *times = times.saturating_add(1));
         }
+        blocks.retain(|_, &mut (_, times)| times <= TIMES_MAX);
         Self { text, blocks, filter }
     }
 
@@ -80,13 +83,14 @@ impl<'a> HeldOut<'a> {
     }
 
     /// All that is the same around `at` in the chunk and `block` in the text, in whole letters.
-    fn passage(&self, chunk: &[u8], at: usize, block: usize) -> Option<Range<usize>> {
+    fn passage(&self, chunk: &[u8], at: usize, (block, times): (usize, u8)) -> Option<Range<usize>> {
         let is_same = |(ours, theirs): &(&u8, &u8)| ours == theirs;
         let before =
             chunk[..at].iter().rev().zip(self.text[..block].iter().rev()).take_while(is_same).count();
         let after = chunk[at..].iter().zip(&self.text[block..]).take_while(is_same).count();
         let is_edge = |&edge: &usize| chunk.get(edge).is_none_or(|byte| byte & 0xc0 != 0x80);
         let (start, end) = ((0..=at - before).rfind(is_edge).unwrap_or(0), (at + after..).find(is_edge)?);
-        (after >= BLOCK_BYTES && before + after >= PASSAGE_BYTES_MIN).then_some(start..end)
+        let bytes_min = if times > 1 { REPEATED_BYTES_MIN } else { PASSAGE_BYTES_MIN };
+        (after >= BLOCK_BYTES && before + after >= bytes_min).then_some(start..end)
     }
 }

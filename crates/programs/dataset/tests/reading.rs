@@ -270,3 +270,23 @@ fn a_sources_held_out_end_is_left_out_of_an_earlier_source() {
     build(&job, &|_| {}).unwrap();
     assert_eq!(times_stored(&fixture, end), 1);
 }
+
+#[test]
+fn a_document_that_is_twice_in_the_held_out_end_is_not_trained_on() {
+    let lines = |word: &str, count: usize| {
+        String::from_iter((0..count).map(|n| format!("{n} is {word} line {}\n", n * n)))
+    };
+    let (train, document) = (lines("a trained", 20_000), lines("a scored", 40));
+    let fixture = Fixture::new();
+    let text = format!("{document}{train}{document}|{document}");
+    fixture.build(&fixture.put("copies.txt", text.as_bytes()), "text").unwrap();
+    assert_eq!(times_stored(&fixture, &document[100..500]), 2, "it is trained on too");
+}
+
+#[test]
+fn a_line_that_the_held_out_end_has_again_and_again_is_still_trained_on() {
+    let text = "Copying and distribution of this file are permitted. ".repeat(2000);
+    let fixture = Fixture::new();
+    let built = fixture.build(&fixture.put("notices.txt", text.as_bytes()), "text").unwrap();
+    assert!(built.manifest.sources[0].tokens() > text.len() as u64 * 97 / 100);
+}
