@@ -11,3 +11,8 @@ was moved meanwhile.
 `a_clock_that_strays_into_last_month_or_runs_on_in_a_later_one_keeps_the_count` is new.
 
 **Cost.** `ledger.json` has version 2, and version 1 is still read. While the clock is wrong, the node spends a fresh month's daily shares.
+
+**Tried against it.** That fix took a clock that strayed into last month for one that had been set right, and forgot what was moved until it
+came back: 100 bytes were counted of 150. A clock that went back and then leaps to the period that it left now takes those bytes along.
+`what_is_moved_while_the_clock_is_in_last_month_counts_for_this_one` has both cases. A leap can't be told from a computer that was off, so
+one of over three days counts. If the later month was the wrong one and the computer is off for so long as it begins, it starts with too much.
