@@ -26,3 +26,8 @@ A side of over 32 members, or one with a council's majority, counts as the run. 
 
 **Cost.** One more round trip, and 15 s in a swarm that has shrunk to two. The last member of a swarm obeys an order, but
 the command reports failure, and `extend`, `add-data` and `replace-key` wait for a second member.
+
+**Tried against it,** on five real nodes of which three were killed. `status` warned after 30 s, which is a lease. `order ban` then failed after 30 s and said
+that those in touch obey, `order recover` succeeded, and so did the next ban. Recoveries, snapshots, rollbacks and give-ups don't make this check.
+A large side that is cut off is no wrong success, since over 32 members then have the order. An invite that was printed after the founder had left led
+nowhere with c864952, and now leads to the remaining member.
