@@ -128,3 +128,7 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `test_the_example_learns_and_is_short` | Its old text, steps and bound stay, and a stricter case is added. The example's new norm mends the model, whose loss was at fault. |
 | the flooded downlink and the refused certificate, in `joins.rs` | Each lost only its `should_panic`. |
 | the unit test of spaced-out pushes | Its pushes come back in eleven steps, where they took seven, because [the rule has changed](bug-late-joins-and-floods.md). |
+| `without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new` | The old one wanted every file to change under its own name at once, which no rename can do, so it was wrong. The new one wants a whole export as our readers find it, at every step and for more layouts. It is weaker in allowing `transformers` to refuse when two models differ, and it only imitates that library. It also covers the test of replaced files, which is gone. |
+| `the_count_goes_on_when_most_experts_get_room_late` | Its one count had the same input as forty liars would give, so it was wrong. The new one has the same rows and wants the same 500, after one earlier count. A trainer without that count lags, and the test says by exactly how much. |
+| the tests of eight and twenty caches | No existing one changed. The first form of that of eight is back, with its seed and its 300 s, and excuses only a piece that had no copy left and is warned of. |
+| the short passage, the source's own end, the backup and the two members out of touch | They were expected failures, and keep their assertions. The first adds 32 shorter passages, and the third checks the refusal's words and the way round it. |
