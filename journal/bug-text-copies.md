@@ -46,6 +46,10 @@ copies, and many can keep it from any. The organiser isn't told that it may leav
 That is `known_bug_volunteers_copy_the_pieces_that_only_liars_claim`. The remedy would be for holders to challenge each other regularly
 and plead for copies, and we have not tried it.
 
+The longer wait had also made true warnings late: `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` failed with two of six other
+seeds, with no warning 300 s after a loss. A survey takes 10 s while a piece's keepers are newly dead, and thirty were needed. The wait is for
+first copies, so a piece that the node has seen on a volunteer's disk now waits 8 surveys where the others wait 24.
+
 No rule can avoid every false warning of lost text: a node can't tell a holder that it has yet to meet from one that is gone. The warning
 says only that no member in touch has the piece, and ends when one does.
 

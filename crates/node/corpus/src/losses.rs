@@ -3,6 +3,8 @@
 //! A survey is a sample, and in a large swarm it always misses some pieces by chance. So a piece
 //! counts as lost only once it has been missed by survey after survey.
 
+use std::collections::BTreeSet;
+
 use crate::limits::SURVEY_ASKS_AT_ONCE;
 
 /// A piece counts as lost once this many further peers lack it, or all do. Replication keeps a piece on one peer
@@ -15,6 +17,8 @@ const LOSS_LOOKS_MIN: usize = 3;
 /// So many surveys after the first doubt give an organiser who is still sending first copies, and whom this node hasn't met,
 /// the time to offer them the piece.
 const SEEDING_SURVEYS: usize = 24;
+/// The same for a piece whose first copy is known to have gone out. Surveys are slow while its holders are newly dead.
+const SPREAD_SURVEYS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -24,6 +28,8 @@ pub(crate) struct Losses {
     enough: usize,
     /// For each piece, how often its keepers have been asked meanwhile. It is empty unless that is needed.
     looks: Vec<usize>,
+    /// The pieces that have been seen on a volunteer's disk.
+    spread: BTreeSet<usize>,
 }
 
 impl Losses {
@@ -39,6 +45,10 @@ impl Losses {
             .zip(&self.missed)
             .filter(|&(_, &missed)| missed == 0)
             .for_each(|(looks, _)| *looks = 0);
+    }
+
+    pub fn note_spread(&mut self, pieces: Vec<usize>) {
+        self.spread.extend(pieces);
     }
 
     /// The piece whose keepers are to be asked next, of those that are halfway to counting as lost, or more.
@@ -57,8 +67,9 @@ impl Losses {
 
     pub fn count(&self) -> usize {
         let is_sought = |piece: usize| {
+            let surveys = if self.spread.contains(&piece) { SPREAD_SURVEYS } else { SEEDING_SURVEYS };
             self.looks.get(piece).is_none_or(|&looks| {
-                looks >= LOSS_LOOKS_MIN && self.missed[piece] >= self.enough / 2 + SEEDING_SURVEYS
+                looks >= LOSS_LOOKS_MIN && self.missed[piece] >= self.enough / 2 + surveys
             })
         };
         (0..self.missed.len()).filter(|&piece| self.missed[piece] >= self.enough && is_sought(piece)).count()
@@ -78,6 +89,17 @@ mod tests {
             assert!(losses.count() <= asked.iter().filter(|&&looks| looks >= LOSS_LOOKS_MIN).count());
         }
         assert_eq!(losses.count(), 40);
+    }
+
+    #[test]
+    fn only_a_piece_that_never_went_out_waits_for_the_organiser() {
+        let mut losses = Losses::default();
+        losses.note_spread(vec![0]);
+        for _ in 0..20 {
+            losses.next_doubted();
+            losses.note(vec![false; 2], 20);
+        }
+        assert_eq!(losses.count(), 1);
     }
 
     #[test]

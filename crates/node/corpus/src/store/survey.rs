@@ -63,6 +63,9 @@ impl StoreInner {
             let seen = |(piece, digest)| {
                 self.holds(digest) || corpus.availability.lock().is_seen(piece) || !is_judged(digest)
             };
+            let has_spread = |&piece: &usize| corpus.availability.lock().replicas(piece).next().is_some();
+            let spread = (0..corpus.manifest.pieces.len()).filter(has_spread).collect();
+            corpus.losses.lock().note_spread(spread);
             corpus.losses.lock().note(pieces().map(seen).collect(), self.dht.peers().len());
             let is_rare = |(piece, digest)| {
                 corpus.availability.lock().replicas(piece).count() < COPIES_WANTED && is_judged(digest)
