@@ -9,6 +9,7 @@ recording saves. But the dead leaders' parts had no owner for minutes, nothing r
 30 s, it waits only 3.5 s for those of them that have since lost their replicas. No part was then lost on 12 seeds.
 
 **Cost.** At such a time, a former leader that is alive, no longer a replica and slow to answer loses its unsaved steps. Another member that dies
-meanwhile still keeps its parts until some leader lasts for 9.5 s.
+meanwhile still keeps its parts until some leader lasts for 9.5 s:
+`known_bug_a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds`.
 
 **Test.** `the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another`, which failed before.

@@ -224,3 +224,21 @@ fn the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another(
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "is still with its dead owner")]
+fn known_bug_a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds() {
+    run(229, async |bed| {
+        let swarm = Swarm::training(bed, 20, 22).await;
+        let has_no_replica = |node| swarm.life(node).custody.status().replicas.is_empty();
+        let part = swarm.parts().find(|&part| has_no_replica(swarm.owner(part))).unwrap();
+        let owners = swarm.history(part).owners.len();
+        swarm.kill(&[swarm.owner(part)]);
+        for _ in 0..4 {
+            swarm.kill(&swarm.voters()[..1]);
+            swarm.until("another leads", 60, |swarm| !swarm.leaders().is_empty()).await;
+            swarm.wait(7).await;
+        }
+        assert!(swarm.history(part).owners.len() > owners, "{part:?} is still with its dead owner");
+    });
+}
