@@ -21,3 +21,5 @@ taken, and nobody asked a lone holder of such a snapshot for its voucher. A lead
 
 **What is left.** If no member that runs within those 75 s holds a part of a forgotten snapshot, and the snapshot is still
 due, that part is taken again from a later save. A leader that takes over just after the review doesn't wait.
+The first is `known_bug_a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away`. A fix that has not been tried is to take
+nothing more after a review for any id that was due before it, which would leave a hole in each snapshot that a blackout interrupts.

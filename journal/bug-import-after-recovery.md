@@ -20,3 +20,4 @@ A member knows that name only if it saw the first council's chain and hasn't res
 The founder now keeps that chain in the file `import-founder`, and shows it. The organiser's signature is at its root, so it needs no witness.
 `a_founder_shows_by_itself_that_its_import_is_the_runs` failed before. At first that let the founder of a run with no import make one up, which
 `a_census_takes_no_import_from_the_founder_of_a_run_that_had_none` showed.
+Nor can another member use the founder's chain: `a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` fails without that check.

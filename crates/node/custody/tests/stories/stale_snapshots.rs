@@ -53,9 +53,9 @@ fn a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weight
     }
 }
 
-/// The old disks have the snapshot's beginning and none of its parts, so it still counts as being taken.
-#[test]
-fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_still_has() {
+/// The old disks have the snapshot's beginning and none of its parts, so it still counts as being taken. One member
+/// still has a certain part.
+fn half_forget_a_snapshot(is_holder_away: bool) {
     run(233, async |bed| {
         let mut swarm = Swarm::training(bed, 26, 26).await;
         swarm.wait(60).await;
@@ -80,7 +80,7 @@ fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_st
         let fits = |&part: &PartId| !outside(part).iter().all(has_replica);
         let part = swarm.parts().filter(fits).min_by_key(|&part| outside(part).len()).unwrap();
         let mut others = outside(part);
-        others.remove(others.iter().position(|node| !has_replica(node)).unwrap());
+        let holder = others.remove(others.iter().position(|node| !has_replica(node)).unwrap());
         forget_the_voters_saves(&swarm, &voters);
         swarm.kill(&others);
         let prefix = format!("snapshot-{id}-{}-", part.0);
@@ -88,11 +88,31 @@ fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_st
             swarm.machine(node).disk().remove_where(|name| name.starts_with(&prefix));
             swarm.restart(node).await;
         }
+        if is_holder_away {
+            swarm.kill(&[holder]);
+        }
         go_back(&mut swarm, &disks).await;
+        if is_holder_away {
+            swarm.wait(150).await;
+            swarm.restart(holder).await;
+        }
         swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
         swarm.fill_snapshot(id, 150).await;
-        assert_eq!(swarm.read_snapshot(id).await[&part].version, before[&part].version);
+        let after = swarm.read_snapshot(id).await;
+        assert_eq!(after[&part].version, before[&part].version, "the id gives other weights");
     });
+}
+
+#[test]
+fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_still_has() {
+    half_forget_a_snapshot(false);
+}
+
+/// No member that runs can tell that the part was ever taken.
+#[test]
+#[should_panic(expected = "the id gives other weights")]
+fn known_bug_a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away() {
+    half_forget_a_snapshot(true);
 }
 
 #[test]
