@@ -212,6 +212,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Waits before the deadline](bug-waits-before-the-deadline.md): the pacer and `RemoteMoE` held calls before their 3 s began.
 - [A suddenly starved node](bug-sudden-starvation.md): late calls, and where the limit lies.
 - [Late joins through a flooded downlink](bug-late-joins-and-floods.md): also in a rollback, and links of 2 Mbps.
+- [A reader on a slow link blamed the council](bug-slow-reader-blames-the-council.md): its own fetches kept the answer out.
 - [A refused certificate](bug-refused-certificate.md): its owner never noticed.
 - [The example's loss jumped about](bug-example-loss.md): it lacked a norm.
 - [Stale voters](bug-stale-voters.md): three or more undid saves, deleted their copies and reused versions.

@@ -173,7 +173,8 @@ impl Archive {
         let mut was_overtaken = false;
         // Holders drop a checkpoint soon after the next is saved, so a miss is worth asking again.
         for _ in 0..ARCHIVE_ATTEMPTS {
-            let Some(mut copies) = self.find(part, |found| found.rewound).await?.copies else {
+            let found = self.find(part, |found| found.rewound).await;
+            let Some(mut copies) = found.map_err(|error| self.blame_link(part, error))?.copies else {
                 if !self.is_seconded(part, None).await {
                     disputed += 1;
                 } else if self.seen.show(part, None) {
@@ -199,7 +200,12 @@ impl Archive {
                     was_overtaken = true;
                 }
                 (Ok(_), false) => disputed += 1,
-                (Err(why), _) => miss = miss.max(why),
+                (Err(why), _) => {
+                    if why == FetchError::TooSlow {
+                        *self.window.too_slow_at.lock() = Some(self.directory.world().now());
+                    }
+                    miss = miss.max(why);
+                }
             }
         }
         Err(if 2 * disputed > ARCHIVE_ATTEMPTS {
@@ -209,6 +215,17 @@ impl Archive {
         } else {
             ArchiveError::missed(part, miss)
         })
+    }
+
+    /// What is still on its way of a fetch that was too slow can fill the link, and the council is then not heard either.
+    fn blame_link(&self, part: PartId, error: ArchiveError) -> ArchiveError {
+        let is_recent = |then| self.directory.world().since(then) < 2 * ARCHIVE_PATIENCE;
+        match error {
+            ArchiveError::NoCouncil(_) if self.window.too_slow_at.lock().is_some_and(is_recent) => {
+                ArchiveError::TooSlow(part)
+            }
+            error => error,
+        }
     }
 
     /// Whether another replica agrees with its leader on what is saved.

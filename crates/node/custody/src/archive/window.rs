@@ -4,6 +4,8 @@
 //! replies at once flood the link for so long that the council can't be heard. It widens as checkpoints arrive,
 //! up to what the link carries in a few seconds.
 
+use std::time::Instant;
+
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -20,11 +22,17 @@ const FETCH_BYTES_AT_FIRST: usize = 3_500_000;
 pub struct FetchWindow {
     free_bytes: Semaphore,
     bytes: Mutex<usize>,
+    /// When a fetch was last given up because it came too slowly.
+    pub too_slow_at: Mutex<Option<Instant>>,
 }
 
 impl FetchWindow {
     pub fn new() -> Self {
-        Self { free_bytes: Semaphore::new(FETCH_BYTES_AT_FIRST), bytes: Mutex::new(FETCH_BYTES_AT_FIRST) }
+        Self {
+            free_bytes: Semaphore::new(FETCH_BYTES_AT_FIRST),
+            bytes: Mutex::new(FETCH_BYTES_AT_FIRST),
+            too_slow_at: Mutex::default(),
+        }
     }
 
     pub fn try_enter(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
