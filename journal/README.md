@@ -159,8 +159,6 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Bugs
 
-- [A leader's last acts](bug-a-leaders-last-acts.md): six more ways in which it could outlast its ban.
-- [Liars that need recomputing](bug-needs-recomputing.md): the patient owner, and one of only two trainers. Both are open.
 One entry for each: how it showed, its cause, the fix, what that cost, and the test.
 
 - [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
@@ -198,6 +196,8 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [One member put a part beyond a rollback](bug-beyond-a-rollback.md)
 - [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md)
 - [A leader forged snapshots, and used up their room](bug-forged-snapshots.md)
+- [A leader's last acts](bug-a-leaders-last-acts.md): more ways in which it could outlast its ban.
+- [Liars that need recomputing](bug-needs-recomputing.md): the patient owner, and one of only two trainers. Both are open.
 - [Snapshots expired, changed or lacked parts, with honest members](bug-snapshots-and-dates.md)
 - [A score moved the model](bug-score-moved-biases.md): why two tests of the commands failed now and then.
 - [A killed `init`](bug-cut-off-init.md): one that was cut off at its very end couldn't be repeated.

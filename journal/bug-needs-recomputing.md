@@ -1,6 +1,7 @@
 # Two liars whom only recomputing their work would stop
 
-Both are open. Each has a test that is expected to fail, and one that shows a ban and a rollback undoing the harm.
+Both are open. They showed as wrecked models in the simulator, and their cause is that nobody repeats a member's work. We have no fix
+whose cost a run could bear. Each has a test that is expected to fail, and one that shows a ban and a rollback undoing the harm.
 
 **A patient owner** moves its saves toward noise, each time by less than the holders' bound. Only the owner sees the
 gradients, and for any save inside the bound there are gradients from which honest training would have made it. So no
@@ -20,6 +21,6 @@ which to make one. A lone trainer is the same case with nobody to oppose it.
 
 The organiser must find out which of the two trainers to ban, by pausing one or by adding a third.
 
-An earlier test was called `one_of_only_two_trainers_can_stop_the_learning_but_not_wreck_the_model`. That was true of its
+An earlier test held that one of only two trainers can stop the learning but not wreck the model. That was true of its
 seed and not of others, so the two above have taken its place. They keep its bound of 8 bits per byte, which holds for
 their seed and is no promise.

@@ -132,3 +132,35 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `the_count_goes_on_when_most_experts_get_room_late` | Its one count had the same input as forty liars would give, so it was wrong. The new one has the same rows and wants the same 500, after one earlier count. A trainer without that count lags, and the test says by exactly how much. |
 | the tests of eight and twenty caches | No existing one changed. The first form of that of eight is back, with its seed and its 300 s, and excuses only a piece that had no copy left and is warned of. |
 | the short passage, the source's own end, the backup and the two members out of touch | They were expected failures, and keep their assertions. The first adds 32 shorter passages, and the third checks the refusal's words and the way round it. |
+
+## What those readers changed
+
+They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wrote none of it read those changes, and ran nothing.
+
+**Not as strict.** None of these remedies has been applied or tried.
+
+| change | reading | the smallest remedy |
+| --- | --- | --- |
+| `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession` lost its last `save_all` (5a4be284). | The old one was right: a council that replaces its voters must also go on saving. [A bug that lost parts in just such a story](bug-short-lived-leaders.md) was mended afterwards, but the line didn't come back. That bug's own test asks for new owners, and not for saves. | End with `swarm.save_all(60)` again. |
+| `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` (98a0129a) | It may now give `order recover`, which is right where the council has grown to three, a known issue. It gains a check that each save is served on. But on every seed it lost its checks that the swarm settles, saves again and reports no loss. | End with `settle(180)`, `save_all(40)` and `losses() == 0` again, and require that some case needs no order. |
+| `snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders` waits 700 s, and not 100, before its order (497faeb9). | The old one was not wrong: an organiser may order a snapshot while automatic ones are being taken. That case failed, and is now neither tested nor a known issue. | Run both waits. If 100 s still fails, mend the node, or make that an expected failure with a row. |
+| The rule for stalls grants a review 60 s more (606f1922). | No promise bounds the time to a save, so none forbids that minute or grants it. It was documented before, so the old rule failed a node that worked as designed. But the rule infers a review from faults and doesn't see one, any fault on a voter or holder within 85 s counts as an absence, and such a seed passes plainly. | Print such a seed as `passed, but ...`. |
+| `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` (52903df4) | The old one was wrong where the deaths take a second piece's last copy, and the new one has a second seed. But it counts files without cutting the power or comparing their bytes, so a copy that is unsynced or wrong now counts. | Also assert `fewest_copies >= 4` at the end, over the pieces that had a copy left. |
+| `the_count_goes_on_when_most_experts_get_room_late` (3e720ffb) | The old one was right to want a late trainer's count exact. The fix for counting twice makes it short, and the first report was moved from 1.5 rows to 1.125, which makes that 12.5 and not 50. It is the lesser harm, and the changelog has it as a cost. | Keep the exact count as an expected failure. |
+
+**As strict, or stricter.**
+
+| change | reading |
+| --- | --- |
+| `a_file_whose_writing_a_power_loss_cut_off_leaves_no_warning` became `a_confirmed_file_that_has_lost_its_end_is_kept_and_reported`. | The old one was wrong once files got their names only when whole: it wanted a damaged, confirmed file deleted in silence. Real power cuts are tested in a first write and in a rewrite, and both want no warning. |
+| `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` (fea84651) | Its first form also had home links, 10 s and one second try for the heir. The new second try and the 5 s before it are in the set-up, and first lookups have a test of their own. The lookup after the sleep has no second try, and steady links have none at all. |
+| The empty founder's story trains only once it has settled (25d659f2). | That is its set-up, and brings the first saves nearer to the council's growth. No assertion changed in that commit. |
+| `trained_shards_move_to_a_faster_link_one_at_a_time` (bf61920a) | It has its 80 s again, and counts every move after the link has changed. Stricter. |
+| the tests of 7d2a7fa7 | The starved owner's expected failure has the same body. The unit test of pushes follows the new rule step for step, and the slower return is in the changelog. The others are new. |
+| `an_heir_completes_no_certificate_with_the_chain_of_a_council_that_is_founded_anew_on_its_leader` | It waits for its case where it used to sleep, asserts that it has come, and keeps its assertion. |
+| `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` (b5997e52) | Its former second case is now asserted in a test that passes, and a harder one has its place. Its first case, which still fails, is the same. |
+| the simulator's other judges | Each excuses less: a full disk, an owner that saves nothing, a wreck before the liar has turned, a trainer that wasn't lied to, and a voter that never restarted. |
+| `Swarm::forgetful`, the set-up of the splits, the framed trainers, the batch's wait and the liar's lookup | Each has more work, a shorter limit or one more assertion. |
+| the strict check's `mix` (f2bb22c9) | It now leaves each snapshot's part a copy, as it did each save. The old one was wrong: nothing can keep what has been wiped from every disk. |
+| the strict check's `thinning` and `capped` | Their old settings were ones that a node refuses. 900 s outlasts the drill as 3,600 did, and a refused limit now ends the story. |
+| the golden files of `ledger.v2` and of calls 34 and 48 | They were recorded again. None is frozen or was ever released. |
