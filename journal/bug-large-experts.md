@@ -22,7 +22,7 @@ It passed, in two hours on five cores. In all eight comparisons the export was 0
 1.733, 1.643, 1.628 and 1.612. That program had the fixes to learning and none of the others.
 
 **What it costs.** With all the fixes to learning, `home` in the simulator (12 nodes, 64 experts, 200 s, seed 1) ended at 2.09 bits and 17,354 useful tokens/s, against 2.10 and 16,781 before.
-`home` and `full-size` were [timed later](cost-of-the-fixes.md) at their own sizes. `hostile` has not been run since.
+`home` and `full-size` were [timed later](cost-of-the-fixes.md) at their own sizes. So was a shortened `hostile`.
 A host whose answers are noise gets gradients of noise until it is sidelined, where its experts used to stand still. Rows that only shrink an expert
 count as learned. Nothing was run at `loom`'s size, where an answer is a row or two, so that single large rows are penalized.
 
