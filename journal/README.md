@@ -138,7 +138,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 - [Strict again](strict-again.md): tests that had grown gentler, and three cases that no design can pass.
 - [Checking the trust](checking-the-trust.md): the same checks, on councils that share no key.
 - [Checking the release](checking-the-release.md): many more runs of the outside check, the three defects that they found, and a second reading of the tests that changed.
-- [Tests that changed](tests-that-changed.md): a reading of those of 1.0.0-rc.2, and which are not as strict.
+- [Tests that changed](tests-that-changed.md): a reading of those of 1.0.0-rc.2, which were not as strict, and what restoring them showed.
 - [A day of churn](a-day-of-churn.md): ten councils through a night with half the swarm off, and whether anything grows.
 - [Two hours of churn](two-hours-of-churn.md): the same question on real processes.
 - [Following the guides](following-the-guides.md): what a new user met.

@@ -16,5 +16,6 @@ simulator no longer bans such an owner.
 **Tried first.** Taking parts after two minutes from an owner that says it has nothing to save. The liar says that it has, and so does an
 honest owner on a slow link, whose work would be lost.
 
-**Cost.** Work that can't be saved for an hour, while the other parts' can, is dropped. An expert that nobody calls moves once in such an hour.
+**Cost.** Work that can't be saved for an hour, while the other parts' can, is dropped, even an honest owner's. That breaks "whatever honest
+training produces is saved in the end", and is open: `known_bug_honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end`. An expert that nobody calls moves once in such an hour.
 A new leader counts afresh. An owner that saves a trifle every hour keeps its parts, as [a patient one](bug-needs-recomputing.md) does.

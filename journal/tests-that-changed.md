@@ -137,16 +137,16 @@ Each asserts the right behaviour. These four could also be matched by another fa
 
 They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wrote none of it read those changes, and ran nothing.
 
-**Not as strict.** None of these remedies has been applied or tried.
+**Not as strict.** Each remedy has since been applied and run. "Other seeds" are those of `HIVEMESH_SEED_SHIFT`.
 
-| change | reading | the smallest remedy |
-| --- | --- | --- |
-| `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession` lost its last `save_all` (5a4be284). | The old one was right: a council that replaces its voters must also go on saving. [A bug that lost parts in just such a story](bug-short-lived-leaders.md) was mended afterwards, but the line didn't come back. That bug's own test asks for new owners, and not for saves. | End with `swarm.save_all(60)` again. |
-| `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` (98a0129a) | It may now give `order recover`, which is right where the council has grown to three, a known issue. It gains a check that each save is served on. But on every seed it lost its checks that the swarm settles, saves again and reports no loss. | End with `settle(180)`, `save_all(40)` and `losses() == 0` again, and require that some case needs no order. |
-| `snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders` waits 700 s, and not 100, before its order (497faeb9). | The old one was not wrong: an organiser may order a snapshot while automatic ones are being taken. That case failed, and is now neither tested nor a known issue. | Run both waits. If 100 s still fails, mend the node, or make that an expected failure with a row. |
-| The rule for stalls grants a review 60 s more (606f1922). | No promise bounds the time to a save, so none forbids that minute or grants it. It was documented before, so the old rule failed a node that worked as designed. But the rule infers a review from faults and doesn't see one, any fault on a voter or holder within 85 s counts as an absence, and such a seed passes plainly. | Print such a seed as `passed, but ...`. |
-| `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` (52903df4) | The old one was wrong where the deaths take a second piece's last copy, and the new one has a second seed. But it counts files without cutting the power or comparing their bytes, so a copy that is unsynced or wrong now counts. | Also assert `fewest_copies >= 4` at the end, over the pieces that had a copy left. |
-| `the_count_goes_on_when_most_experts_get_room_late` (3e720ffb) | The old one was right to want a late trainer's count exact. The fix for counting twice makes it short, and the first report was moved from 1.5 rows to 1.125, which makes that 12.5 and not 50. It is the lesser harm, and the changelog has it as a cost. | Keep the exact count as an expected failure. |
+| change | reading | the smallest remedy | what it showed |
+| --- | --- | --- | --- |
+| `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession` lost its last `save_all` (5a4be284). | The old one was right: a council that replaces its voters must also go on saving. [A bug that lost parts in just such a story](bug-short-lived-leaders.md) was mended afterwards, but the line didn't come back. That bug's own test asks for new owners, and not for saves. | End with `swarm.save_all(60)` again. | It passes, also with four other seeds. |
+| `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` (98a0129a) | It may now give `order recover`, which is right where the council has grown to three, a known issue. It gains a check that each save is served on. But on every seed it lost its checks that the swarm settles, saves again and reports no loss. | End with `settle(180)`, `save_all(40)` and `losses() == 0` again, and require that some case needs no order. | It passes, also with eight other seeds. |
+| `snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders` waits 700 s, and not 100, before its order (497faeb9). | The old one was not wrong: an organiser may order a snapshot while automatic ones are being taken. That case failed, and is now neither tested nor a known issue. | Run both waits. If 100 s still fails, mend the node, or make that an expected failure with a row. | 700 s passes with nine seeds of nine. **100 s fails with three of them**, though not with the story's own. It is now `known_bug_expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, which tries up to twenty. The cause wasn't looked for. |
+| The rule for stalls grants a review 60 s more (606f1922). | No promise bounds the time to a save, so none forbids that minute or grants it. It was documented before, so the old rule failed a node that worked as designed. But the rule infers a review from faults and doesn't see one, any fault on a voter or holder within 85 s counts as an absence, and such a seed passes plainly. | Print such a seed as `passed, but ...`. | The report lists such parts as `excused_stalls`, which a written record tests, and the simulator prints the first. No seed has been seen to print it. |
+| `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` (52903df4) | The old one was wrong where the deaths take a second piece's last copy, and the new one has a second seed. But it counts files without cutting the power or comparing their bytes, so a copy that is unsynced or wrong now counts. | Also assert `fewest_copies >= 4` at the end, over the pieces that had a copy left. | It passes with both its seeds. |
+| `the_count_goes_on_when_most_experts_get_room_late` (3e720ffb) | The old one was right to want a late trainer's count exact. The fix for counting twice makes it short, and the first report was moved from 1.5 rows to 1.125, which makes that 12.5 and not 50. It is the lesser harm, and the changelog has it as a cost. | Keep the exact count as an expected failure. | It fails, as `known_bug_a_late_trainers_count_is_exact_when_most_experts_got_room_late`. |
 
 **As strict, or stricter.**
 

@@ -149,6 +149,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "a late trainer's count is short")]
+    fn known_bug_a_late_trainers_count_is_exact_when_most_experts_got_room_late() {
+        let experts = |rows: f32| [vec![Reported(10.0 + rows); 40], vec![Reported(rows); 60]].concat();
+        let mut late = RowCount::default();
+        assert_eq!(late.update(&experts(1.0), 500.0), Some(500.0));
+        for rows in [1.5, 2.0, 3.0, 9.0] {
+            let true_rows = 400.0 + 100.0 * f64::from(rows);
+            assert_eq!(
+                late.update(&experts(rows), 500.0),
+                Some(true_rows),
+                "a late trainer's count is short"
+            );
+        }
+    }
+
+    #[test]
     fn a_trainer_that_has_slept_does_not_count_again_what_the_curve_has_counted_meanwhile() {
         let experts = |rows| [vec![Reported(rows); 99], vec![Reported(f32::INFINITY)]].concat();
         let mut count = RowCount::default();

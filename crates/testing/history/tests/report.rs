@@ -253,8 +253,10 @@ fn a_review_excuses_a_minute_more_only_while_it_has_somebody_to_wait_for() {
         (1..=restarted).for_each(|node| run.at(2.0).log.fault(peer(node), FaultEvent::Up));
         run.at(5.0).step(0, at(1, 1), 8);
         run.at(saved_s).save([0, 1, 2], at(1, 1));
-        run.conclude_at(160.0).0["stalls"].as_array().unwrap().len()
+        let report = run.conclude_at(160.0).0;
+        let excused = report["excused_stalls"].as_array().map_or(0, Vec::len);
+        (report["stalls"].as_array().unwrap().len(), excused)
     };
-    assert_eq!([149.0, 151.0].map(|saved_s| stalls(saved_s, 3, 1)), [0, 1]);
-    assert_eq!([stalls(91.0, 4, 0), stalls(91.0, 2, 1)], [1, 1]);
+    assert_eq!([89.0, 149.0, 151.0].map(|saved_s| stalls(saved_s, 3, 1)), [(0, 0), (0, 1), (1, 0)]);
+    assert_eq!([stalls(91.0, 4, 0), stalls(91.0, 2, 1)], [(1, 0); 2]);
 }

@@ -77,7 +77,8 @@ impl Simulation {
                 never = watch => never,
                 never = swarm.keep_noting_voters() => never,
             };
-            let mut outcome = Outcome { allowances, ..Outcome::of(&swarm) };
+            let mut outcome = Outcome::of(&swarm);
+            outcome.allowances.splice(..0, allowances);
             outcome.failures.extend(result.err());
             if [Attack::PatientWreck, Attack::Frame, Attack::LastStep]
                 .into_iter()
@@ -306,15 +307,10 @@ impl Outcome {
             .chain(framed.map(ToString::to_string))
             .chain(stall.map(ToString::to_string))
             .collect();
+        let excused = report.figures.iter().filter_map(|figures| figures.excused_stalls.first());
+        let allowances = excused.map(|stall| format!("it needed the minute of a review ({stall})")).collect();
         let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
-        Self {
-            report,
-            failures,
-            allowances: Vec::new(),
-            known_violations: 0,
-            hosts,
-            record: swarm.record().clone(),
-        }
+        Self { report, failures, allowances, known_violations: 0, hosts, record: swarm.record().clone() }
     }
 
     /// Sets aside the versions that a lying owner has itself forked, and the trainers that it has framed so.

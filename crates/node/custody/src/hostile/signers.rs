@@ -144,5 +144,6 @@ fn a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession() {
                 .await;
             swarm.wait(5).await;
         }
+        swarm.save_all(60).await;
     });
 }

@@ -249,7 +249,18 @@ fn a_wrong_date_expires_no_snapshot_on_full_disks() {
 
 #[test]
 fn snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders() {
-    run(619, async |bed| {
+    order_a_snapshot_on_full_disks(619, 700);
+}
+
+/// The automatic ones that are due at the new date are still taking saves. About a third of the seeds fail.
+#[test]
+#[should_panic(expected = "the ordered snapshot got no room")]
+fn known_bug_expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones() {
+    (619..639).for_each(|seed| order_a_snapshot_on_full_disks(seed, 100));
+}
+
+fn order_a_snapshot_on_full_disks(seed: u64, after_s: u64) {
+    run(seed, async |bed| {
         let mut swarm = Swarm::training(bed, 7, 8).await;
         for _ in 0..3 {
             swarm.take_snapshot().await;
@@ -261,12 +272,11 @@ fn snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders()
             swarm.life(node).custody.set_disk_limit(Some(2 * 2000 * copies));
         }
         swarm.set_clocks(swarm.up(), YEAR_S);
-        // The automatic ones that are due at that date would share the room while they take saves.
-        swarm.wait(700).await;
+        swarm.wait(after_s).await;
         let id = swarm.order_snapshot().await;
         swarm.wait(200).await;
         assert!(!swarm.snapshots().await.get(id).unwrap().is_complete(), "the disks had room");
         swarm.wait(400).await;
-        assert!(swarm.snapshots().await.get(id).unwrap().is_complete());
+        assert!(swarm.snapshots().await.get(id).unwrap().is_complete(), "the ordered snapshot got no room");
     });
 }

@@ -115,7 +115,7 @@ fn a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_tha
 /// The first saves are made before the newcomers vote. All but one of those are then away for a while.
 #[test]
 fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter() {
-    for stays in [2, 5, 9] {
+    let needed_orders = [2, 5, 9].map(|stays| {
         run(263, async |bed| {
             let mut swarm = Swarm::new(bed, 16);
             swarm.grow(2).await;
@@ -138,15 +138,21 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
             }
             swarm.wait(120).await;
             // With some seeds the council has just grown to three, and those can't spare a disk.
-            if swarm.has_trouble(0, "too many have lost their disks") {
+            let needs_order = swarm.has_trouble(0, "too many have lost their disks");
+            if needs_order {
                 swarm.recover(0, &swarm.organiser, 1).await.unwrap();
                 swarm.wait(60).await;
             }
             for (part, save) in swarm.parts().zip(saves).filter_map(|(part, save)| Some((part, save?))) {
                 assert!(swarm.history(part).descends(Some(swarm.served()[&part].0), save), "{part:?}");
             }
-        });
-    }
+            swarm.settle(180).await;
+            swarm.save_all(40).await;
+            assert_eq!(swarm.losses(), 0);
+            needs_order
+        })
+    });
+    assert!(needed_orders.contains(&false), "no case went on without an order");
 }
 
 /// The others can't tell it from one that is cut off, and goes on with newcomers.

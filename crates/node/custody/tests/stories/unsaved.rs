@@ -319,3 +319,25 @@ fn an_owner_that_alone_saves_nothing_for_an_hour_loses_its_parts_and_a_pause_doe
         assert!(swarm.saved(part) > saved && has_none(&swarm));
     });
 }
+
+/// Holders refuse one part's saves for 4,000 s, while the other parts are saved.
+#[test]
+#[should_panic(expected = "an honest owner's work was dropped")]
+fn known_bug_honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end() {
+    run(932, async |bed| {
+        let swarm = Swarm::training(bed, 4, 8).await;
+        let (part, owner) = swarm.ordinary_part();
+        let others = Vec::from_iter(swarm.up().into_iter().filter(|&node| node != owner));
+        let reject = |swarm: &Swarm, part| {
+            others.iter().for_each(|&node| *swarm.life(node).host.rejecting.lock() = part);
+        };
+        reject(&swarm, Some(part));
+        swarm.wait(3300).await;
+        assert!(swarm.has_trouble(owner, &format!("work on part {} has been unsaved", part.0)));
+        assert_eq!((swarm.owner(part), swarm.history(part).steps_dropped()), (owner, 0));
+        swarm.wait(700).await;
+        reject(&swarm, None);
+        swarm.save_all(600).await;
+        assert_eq!(swarm.history(part).steps_dropped(), 0, "an honest owner's work was dropped");
+    });
+}

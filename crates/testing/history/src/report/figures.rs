@@ -11,7 +11,7 @@ use super::incidents::{self, Crash, PowerCut, StormFigures};
 use super::learning::{self, UsefulTokens};
 use super::recovery;
 use super::spread::{Spread, ratio, rounded};
-use super::stalls::{Stall, stalls};
+use super::stalls::{Stall, excused_stalls, stalls};
 use super::suspects::{SuspectFigures, suspects};
 use crate::Exported;
 use crate::{RecordedRole, Setup};
@@ -71,6 +71,8 @@ pub struct Figures {
     pub storms: Vec<StormFigures>,
     pub suspects: Vec<SuspectFigures>,
     pub stalls: Vec<Stall>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub excused_stalls: Vec<Stall>,
     /// Every histogram and counter that any node kept, for whoever is looking for a bottleneck.
     pub meter_histograms: BTreeMap<String, Spread>,
     pub meter_counters: BTreeMap<String, Counts>,
@@ -149,6 +151,7 @@ impl Figures {
                 .filter_map(|node| ratio(node.cpu_s, node.sampled_s()))
                 .collect(),
             stalls: stalls(setup, data),
+            excused_stalls: excused_stalls(setup, data),
             crashes: incidents::crashes(data, &tokens),
             power_cuts: incidents::power_cuts(data),
             storms: incidents::storms(data),

@@ -35,6 +35,17 @@ pub struct Stall {
 
 /// The first stall of each part, in order of time.
 pub fn stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
+    stalls_granting(REVIEW_S, setup, data)
+}
+
+/// Of the parts that have no stall, those that would have one without a review's minute.
+pub fn excused_stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
+    let (stalls, mut excused) = (stalls(setup, data), stalls_granting(0.0, setup, data));
+    excused.retain(|one| stalls.iter().all(|stall| stall.part != one.part));
+    excused
+}
+
+fn stalls_granting(review_s: f64, setup: &Setup, data: &RunData) -> Vec<Stall> {
     let Some(councils) = data.voters.keys().last().map(|&last| usize::from(last) + 1) else {
         return Vec::new();
     };
@@ -43,7 +54,7 @@ pub fn stalls(setup: &Setup, data: &RunData) -> Vec<Stall> {
         let parts = || (0..).zip(&data.parts).skip(number.into()).step_by(councils);
         let mut saves_t: Vec<_> = parts().flat_map(|(_, part)| &part.saves).map(|save| save.t).collect();
         saves_t.sort_by(f64::total_cmp);
-        let council = Council { data, voters, saves_t };
+        let council = Council { data, voters, saves_t, review_s };
         let stall = |(id, part)| council.first_stall(&setup.spec.part_name(PartId(id)), part);
         stalls.extend(parts().filter_map(stall));
     }
@@ -55,6 +66,7 @@ struct Council<'a> {
     data: &'a RunData,
     voters: &'a [(f64, Vec<String>)],
     saves_t: Vec<f64>,
+    review_s: f64,
 }
 
 impl Council<'_> {
@@ -73,7 +85,7 @@ impl Council<'_> {
             let is_stalled =
                 |t: f64| t + UNSAVED_S_MAX < until && self.is_well(&own.node, t) && self.could_save(t);
             let t = starts.take_while(|t| t + UNSAVED_S_MAX < until).find(|&t| {
-                is_stalled(t) && (!self.may_await_absent(holders, t) || is_stalled(t + REVIEW_S))
+                is_stalled(t) && (!self.may_await_absent(holders, t) || is_stalled(t + self.review_s))
             })?;
             let (owner, version) = (own.node.clone(), step.version.to_string());
             Some(Stall { part: name.into(), owner, version, t: rounded(t) })
