@@ -197,6 +197,11 @@ impl Dht {
         self.inner.state().table.members().collect()
     }
 
+    /// The members of the routing table that have been heard, with those that fell silent in the last minutes.
+    pub fn met(&self) -> Vec<PeerId> {
+        self.inner.state().table.met().collect()
+    }
+
     /// Other members that were alive within the last minute, in order. Never a pure client.
     pub fn peers(&self) -> Vec<PeerId> {
         let DhtInner { net, world, .. } = &*self.inner;

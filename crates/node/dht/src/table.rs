@@ -119,6 +119,11 @@ impl RoutingTable {
         self.select(|entry| entry.silence.is_none())
     }
 
+    /// Every member that has been heard, even if it has since fallen silent.
+    pub fn met(&self) -> impl Iterator<Item = PeerId> {
+        self.select(|entry| entry.heard.is_some())
+    }
+
     pub fn all_servers(&self) -> impl Iterator<Item = PeerId> {
         self.select(RoutingEntry::is_live_server)
     }

@@ -329,6 +329,11 @@ impl Net {
         self.read(|transport| transport.peers.issuer_of(peer))
     }
 
+    /// The organiser's key that certified the peer's issuer, if this node has ever obeyed that key.
+    pub fn signer_of(&self, peer: PeerId) -> Option<PeerId> {
+        self.read(|transport| transport.peers.signer_of(peer))
+    }
+
     /// Whether this node's key has lately run in another place at the same time.
     pub fn duplicate(&self) -> Option<Duplicate> {
         self.read(|transport| transport.peers.duplicate(transport.now))

@@ -18,7 +18,7 @@ use crate::state_file::StateFile;
 const ISSUERS_MAX: usize = 256;
 const NOTE_EVERY: Duration = Duration::from_secs(2);
 
-/// Each with the organiser's key of the time, the last to be found last.
+/// Each with the organiser's key that certified it, or with itself if only an order admits it. The last to be found is last.
 const FILE: StateFile<Vec<(PeerId, PeerId)>> = StateFile::new("issuers", 1);
 
 /// The reply leaves out those that are void or banned already.
@@ -38,10 +38,15 @@ pub(crate) async fn remember(net: Net, dht: Dht, orders: Arc<OrderGossip>) {
     let world = net.world();
     let met = Arc::new(Mutex::new(FILE.read(world).await.unwrap_or_default()));
     let present = {
-        let (net, orders) = (net.clone(), orders.clone());
+        let net = net.clone();
         move || {
-            let key = orders.read(|set| set.key().1);
-            Vec::from_iter(dht.peers().into_iter().filter_map(|peer| Some((net.issuer_of(peer)?, key))))
+            // The silent count too, since a member may come and go between two notes.
+            let members = dht.peers().into_iter().chain(dht.met());
+            let invitation = |peer| {
+                let issuer = net.issuer_of(peer)?;
+                Some((issuer, net.signer_of(peer).unwrap_or(issuer)))
+            };
+            Vec::from_iter(members.filter_map(invitation))
         }
     };
     let (listed, newest) = (met.clone(), present.clone());

@@ -138,6 +138,10 @@ impl Peers {
         own.or_else(|| Some(&self.certificate_of(id)?.certificate)).map(Certificate::issuer)
     }
 
+    pub fn signer_of(&self, id: PeerId) -> Option<PeerId> {
+        self.certificate_of(id)?.signed_by
+    }
+
     fn certificate_of(&self, id: PeerId) -> Option<&VerifiedCertificate> {
         match &self.get(id)?.presented {
             Presented::Certificate(verified) => Some(verified),

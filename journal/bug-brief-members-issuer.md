@@ -1,0 +1,17 @@
+# The issuer of a member that stayed only a moment was forgotten
+
+**How it showed.** `a_backup_asks_before_it_voids_the_invites_of_members_that_are_off` failed in one full run of the tests, and in
+32 of 48 runs on four crowded cores. `replace-key` from a backup voided an invite with no question.
+
+**The cause.** Every 2 s a node [notes who invited its peers](bug-replace-key.md), and it looked only at those that still
+answered. On a short link a member that has died is found silent within a second, so one that came and went between two
+notes was never noted.
+
+**The fix.** It looks at every member of its routing table that it has heard, silent or not. Those stay there for minutes.
+That alone failed: a silent member whose invite had just been voided was noted again under the new key, so the next
+`replace-key` asked about it. Each issuer is now noted with the key that really certified it.
+
+**The test.** `the_issuer_of_a_member_that_stayed_for_a_moment_is_remembered` forgot seven issuers of ten without the fix.
+The first test then passed 48 of 48 runs on those cores.
+
+**The cost.** None that we know of. Nobody else has tried to break this fix yet.
