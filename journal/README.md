@@ -182,6 +182,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [The count of tokens was wrong, and dipped](bug-count-of-tokens.md): with experts that wait for room, move or restart.
 - [`replace-key` from a backup destroyed the key and left the thief in charge](bug-replace-key.md)
 - [The issuer of a member that stayed only a moment was forgotten](bug-brief-members-issuer.md)
+- [An order was refused just after `replace-key` was killed](bug-half-spread-replacement.md)
 - [Orders that were reported as given were lost](bug-lost-orders.md)
 - [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)
 - [`RemoteMoE` returned a wrong gradient, and other faults of the Python client](bug-python-gradients.md)

@@ -20,6 +20,8 @@ use crate::words;
 
 /// Time for a lookup of several slow round trips.
 const MEMBER_SEARCH: Duration = Duration::from_secs(15);
+/// Each try passes the replacement on to more members.
+const SPREADING_RETRIES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -97,11 +99,26 @@ pub fn main(args: Args) -> Result<()> {
     // Clap can't require an option that may stand on either side of the subcommand.
     let key = args
         .key
+        .clone()
         .context("an order needs the organiser's key; give the folder that `init` made with --key")?;
     if let OrderCommand::ReplaceKey(replace) = &args.command {
         return key::replace(&key, &args.target, replace);
     }
-    let folder = key::settled(&key, &args.target)?;
+    // A replacement that was cut off may have reached only some members, so that neither key seems to be in force.
+    let mut retries = 0..SPREADING_RETRIES;
+    loop {
+        let outcome = give(key::settled(&key, &args.target)?, &args);
+        let is_replaced =
+            outcome.as_ref().is_err_and(|error| error.downcast_ref() == Some(&OrderError::NotOrganiser));
+        let has_next_key =
+            || OrganiserFolder::open(&key).is_ok_and(|folder| matches!(folder.next_key(), Ok(Some(_))));
+        if !is_replaced || !has_next_key() || retries.next().is_none() {
+            return outcome;
+        }
+    }
+}
+
+fn give(folder: OrganiserFolder, args: &Args) -> Result<()> {
     let is_forced = matches!(args.command, OrderCommand::Ban { force: true, .. });
     let order = match args.command {
         OrderCommand::Start => Order::Start,
@@ -117,8 +134,8 @@ pub fn main(args: Args) -> Result<()> {
         OrderCommand::Extend { tokens } => {
             return visit(&folder, &args.target, async |guest| extend(guest, &folder, tokens).await);
         }
-        OrderCommand::Ban { peer, .. } => Order::Ban(parse_peer(&peer)?),
-        OrderCommand::Unban { peer } => Order::Admit(parse_peer(&peer)?),
+        OrderCommand::Ban { ref peer, .. } => Order::Ban(parse_peer(peer)?),
+        OrderCommand::Unban { ref peer } => Order::Admit(parse_peer(peer)?),
         OrderCommand::ReplaceKey(_) => unreachable!("it needs no key, and was given above"),
         OrderCommand::Snapshot => {
             return visit(&folder, &args.target, async |guest| {
@@ -130,17 +147,17 @@ pub fn main(args: Args) -> Result<()> {
                 snapshots::roll_back(guest, folder.organiser()?, SnapshotId(snapshot), partial).await
             });
         }
-        OrderCommand::GiveUp { parts, all } => {
+        OrderCommand::GiveUp { ref parts, all } => {
             return visit(&folder, &args.target, async |guest| {
-                give_up::give_up(guest, folder.organiser()?, &parts, all).await
+                give_up::give_up(guest, folder.organiser()?, parts, all).await
             });
         }
-        OrderCommand::Discard { parts, all } => {
+        OrderCommand::Discard { ref parts, all } => {
             return visit(&folder, &args.target, async |guest| {
-                give_up::discard(guest, folder.organiser()?, &parts, all).await
+                give_up::discard(guest, folder.organiser()?, parts, all).await
             });
         }
-        OrderCommand::AddData(data) => return add_data::main(&folder, &args.target, &data),
+        OrderCommand::AddData(ref data) => return add_data::main(&folder, &args.target, data),
         OrderCommand::Recover { council } => return recover(&folder, &args.target, council),
     };
     visit(&folder, &args.target, async |guest| {
