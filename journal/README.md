@@ -252,6 +252,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A download that was never confirmed](bug-unconfirmed-downloads.md): it didn't wait for what a review had adopted to be saved.
 - [A save that one member remembers](bug-one-members-memory.md): a review didn't wait for it, and a census came to believe a false one.
 - [A give-up in a review](bug-give-up-in-a-review.md): it let a version fall, and stayed in force.
+- [A give-up that found a later checkpoint](bug-give-up-finds-more.md): nobody warned, and the save's copies were dropped.
+- [Neglected snapshots](bug-neglected-snapshots.md): a lying leader had another council drop the last complete one.
+- [An ordered snapshot without room](bug-ordered-snapshot-without-room.md): automatic ones took what was freed for it.
 - [A forgotten give-up](bug-forgotten-give-up.md): its saves looked like a second council's.
 - [Councils that need an order](bug-councils-that-need-an-order.md): a founder's empty disk is mended, and a smaller quorum is not safe.
 - [Biases at their limit](bug-biases-at-their-limit.md): where each expert had few rows, all of them rose.

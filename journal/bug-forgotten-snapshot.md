@@ -19,7 +19,28 @@ taken, and nobody asked a lone holder of such a snapshot for its voucher. A lead
 
 **Cost.** After a blackout, snapshots wait for the review, and 75 s at most. Their list waits 35 s at most.
 
-**What is left.** If no member that runs within those 75 s holds a part of a forgotten snapshot, and the snapshot is still
-due, that part is taken again from a later save. A leader that takes over just after the review doesn't wait.
-The first is `known_bug_a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away`. A fix that has not been tried is to take
-nothing more after a review for any id that was due before it, which would leave a hole in each snapshot that a blackout interrupts.
+## When the holders are away too
+
+**How it showed.** If no member that ran within those 75 s held a part, it was taken again from a later save. And a leader that took over just
+after the review didn't wait at all.
+
+**Cause.** No wait can show that nobody took an id, since the only copies may be away, or gone with the old disks.
+
+**Fix.** A review closes the catalog. Two replicas then sign the date, and nothing more is begun or taken for any id up to that
+(`Fence` in `snapshots/catalog.rs`). Copies that turn up are still entered. A leader that takes over within ten minutes of that date waits as the first did.
+A catalog from an older folder counts as just reviewed, and its log is applied by the old rules up to that signature.
+
+So that this skips no day's or week's snapshot, the first full one after a skipped one is kept for as long as that would have been. And
+`order snapshot` orders a second if a review interrupts the first.
+
+**Tests.** These failed before: `a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away`, which first showed it,
+`an_id_that_every_disk_has_forgotten_is_not_taken_again` and `a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_the_same_weights`.
+`a_snapshot_is_kept_for_as_long_as_one_that_fell_due_in_a_blackout_would_have_been` has the stand-in.
+
+**Cost.** A snapshot that a blackout interrupts keeps its holes, and one that falls due in a blackout is skipped. If only some of a run's councils had the
+blackout, a daily or weekly one then has no complete stand-in. The council's state, its commands and the list of snapshots have new variants and fields.
+
+**What is left.** The run's last snapshot is exempt. Every member works its id out from the curve, so a council can't move it, and with the fence a blackout
+at the end would leave the run without one (`the_last_snapshot_is_taken_although_it_fell_due_in_a_blackout`). Nothing is learned after it is due, so it
+gets other weights only if a part's last save is passed over too: `known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it`.
+The fence is a date, so it is too early if most calendars are behind during the review. The leader's wait is then all there is.

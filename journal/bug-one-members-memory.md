@@ -10,27 +10,34 @@ part went on from an older save. A voter that came back just after the election 
 **Cause.** A review dropped whatever had only one signature.
 
 **Fix.** The part waits until the holders that the member names have answered, `status` names them, and `order give-up` ends the wait.
-A holder also tells a review of the later saves that it has heard of in audits. To keep a liar from using this, the member must be
-a replica, or the part's owner or holder, and the absent holder must be one that the record names for some part.
+A holder also tells a review of the later saves that it has heard of in audits. To keep most liars from using this, the member must be
+a replica, or the part's owner or holder.
 
 **Tests.** `a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers` and
 `the_organiser_can_give_up_a_save_that_only_a_learner_remembers_and_it_is_kept_when_it_turns_up` failed before.
-`a_review_waits_for_no_holder_that_a_learner_makes_up` has the liar.
 
 **Cost.** A replica that lies, and names a member that really is away, makes parts wait for that member or for `order give-up`. They then
 go on from their true saves. That is `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, and is the
-lesser harm. A save is still passed over, to be kept and reported, if its one witness or all its absent holders are newer than the record.
-Nothing tells those from made-up ones, and to wait for them would let any liar stop a council after every blackout:
-`known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record`.
+lesser harm.
 
 **Tried against it.** The wait for a liar stays, since [no evidence that a replica keeps](#what-is-left) tells it from an honest one. But nobody
 could tell whom to blame, and a ban changed nothing. `status` now names the witness, and a review forgets what only banned members have said:
 `a_replica_whose_false_memory_holds_up_a_review_is_named_and_its_ban_ends_the_wait_with_nothing_given_up` failed before.
 
-Holders that are newer than the record are now waited for if a second member knows of any later copy on a newcomer, which one liar's word
-can't bring about. The next leader would have dropped that wait, because the other parts have gone on by then. So a leader that takes a review over heeds
-any member, and a liar can use that for the parts that are still open. `a_part_waits_for_a_remembered_save_on_members_that_are_newer_than_the_record`
-failed before. The expected failure keeps the case in which the witness alone knows of newcomers.
+At first the absent holder had to be on record. Then we waited for newer ones too, if a second member knew of any later copy on a newcomer:
+`a_part_waits_for_a_remembered_save_on_members_that_are_newer_than_the_record` failed before. A leader that takes a review over heeds any member, since the
+other parts have gone on by then, and a liar can use that for the parts that are still open.
+
+That still passed over a true save if the witness alone knew of newcomers. So a review now waits for any holder, and also heeds a witness that a later chain names
+as a replica, or that knows a later checkpoint of the part for which two have signed: `a_review_waits_for_a_remembered_save_whose_holders_are_newer_than_the_record`.
+**That has a price.** A lying replica no longer needs a member that is really away, so a test that passed is now
+`known_bug_a_review_waits_for_no_holder_that_a_learner_makes_up`. The two cases send the same bytes, so no rule passes both. We chose the wait, which names the liar
+and which its ban ends, over a save that is passed over with honest members only. The test of that ban now has both kinds of holder.
+
+A save with fewer steps than the recorded one, after a leap and on newcomers alone, was taken for a second council's. It is now adopted if two old members bear out
+another part's later save after the same leap: `a_save_with_fewer_steps_is_taken_from_newcomers_if_old_members_have_saved_after_the_same_leap` fails without that.
+If only newcomers know of the leap, they say just what a second council's members would. A wait could end only in `give-up`, with the same result:
+`known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know`.
 
 The order that ends such a wait had [two bugs of its own](bug-give-up-in-a-review.md).
 

@@ -31,6 +31,10 @@ pub enum SnapshotError {
     )]
     Unfinished(SnapshotId),
     #[error(
+        "a council restarted before snapshot {0} was complete, and adds nothing more to it; order another"
+    )]
+    Interrupted(SnapshotId),
+    #[error(
         "{missing} parts of snapshot {id} are out of reach; wait for their holders, or add --partial to leave those parts as they are"
     )]
     Incomplete { id: SnapshotId, missing: u32 },
@@ -63,8 +67,15 @@ impl Guest {
         }
     }
 
-    /// Orders a snapshot, and waits until it is whole and safe.
+    /// Orders a snapshot, and waits until it is whole and safe. If a review interrupts it, another is ordered.
     pub async fn take_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
+        match self.order_snapshot(organiser).await {
+            Err(SnapshotError::Interrupted(_)) => self.order_snapshot(organiser).await,
+            result => result,
+        }
+    }
+
+    async fn order_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
         let (list, retention) = (self.archive.snapshots().await?, &self.run.snapshots);
         // One that is kept past its time, or that was taken while most calendars were ahead, takes no place.
         let counts = |id: SnapshotId| {
@@ -82,7 +93,15 @@ impl Guest {
         let is_safe = |snapshot: &SnapshotInfo| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED;
         let deadline = self.net.world().now() + PATIENCE;
         loop {
-            let list = self.watch(|list| list.get(id).as_ref().is_some_and(is_safe)).await?;
+            let is_interrupted = |list: &SnapshotList| {
+                id.0 <= list.reviewed_s && !list.get(id).is_some_and(|one| one.is_complete())
+            };
+            let is_over =
+                |list: &SnapshotList| list.get(id).as_ref().is_some_and(is_safe) || is_interrupted(list);
+            let list = self.watch(is_over).await?;
+            if is_interrupted(&list) {
+                return Err(SnapshotError::Interrupted(id));
+            }
             let listed = list.get(id).filter(is_safe).ok_or(SnapshotError::Unfinished(id))?;
             // So far that is the leaders' word.
             match self.archive.check_copies(listed).await {

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use hivemesh_ids::PeerId;
 use rand::seq::SliceRandom;
 
@@ -17,18 +17,19 @@ use crate::wire::AskHeld;
 /// In a swarm with more members, the parts that these hold are a sample.
 const HOLDERS_ASKED_MAX: usize = 256;
 const ASKED_AT_ONCE: usize = 64;
+const CHECKED_AT_ONCE: usize = 3;
 
 impl Archive {
-    /// The list, as the organiser should see it before relying on it. From the newest down, each snapshot that is called
-    /// complete is checked with its holders, until one is.
+    /// The list, as the organiser should see it before relying on it. Each snapshot that is called complete is checked
+    /// with its holders.
     pub async fn checked_snapshots(&self) -> Result<SnapshotList, ArchiveError> {
         let mut list = self.snapshots().await?;
-        for snapshot in list.snapshots.iter_mut().rev().filter(|snapshot| snapshot.is_complete()) {
-            *snapshot = self.check_copies(*snapshot).await?;
-            if snapshot.is_complete() {
-                break;
-            }
-        }
+        let check = async |listed: SnapshotInfo| match listed.is_complete() {
+            true => self.check_copies(listed).await,
+            false => Ok(listed),
+        };
+        let checks: Vec<_> = list.snapshots.iter().copied().map(check).collect();
+        list.snapshots = stream::iter(checks).buffered(CHECKED_AT_ONCE).try_collect().await?;
         Ok(list)
     }
 

@@ -11,7 +11,7 @@ use super::{Archive, ArchiveError};
 use crate::retrieve::FetchError;
 use crate::snapshots::Elsewhere;
 use crate::snapshots::calendar::{DATE_SLACK_S, own_date_s, recent_date_s};
-use crate::snapshots::wire::{AskContents, CheckListing, List, Listed};
+use crate::snapshots::wire::{CheckListing, Contents, List, Listed};
 use crate::state_machine::Copies;
 use crate::{PartState, SnapshotId, council_of};
 
@@ -20,6 +20,8 @@ use crate::{PartState, SnapshotId, council_of};
 pub struct SnapshotList {
     /// The swarm's date in Unix seconds, from which an ordered snapshot takes its id.
     pub now_s: u64,
+    /// When a council last reviewed its record, or zero. It takes nothing more for ids up to this.
+    pub reviewed_s: u64,
     /// Oldest first.
     pub snapshots: Vec<SnapshotInfo>,
     /// For each rollback's number: the parts whose last rollback it is, and that have been saved since.
@@ -59,7 +61,9 @@ pub struct SnapshotReader {
 impl Archive {
     pub async fn snapshots(&self) -> Result<SnapshotList, ArchiveError> {
         let (mut snapshots, mut rolled_back, mut now_s) = (BTreeMap::new(), BTreeMap::new(), 0);
-        for listed in self.list_all(None).await? {
+        let all = self.list_all(None).await?;
+        let reviewed_s = all.iter().map(|listed| listed.reviewed_s).max().unwrap_or(0);
+        for listed in all {
             now_s = listed.now_s.max(now_s);
             for (number, parts) in listed.rolled_back {
                 let total: &mut u32 = rolled_back.entry(number).or_default();
@@ -74,7 +78,7 @@ impl Archive {
             }
         }
         let now_s = self.checked_date_s(now_s).await;
-        Ok(SnapshotList { now_s, snapshots: snapshots.into_values().collect(), rolled_back })
+        Ok(SnapshotList { now_s, reviewed_s, snapshots: snapshots.into_values().collect(), rolled_back })
     }
 
     /// The leaders' date, unless this machine's calendar and most of its peers' agree on another. With a false one, a
@@ -128,23 +132,23 @@ impl Archive {
             let parts =
                 (0..self.parts).filter(|&part| council_of(PartId(part), self.councils) == council).count();
             let summaries = self.list(council, None).await?.summaries;
-            let contents = self.ask_leader(council, &AskContents { council }).await?;
+            // One that understated what it has would have the others drop their shares of the last complete snapshot.
+            let answers = self.directory.ask_contents(council).await;
+            let answers = answers.ok_or(ArchiveError::DisputedSnapshots(council))?;
+            let is_full = |one: &Contents, id: &SnapshotId| one.is_full.get(id) == Some(&true);
+            let named = || answers.iter().flat_map(|one| one.is_full.keys().copied());
+            // A second replica has confirmed the counts of parts.
+            let whole = || summaries.iter().filter(|one| one.parts as usize >= parts);
+            let agreed = named().filter(|id| answers.iter().all(|one| is_full(one, id)));
             Ok(Elsewhere {
-                full: contents
-                    .is_full
-                    .into_iter()
-                    .filter(|&(_, is_full)| is_full)
-                    .map(|(id, _)| id)
-                    .collect(),
-                complete: summaries
-                    .iter()
-                    .filter(|one| one.parts as usize >= parts && one.copies >= 2)
-                    .map(|one| one.id)
-                    .collect(),
+                maybe_full: named().filter(|id| answers.iter().any(|one| is_full(one, id))).collect(),
+                full: agreed.chain(whole().map(|one| one.id)).collect(),
+                complete: whole().filter(|one| one.copies >= 2).map(|one| one.id).collect(),
             })
         };
         let shares = try_join_all((0..self.councils).filter(|&council| council != own).map(share)).await?;
         let both = |one: Elsewhere, other: Elsewhere| Elsewhere {
+            maybe_full: &one.maybe_full & &other.maybe_full,
             full: &one.full & &other.full,
             complete: &one.complete & &other.complete,
         };

@@ -17,13 +17,12 @@ use crate::limits::{
 };
 use crate::receipt::Voucher;
 use crate::snapshots::calendar::{own_date_s, recent_date_s};
-use crate::snapshots::wire::{AskContents, CheckItems, Contents, Holdings, Keep, Kept, Standing};
+use crate::snapshots::contents::REPLICAS_ASKED_MAX;
+use crate::snapshots::wire::{CheckItems, Holdings, Keep, Kept, Standing};
 use crate::snapshots::{Header, Item, SNAPSHOT_COPIES, SnapshotId};
 use crate::state_machine::Copies;
 use crate::wire::AskHeld;
 
-/// The nearest replica may be behind, the next may be dead, and a third may lie.
-const REPLICAS_ASKED_MAX: usize = 4;
 /// A new leader may ask for a later save than the last one did, before either is entered.
 const UNENTERED_MAX: usize = 2;
 /// The council takes a few seconds to let a snapshot go, so a holder that has just found it expired soon asks again.
@@ -180,7 +179,7 @@ impl CopyHolder {
             let councils: BTreeSet<u16> =
                 expired().map(|item| context.layout.council_of(item.part)).collect();
             for council in councils {
-                let Some(contents) = self.ask_contents(council).await else { continue };
+                let Some(contents) = context.directory.ask_contents(council).await else { continue };
                 let may_go = |item: &Item| {
                     context.layout.council_of(item.part) == council
                         && contents.iter().all(|one| one.is_done_with(item.id))
@@ -196,25 +195,6 @@ impl CopyHolder {
             let is_recent = |item: Item| !has_expired(item.id, own_s.saturating_sub(AUDIT_EVERY.as_secs()));
             pause = if expired().any(is_recent) { EXPIRY_RETRY } else { AUDIT_EVERY };
         }
-    }
-
-    /// What two replicas have in their catalogs, or one that signs alone.
-    async fn ask_contents(&self, council: u16) -> Option<Vec<Contents>> {
-        let (directory, mut answers, mut asked) = (&self.context.directory, Vec::new(), Vec::new());
-        while answers.len() < 2 && !asked.iter().any(|&replica| directory.signs_alone(council, replica)) {
-            let mut replicas = directory.signers(council, &asked);
-            replicas.truncate(REPLICAS_ASKED_MAX);
-            let question = AskContents { council };
-            let answer =
-                directory.ask_any(replicas, 1, &question, |replica, reply| Some((replica, reply?))).await;
-            let Some((replica, contents)) = answer else {
-                directory.search(council, &[], true).await;
-                return None;
-            };
-            asked.push(replica);
-            answers.push(contents);
-        }
-        Some(answers)
     }
 
     /// Reads the files one after another, slowly, and rests after each pass over all of them.

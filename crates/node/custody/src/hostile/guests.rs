@@ -184,3 +184,26 @@ fn a_leader_keeps_nothing_of_members_that_came_and_went() {
         assert_eq!(swarm.leaders()[0].0, leader);
     });
 }
+
+/// The other side of the false loss: a rule that wanted a second witness would keep this one quiet.
+#[test]
+fn a_loss_is_reported_after_a_recovery_although_only_one_member_remembers_the_save() {
+    run(78, async |bed| {
+        let swarm = Swarm::invited(bed, 20, 40).await;
+        let cut_off = swarm.voters()[..5].to_vec();
+        let organiser = swarm.up().into_iter().find(|node| !swarm.voters().contains(node)).unwrap();
+        swarm.isolate(&cut_off);
+        swarm.wait(40).await;
+        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(60).await;
+        swarm.train(false);
+        swarm.wait(20).await;
+        let is_accounted_for =
+            |swarm: &Swarm| swarm.parts().all(|part| swarm.history(part).accounts_for_every_save());
+        assert!(!is_accounted_for(&swarm));
+        swarm.kill(&cut_off[1..]);
+        swarm.bed.heal();
+        swarm.train(true);
+        swarm.until("every loss is reported", 180, is_accounted_for).await;
+    });
+}

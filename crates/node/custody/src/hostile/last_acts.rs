@@ -22,7 +22,7 @@ use crate::state_machine::{Command, Copies, EPOCH_LEAP_MAX, LaterSave, PartRecor
 use crate::wire::{AskHeld, Certify, Poll, RaftCall, RaftCallReply, StoreCopies, StoreReply};
 
 /// With no other order.
-async fn roll_back(swarm: &mut Swarm, id: SnapshotId, states: &States) {
+pub async fn roll_back(swarm: &mut Swarm, id: SnapshotId, states: &States) {
     sign_rollback(swarm, id, states);
     spread_orders(swarm);
     swarm.wait(120).await;
@@ -145,7 +145,14 @@ fn a_leader_cannot_give_an_ordered_snapshot_a_false_date() {
             swarm.life(liar).net.serve(move |_, _: List| {
                 let (summaries, rolled_back) = (summaries.clone(), rolled_back.clone());
                 let (located, contacts) = Default::default();
-                std::future::ready(Some(Listed { now_s, summaries, located, contacts, rolled_back }))
+                std::future::ready(Some(Listed {
+                    reviewed_s: 0,
+                    now_s,
+                    summaries,
+                    located,
+                    contacts,
+                    rolled_back,
+                }))
             });
             let told_s = list(&swarm).await.now_s;
             assert!(told_s.abs_diff(own_date_s(swarm.life(reader(&swarm)).net.world())) < 60, "{told_s}");

@@ -4,7 +4,8 @@ use hivemesh_testbed::run;
 use hivemesh_trust::{Endorsement, Signers, SignersCertificate, Statement};
 
 use super::claims::call;
-use super::last_resort::{council_state, usurp};
+use super::last_acts::roll_back;
+use super::last_resort::{council_state, usurp, with_snapshot};
 use super::swarm::Swarm;
 use crate::codec::encode;
 use crate::replica::attack::Usurper;
@@ -88,15 +89,21 @@ fn a_leader_cannot_lengthen_the_chain_with_certificates_that_could_replace_the_l
 /// Takes the chain beyond the length up to which it grows freely, as a month would. Returns a voter that is not in its last
 /// certificate but one, and a member that is in that one but not in the last.
 async fn lengthen_the_chain(swarm: &Swarm) -> [usize; 2] {
+    let members = grow_the_chain(swarm, 40).await;
+    assert!(council_state(swarm).authority.chain.length() >= 40);
+    members
+}
+
+async fn grow_the_chain(swarm: &Swarm, rounds: usize) -> [usize; 2] {
     let (voters, id) = (swarm.voters(), |node| swarm.life(node).net.id());
     let mut chain = council_state(swarm).authority.chain;
     let present = chain.signers().clone();
     let extras = Vec::from_iter(swarm.up().into_iter().filter(|&node| !present.has(id(node))));
     let (mut commands, mut second) = (Vec::new(), voters[2]);
-    for round in 0..=40 {
+    for round in 0..=rounds {
         let (mut signers, extra) =
             (Signers { number: chain.signers().number + 1, ..present.clone() }, extras[round % 2]);
-        if round < 40 {
+        if round < rounds {
             signers.peers.retain(|&peer| peer != id(voters[1]));
             signers.peers.push(id(extra));
             signers.peers.sort();
@@ -110,9 +117,10 @@ async fn lengthen_the_chain(swarm: &Swarm) -> [usize; 2] {
         second = extra;
     }
     let leader = Usurper::new(&swarm.life(voters[0]).custody.member()).unwrap();
-    swarm.machine(voters[0]).run(leader.propose(commands)).await;
-    swarm.wait(5).await;
-    assert!(council_state(swarm).authority.chain.length() >= 40);
+    for batch in commands.chunks(300) {
+        swarm.machine(voters[0]).run(leader.propose(batch.to_vec())).await;
+        swarm.wait(5).await;
+    }
     [voters[1], extras[1]]
 }
 
@@ -145,5 +153,24 @@ fn a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession() {
             swarm.wait(5).await;
         }
         swarm.save_all(60).await;
+    });
+}
+
+/// The certificates are made with the signers' own keys, to save the weeks that a leader would need.
+#[test]
+fn a_recovery_and_a_rollback_follow_a_leader_that_has_made_the_chain_too_long_to_send() {
+    run(445, async |bed| {
+        let (mut swarm, id, states) = with_snapshot(bed).await;
+        swarm.rest().await;
+        let (liar, founder) = (swarm.voters()[0], swarm.voters()[2]);
+        grow_the_chain(&swarm, 1900).await;
+        let replica = swarm.life(founder).custody.member().memberships[0].replica().unwrap();
+        let bytes = encode(&replica.council_state().unwrap().authority.chain).len();
+        assert!(bytes > 1 << 20, "{bytes}");
+        swarm.kill(&[liar]);
+        swarm.wait(20).await;
+        swarm.recover(founder, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(60).await;
+        roll_back(&mut swarm, id, &states).await;
     });
 }

@@ -207,6 +207,7 @@ fn a_leader_can_neither_hide_a_snapshot_nor_say_that_parts_have_gone_back() {
                 let (located, contacts) = Default::default();
                 let now_s = truth.now_s;
                 std::future::ready(Some(crate::snapshots::wire::Listed {
+                    reviewed_s: 0,
                     now_s,
                     summaries,
                     located,

@@ -97,6 +97,7 @@ impl Member {
         waited: Duration,
     ) {
         review.lock().disbelieve(|member| self.context.directory.net.is_banned(member));
+        review.lock().note_replicas(self.context.directory.signers(open.certificate.council(), &[]));
         let has_heard_all = review.lock().unheard(open.members.iter().copied()).is_empty();
         let (mut commands, mut to_copy, mut awaited) = (Vec::new(), Vec::new(), BTreeMap::new());
         for &(part, ref record) in &open.records {

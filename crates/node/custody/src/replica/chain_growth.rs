@@ -52,3 +52,19 @@ impl Replica {
         dropped.into_iter().map(has_gone).collect::<FuturesUnordered<_>>().any(std::future::ready).await
     }
 }
+
+/// A signer can't tell such a leader from an honest one whose former signers have all been replaced and still run.
+#[test]
+#[should_panic(expected = "the chain outgrows a call")]
+fn known_bug_a_leader_cannot_make_the_chain_too_long_to_send_in_two_months() {
+    hivemesh_testbed::run(446, async |bed| {
+        let began = bed.machine().boot().0.now();
+        let (mut growth, mut length) = (ChainGrowth::new(began), 1);
+        for now in (0..60 * 24 * 60).map(|minute| began + Duration::from_secs(60 * minute)) {
+            length += usize::from(growth.may_grow(now));
+            growth.note(length, now);
+        }
+        // Thirteen signers and two signatures.
+        assert!(length * (13 * 32 + 2 * 96) < 1 << 20, "the chain outgrows a call");
+    });
+}

@@ -398,8 +398,11 @@ impl Replica {
             let parts_to_search = parts_to_search.iter().filter(|sought| still.contains(sought));
             let is_from_a_member = |voucher: &Voucher| voucher.is_from_a_member(&self.directory.net);
             let ordered = leader_state.snapshots.orders.rollback_number();
-            let commands = parts_to_search
-                .filter_map(|sought| results.resume(sought, council_state, ordered, is_from_a_member));
+            let commands = parts_to_search.flat_map(|sought @ (part, record)| {
+                let resume = results.resume(sought, council_state, ordered, is_from_a_member);
+                let given_up = record.saved_version().filter(|_| record.given_up && resume.is_some());
+                resume.into_iter().chain(given_up.map(|save| Command::KeepGivenUp { part: *part, save }))
+            });
             let findings = results.findings(council_state, self.directory.net.id());
             drop(leader_state.submit(findings.into_iter().chain(commands).collect()));
             leader_state.next_search = Some(time_as_leader + SEARCH_EVERY);

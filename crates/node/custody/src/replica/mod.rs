@@ -57,6 +57,7 @@ use crate::config::Layout;
 use crate::consensus::{DiskWrite, LogTrust, Output, PersistentState, RaftMessage, RaftNode, ReplicaId};
 use crate::directory::Directory;
 use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK, VOTER_HEARD_WITHIN};
+use crate::snapshots::Elsewhere;
 use crate::state_machine::{CouncilState, Effect};
 use crate::wire::{CreateReplica, RaftCall};
 use crate::{Outage, ReplicaStatus};
@@ -79,6 +80,8 @@ pub struct Replica {
     has_writes: Notify,
     /// Held while a Raft snapshot is being checked. It says since when no other replica has been able to judge one.
     snapshot_check: tokio::sync::Mutex<Option<Instant>>,
+    /// What the other councils last said of their snapshots, and when. Held while they are asked.
+    elsewhere: Arc<tokio::sync::Mutex<Option<(Elsewhere, Instant)>>>,
     /// Set when a write fails or the replica is removed. To the rest of the council, that looks like a crash.
     stopped: AtomicBool,
     outlived: AtomicBool,
@@ -188,6 +191,7 @@ impl Replica {
             state,
             has_writes,
             snapshot_check,
+            elsewhere: Arc::default(),
             stopped,
             outlived,
             outgrown,

@@ -132,6 +132,9 @@ impl Replica {
                 .into_iter()
                 .filter(|&(part, saved)| council_state.has_missed(part, saved))
                 .collect();
+            if !saves.is_empty() {
+                tracing::warn!(member = %holder, parts = saves.len(), "a member remembers saves that a recovery missed");
+            }
             Vec::from_iter((!saves.is_empty()).then_some(Command::ReportMissedSaves { saves }))
         };
         let answer = |scheduler: &Scheduler, council_state: &CouncilState| {

@@ -7,21 +7,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join3};
 use hivemesh_ids::PeerId;
 use hivemesh_trust::Statement;
 
 use super::Replica;
+use super::snapshots::ELSEWHERE_ASKED_EVERY;
 use crate::limits::{MEMBERS_MAX, SAVE_BATCH_PARTS_MAX};
 use crate::opinions::Opinion;
 use crate::snapshots::calendar::{DATE_SLACK_S, date_s_within, recent_date_s};
 use crate::snapshots::wire::{
     CheckItems, CheckListing, Contents, Holdings, Proposal, Second, Seconded, Standing,
 };
-use crate::snapshots::{CHANGES_MAX, Change, Item, Rules, statement};
+use crate::snapshots::{CHANGES_MAX, Change, Elsewhere, Item, Rules, statement};
 use crate::state_machine::CouncilState;
 use crate::wire::AskHeld;
-use crate::{Retention, SnapshotOrders};
+use crate::{Archive, Retention, SnapshotOrders};
 
 /// It leaves time to answer the leader's call.
 const WITNESS_AWAITED: Duration = Duration::from_secs(3);
@@ -41,7 +42,11 @@ impl Replica {
             return None;
         }
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = self.directory.net.learn(contact));
-        let (is_the_date, holdings) = join(self.is_the_date(now_s), self.ask_witnesses(&proposals)).await;
+        let is_alone = self.layout.councils() == 1;
+        let needs_others = !is_alone && proposals.iter().any(|one| matches!(one.change, Change::Expire(_)));
+        let elsewhere = async { if needs_others { self.recent_elsewhere().await } else { None } };
+        let (is_the_date, holdings, elsewhere) =
+            join3(self.is_the_date(now_s), self.ask_witnesses(&proposals), elsewhere).await;
         is_the_date.then_some(())?;
         let state = self.state.lock();
         let (_, council_state) = state.raft.state()?;
@@ -56,7 +61,7 @@ impl Replica {
         let is_right = |place: &usize| {
             let Proposal { change, witness } = &proposals[*place];
             match change {
-                Change::Open { now_s: opened_s } => *opened_s == now_s,
+                Change::Open { now_s: opened_s } | Change::Reopen { now_s: opened_s } => *opened_s == now_s,
                 Change::Begin { header, ordered } => rules.may_begin(header, *ordered),
                 Change::Inherit { header, ordered } => {
                     *ordered == retention.is_ordered(header.id) && has(*witness, header)
@@ -69,6 +74,8 @@ impl Replica {
                 Change::Expire(id) => {
                     rules.has_expired(*id)
                         && !rules.is_newest_full(*id)
+                        && (is_alone
+                            || elsewhere.as_ref().is_some_and(|all| !rules.is_newest_full_with(*id, all)))
                         && (rules.is_outlived(*id) || rules.is_crowded_out(*id) || rules.is_last_one_short())
                 }
                 Change::RollBack { .. } => false,
@@ -80,6 +87,21 @@ impl Replica {
             signature: self.endorse(Statement::Command(&statement(now_s, &changes))).signature,
             places: places.into_iter().map(|place| place as u16).collect(),
         })
+    }
+
+    /// `None` if the other councils take too long. They are still waited for, so that the leader's next call finds an answer.
+    async fn recent_elsewhere(&self) -> Option<Elsewhere> {
+        let world = self.world().clone();
+        if let Ok(mut known) = self.elsewhere.clone().try_lock_owned()
+            && known.as_ref().is_none_or(|&(_, said)| world.since(said) >= ELSEWHERE_ASKED_EVERY)
+        {
+            let archive = Archive::through(self.directory.clone(), self.layout.parts, self.layout.councils());
+            let own = self.council;
+            self.world().spawn(async move {
+                *known = archive.snapshots_beyond(own).await.ok().map(|all| (all, world.now()));
+            });
+        }
+        Some(self.world().within(WITNESS_AWAITED, self.elsewhere.lock()).await?.as_ref()?.0.clone())
     }
 
     /// Whether this replica's own reading of the swarm's date is about the same.

@@ -27,7 +27,7 @@ use crate::wire::{Challenge, Recorded};
 use crate::{Archive, CustodyConfig};
 
 /// The other councils are asked this often while a snapshot's time is up.
-const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
+pub(super) const ELSEWHERE_ASKED_EVERY: Duration = Duration::from_secs(10);
 /// The holders of one checkpoint are challenged this often, or so seldom that fetching it takes 2% of the slowest
 /// planned link.
 const CHALLENGE_EVERY: Duration = Duration::from_secs(20);
@@ -143,6 +143,14 @@ impl Replica {
                 snapshots.planner.plan_rollback(&view).into_iter().map(Command::Snapshots).collect();
             leader_state.snapshots.proposed = (!commands.is_empty()).then(|| leader_state.submit(commands));
         }
+    }
+
+    /// As leader it proposes no change of the catalog, for as long as the result is kept.
+    #[cfg(test)]
+    pub fn change_no_snapshots(&self) -> oneshot::Sender<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.state.lock().leader_state.as_mut().expect("it leads").snapshots.changing = Some(receiver);
+        sender
     }
 
     /// `None` until the date is known. If the peers stop answering, the last reading goes on serving.

@@ -32,6 +32,8 @@ pub struct KnownMembers {
     /// With the owners and the holders.
     all: BTreeSet<PeerId>,
     founder: Option<PeerId>,
+    /// The step of each recorded save.
+    steps: BTreeMap<PartId, u64>,
     /// An earlier leader has let some parts go on. The record may since have stopped naming those that it waited for.
     is_taken_over: bool,
 }
@@ -44,8 +46,6 @@ pub struct Review {
     answered: BTreeSet<PeerId>,
     evidence: BTreeMap<PartId, BTreeMap<Label, Evidence>>,
     failed_fetches: BTreeMap<PeerId, u32>,
-    /// Those who have told of a later checkpoint on a member that the record doesn't name.
-    know_newcomers: BTreeSet<PeerId>,
 }
 
 #[derive(Default)]
@@ -87,6 +87,9 @@ impl KnownMembers {
             all: holders.chain(owners).chain(replicas.clone()).collect(),
             replicas,
             founder: chain.founder(),
+            steps: (council_state.records.iter())
+                .filter_map(|(&part, record)| Some((part, record.saved_version()?.step)))
+                .collect(),
             is_taken_over: !records().all(PartRecord::is_in_review),
         }
     }
@@ -95,6 +98,11 @@ impl KnownMembers {
 impl Review {
     pub fn new(voters: impl IntoIterator<Item = PeerId>, known: KnownMembers) -> Self {
         Self { known, awaited: voters.into_iter().collect(), ..Self::default() }
+    }
+
+    /// The signers of the newest chain that the leader knows, which may be one that the record has forgotten.
+    pub fn note_replicas(&mut self, signers: impl IntoIterator<Item = PeerId>) {
+        self.known.replicas.extend(signers);
     }
 
     /// Those who have yet to answer, of the voters and of `members`.
@@ -107,10 +115,6 @@ impl Review {
     pub fn add(&mut self, member: PeerId, testimonies: Vec<Testimony>) {
         self.answered.insert(member);
         for Testimony { part, copies: Copies { label, holders }, since, vouchers } in testimonies {
-            let mut named = holders.iter().chain(vouchers.iter().map(|voucher| &voucher.receipt.holder));
-            if named.any(|one| !self.known.all.contains(one)) {
-                self.know_newcomers.insert(member);
-            }
             let evidence = self.evidence.entry(part).or_default().entry(label).or_default();
             evidence.witnesses.insert(member);
             evidence.since = evidence.since.max(since);
@@ -177,7 +181,8 @@ impl Review {
                 continue;
             }
             let Ok(vouchers) = <[Voucher; 2]>::try_from(evidence.vouchers.clone()) else {
-                match self.memory(evidence, |one| named().any(|peer| peer == one)) {
+                let has_a_share = |one: &PeerId| named().any(|peer| peer == one) || self.holds(part, one);
+                match self.memory(evidence, has_a_share) {
                     Some(memory) if !record.given_up => return Verdict::Await(memory),
                     _ => continue,
                 }
@@ -233,14 +238,19 @@ impl Review {
             && label.version.epoch < record.epoch
     }
 
-    /// One member's word for a save, if that is worth waiting for. A liar could make holders up, so they must be on record,
-    /// unless something else than its word suggests that the record lacks members.
+    /// Whether the member has told of a checkpoint of the part for which two have signed.
+    fn holds(&self, part: PartId, member: &PeerId) -> bool {
+        let mut all = self.evidence.get(&part).into_iter().flat_map(BTreeMap::values);
+        all.any(|evidence| evidence.vouchers.len() == 2 && evidence.witnesses.contains(member))
+    }
+
+    /// One member's word for a save, if it could know of one. The holders may be made up, but members that are newer
+    /// than the record look just the same, and a wait loses nothing.
     fn memory(&self, evidence: &Evidence, has_a_share: impl Fn(&PeerId) -> bool) -> Option<Memory> {
-        let KnownMembers { replicas, all, is_taken_over, .. } = &self.known;
+        let KnownMembers { replicas, is_taken_over, .. } = &self.known;
         let could_know = |one: &&PeerId| *is_taken_over || replicas.contains(one) || has_a_share(one);
         let &witness = evidence.witnesses.iter().find(could_know)?;
-        let may_lack_members = *is_taken_over || self.know_newcomers.iter().any(|&one| one != witness);
-        let is_away = |one: &&PeerId| (may_lack_members || all.contains(one)) && !self.answered.contains(one);
+        let is_away = |one: &&PeerId| !self.answered.contains(one);
         let away: BTreeSet<_> = evidence.holders.iter().filter(is_away).copied().collect();
         (!away.is_empty()).then(|| Memory { witness, holders: away.into_iter().take(PARTNERS).collect() })
     }
@@ -249,11 +259,25 @@ impl Review {
     /// a founder's second council. Only the founder and its newcomers would sign for that, and only after a leap.
     fn follows_a_loss(&self, record: &PartRecord, label: Label, evidence: &Evidence) -> bool {
         let last = record.saved_version().unwrap_or_default().max(record.lineage.since);
+        // Another part that has gone on from its recorded save, after the same leap, shows whose leap that was.
+        let shares_the_leap = |(part, labels): (&PartId, &BTreeMap<Label, Evidence>)| {
+            labels.iter().any(|(other, evidence)| {
+                other.version.epoch.abs_diff(label.version.epoch) < EPOCHS_NEAR
+                    && self.known.steps.get(part).is_some_and(|&step| step <= other.version.step)
+                    && self.old_members_behind(evidence) >= 2
+            })
+        };
+        label.version.epoch.saturating_sub(last.epoch) < EPOCHS_NEAR
+            || self.old_members_behind(evidence) >= evidence.vouchers.len()
+            || self.evidence.iter().any(shares_the_leap)
+    }
+
+    /// How many of those on record bear it out, besides the founder.
+    fn old_members_behind(&self, evidence: &Evidence) -> usize {
         let signers = evidence.vouchers.iter().map(|voucher| &voucher.receipt.holder);
         let all: BTreeSet<_> = signers.chain(&evidence.witnesses).collect();
         let is_old = |&&one: &&PeerId| self.known.all.contains(&one) && Some(one) != self.known.founder;
-        label.version.epoch.saturating_sub(last.epoch) < EPOCHS_NEAR
-            || all.into_iter().filter(is_old).count() >= evidence.vouchers.len()
+        all.into_iter().filter(is_old).count()
     }
 }
 
@@ -281,19 +305,27 @@ mod tests {
 
     /// The record names 1 to 9. Of those, 1 is the founder, 1 to 3 are replicas, 4 and 5 hold the part, and 9 is away.
     fn verdict_on(claims: &[(u8, Copies)]) -> Verdict {
+        verdict_beside(claims, &[])
+    }
+
+    /// The `others` are claims about a second part, which is on record at the same step.
+    fn verdict_beside(claims: &[(u8, Copies)], others: &[(u8, Copies)]) -> Verdict {
         let ids = |last| (1..=last).map(|number| member(number).id()).collect();
         let founder = Some(member(1).id());
-        let known = KnownMembers { replicas: ids(3), all: ids(9), founder, is_taken_over: false };
+        let steps = [(PART, 50), (PartId(1), 50)].into();
+        let known = KnownMembers { replicas: ids(3), all: ids(9), founder, steps, is_taken_over: false };
         let mut review = Review::new([], known);
         (1..9).for_each(|number| review.add(member(number).id(), Vec::new()));
-        for (number, copies) in claims.iter().cloned() {
-            let (digest, holder) = (copies.label.hash(PART), member(number).id());
+        let all =
+            claims.iter().map(|claim| (PART, claim)).chain(others.iter().map(|claim| (PartId(1), claim)));
+        for (part, (number, copies)) in all.map(|(part, claim)| (part, claim.clone())) {
+            let (digest, holder) = (copies.label.hash(part), member(number).id());
             let entries = vec![ReceiptEntry { digest, serial: 0, base: None, elapsed_s: None }];
             let signature = StorageReceipt::sign(&member(number), &entries);
             let voucher =
                 Voucher { receipt: StorageReceipt { holder, entries, signature }, certificate: None };
             let since = Version::default();
-            review.add(holder, vec![Testimony { part: PART, copies, since, vouchers: vec![voucher] }]);
+            review.add(holder, vec![Testimony { part, copies, since, vouchers: vec![voucher] }]);
         }
         let record = PartRecord { epoch: 1 << 21, saved: Some(copies(1, 50, &[4, 5])), ..Default::default() };
         review.verdict((PART, &record), (true, ABSENT_AWAITED), member(2).id())
@@ -303,11 +335,12 @@ mod tests {
     fn one_members_memory_holds_a_part_up_only_if_it_could_know_and_names_a_member_that_is_away() {
         let remembers = |number, holders| verdict_on(&[(number, copies(1, 60, holders))]);
         for witness in [3, 4] {
-            let memory = Memory { witness: member(witness).id(), holders: vec![member(9).id()] };
+            let holders = BTreeSet::from([9, 20].map(|away| member(away).id())).into_iter().collect();
+            let memory = Memory { witness: member(witness).id(), holders };
             assert_eq!(remembers(witness, &[5, 9, 20]), Verdict::Await(memory));
         }
         assert_eq!(remembers(6, &[5, 9, 20]), Verdict::GoOn(None));
-        assert_eq!(remembers(3, &[5, 20, 21]), Verdict::GoOn(None));
+        assert_eq!(remembers(3, &[5, 6, 7]), Verdict::GoOn(None));
     }
 
     #[test]
@@ -327,12 +360,29 @@ mod tests {
         assert!(matches!(since_a_loss, Verdict::GoOn(Some(_))));
     }
 
-    /// A liar would say just the same. So would a second council's members, of saves that follow a leap.
+    #[test]
+    fn a_review_waits_for_a_remembered_save_whose_holders_are_newer_than_the_record() {
+        let memory = copies(1, 60, &[20, 21, 22]);
+        assert!(matches!(verdict_on(&[(3, memory.clone())]), Verdict::Await(_)));
+        let newcomers = [(23, memory), (23, copies(1, 55, &[23])), (24, copies(1, 55, &[24]))];
+        assert!(matches!(verdict_on(&newcomers), Verdict::Await(_)));
+    }
+
+    #[test]
+    fn a_save_with_fewer_steps_is_taken_from_newcomers_if_old_members_have_saved_after_the_same_leap() {
+        let held = |epoch, step, holders: [u8; 2]| holders.map(|one| (one, copies(epoch, step, &[one])));
+        let beside = |others: [_; 2]| verdict_beside(&held(1 << 17, 5, [20, 21]), &others);
+        assert!(matches!(beside(held((1 << 17) + 2, 70, [6, 7])), Verdict::GoOn(Some(_))));
+        for others in [held(1 << 17, 70, [1, 6]), held(1 << 17, 9, [6, 7]), held(1 << 18, 70, [6, 7])] {
+            assert_eq!(beside(others), Verdict::GoOn(None));
+        }
+    }
+
+    /// A second council's members would say just the same.
     #[test]
     #[should_panic(expected = "the later save is passed over")]
-    fn known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record() {
-        let remembered = verdict_on(&[(3, copies(1, 60, &[20, 21, 22]))]);
+    fn known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know() {
         let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(1 << 17, 5, &[one]))));
-        assert!(![remembered, since_a_loss].contains(&Verdict::GoOn(None)), "the later save is passed over");
+        assert_ne!(since_a_loss, Verdict::GoOn(None), "the later save is passed over");
     }
 }

@@ -31,13 +31,28 @@ enum Dates {
     #[default]
     Unopened,
     Opened(u64),
-    Seconded {
-        since_s: Option<u64>,
-        /// Until when each snapshot that this generation began takes saves.
-        taking: BTreeMap<SnapshotId, u64>,
-        /// The last to expire. None is begun again, even if the date goes back.
-        ended: VecDeque<SnapshotId>,
-    },
+    Seconded(Times),
+    /// From the first [`Change::Reopen`] on. Before that a review left the catalog as it was.
+    Fenced(Times, Fence),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Times {
+    since_s: Option<u64>,
+    /// Until when each snapshot that this generation began takes saves.
+    taking: BTreeMap<SnapshotId, u64>,
+    /// The last to expire. None is begun again, even if the date goes back.
+    ended: VecDeque<SnapshotId>,
+}
+
+/// A council that reviews its record may have forgotten any snapshot that was due by then, whole or in part, and the only
+/// copies may be away. So nothing more is taken for those ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Fence {
+    NeverReviewed,
+    /// A review has begun, and two replicas have yet to sign the date.
+    Undated,
+    At(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -70,6 +85,10 @@ pub enum Change {
     Inherit {
         header: Header,
         ordered: bool,
+    },
+    /// Dates the last review. Snapshots with later ids may be taken.
+    Reopen {
+        now_s: u64,
     },
 }
 
@@ -115,7 +134,7 @@ impl Change {
             }
             Self::Expire(id) => Some(retention.expiry_s(*id)),
             Self::Enter(_) | Self::RollBack { .. } => Some(0),
-            Self::Inherit { .. } => None,
+            Self::Inherit { .. } | Self::Reopen { .. } => None,
         }
     }
 }
@@ -132,24 +151,61 @@ impl Catalog {
         match self.dates {
             Dates::Unopened => None,
             Dates::Opened(since_s) => Some(since_s),
-            Dates::Seconded { since_s, .. } => since_s,
+            Dates::Seconded(Times { since_s, .. }) | Dates::Fenced(Times { since_s, .. }, _) => since_s,
         }
     }
 
+    fn times(&self) -> Option<&Times> {
+        match &self.dates {
+            Dates::Seconded(times) | Dates::Fenced(times, _) => Some(times),
+            Dates::Unopened | Dates::Opened(_) => None,
+        }
+    }
+
+    /// The date of the last review, if there has been one and that is known.
+    pub fn reviewed_s(&self) -> Option<u64> {
+        if let Dates::Fenced(_, Fence::At(date_s)) = self.dates { Some(date_s) } else { None }
+    }
+
+    pub fn awaits_reopening(&self) -> bool {
+        !matches!(self.dates, Dates::Fenced(_, Fence::NeverReviewed | Fence::At(_)))
+    }
+
+    pub fn begin_review(&mut self) {
+        if let Dates::Fenced(_, fence) = &mut self.dates {
+            *fence = Fence::Undated;
+        }
+    }
+
+    /// Whether a history that the council has forgotten may have given this id other weights.
+    pub fn may_have_forgotten(&self, id: SnapshotId) -> bool {
+        matches!(self.dates, Dates::Fenced(_, Fence::Undated)) || Some(id.0) <= self.reviewed_s()
+    }
+
+    fn reopen(&mut self, now_s: u64) {
+        self.dates = match std::mem::take(&mut self.dates) {
+            Dates::Seconded(times) if times.since_s.is_none() => Dates::Fenced(times, Fence::NeverReviewed),
+            Dates::Seconded(times) | Dates::Fenced(times, Fence::Undated) => {
+                Dates::Fenced(times, Fence::At(now_s))
+            }
+            // The date may have been wrong, and would then stop all snapshots until it came.
+            Dates::Fenced(times, Fence::At(date_s)) => Dates::Fenced(times, Fence::At(date_s.min(now_s))),
+            others => others,
+        };
+    }
+
     pub fn needs_seconding(&self) -> bool {
-        matches!(self.dates, Dates::Seconded { .. })
+        self.times().is_some()
     }
 
     pub fn require_seconding(&mut self) {
         if !self.needs_seconding() {
-            self.dates =
-                Dates::Seconded { since_s: self.since_s(), taking: BTreeMap::new(), ended: VecDeque::new() };
+            self.dates = Dates::Seconded(Times { since_s: self.since_s(), ..Times::default() });
         }
     }
 
     pub fn ended(&self) -> impl Iterator<Item = SnapshotId> {
-        let ended = if let Dates::Seconded { ended, .. } = &self.dates { Some(ended) } else { None };
-        ended.into_iter().flatten().copied()
+        self.times().into_iter().flat_map(|times| &times.ended).copied()
     }
 
     /// Whether some that have expired may be missing from those.
@@ -159,7 +215,7 @@ impl Catalog {
 
     /// Whether the snapshot still takes saves. Afterwards they would be of another time than its other parts.
     pub fn is_taking(&self, id: SnapshotId, now_s: u64) -> bool {
-        matches!(&self.dates, Dates::Seconded { taking, .. } if taking.get(&id).is_some_and(|&until_s| now_s < until_s))
+        self.times().and_then(|times| times.taking.get(&id)).is_some_and(|&until_s| now_s < until_s)
     }
 
     /// Each kind has room of its own, so that no number of orders can stop the automatic ones.
@@ -186,8 +242,10 @@ impl Catalog {
         if matches!(&change, Change::Begin { header, ordered } if !self.may_begin(header.id, *ordered)) {
             return;
         }
-        let Dates::Seconded { since_s, taking, ended } = &mut self.dates else { return };
+        let (Dates::Seconded(times) | Dates::Fenced(times, _)) = &mut self.dates else { return };
+        let Times { since_s, taking, ended } = times;
         match &change {
+            Change::Reopen { .. } => self.reopen(now_s),
             // The first date may have been wrong, and would then stop all snapshots until it came.
             Change::Open { .. } => *since_s = Some(since_s.unwrap_or(now_s).min(now_s)),
             Change::Begin { header, .. } => _ = taking.insert(header.id, now_s.saturating_add(TAKING_S)),
@@ -221,7 +279,7 @@ impl Catalog {
                     labels: BTreeMap::new(),
                 });
             }
-            Change::Open { .. } | Change::Begin { .. } | Change::Inherit { .. } => {}
+            Change::Open { .. } | Change::Begin { .. } | Change::Inherit { .. } | Change::Reopen { .. } => {}
             Change::Enter(Item { id, part, label }) => {
                 let is_lacking =
                     |manifest: &&mut Manifest| manifest.lacks(part) && records.contains_key(&part);

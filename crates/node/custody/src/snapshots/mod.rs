@@ -7,6 +7,7 @@
 
 pub mod calendar;
 mod catalog;
+pub mod contents;
 mod planner;
 mod retention;
 mod rules;
@@ -19,7 +20,8 @@ use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
 pub use catalog::{Catalog, Change, Target, statement};
-pub use planner::{Elsewhere, MemberStatus, Planner, View};
+pub use contents::Elsewhere;
+pub use planner::{MemberStatus, Planner, View};
 pub use retention::{Retention, RetentionError, Tier};
 pub use rules::Rules;
 pub use store::{SnapshotStore, is_snapshot_file, read_snapshot_file};

@@ -3,7 +3,7 @@
 
 use super::calendar::DATE_SLACK_S;
 use super::catalog::Manifest;
-use super::{Header, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, TAKING_S};
+use super::{Elsewhere, Header, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, TAKING_S};
 use crate::state_machine::CouncilState;
 
 /// What one replica knows.
@@ -47,7 +47,42 @@ impl Rules<'_> {
             _ => 0,
         };
         let gaps_s = dates_s.windows(2).map(gap_s).fold(0, u64::saturating_add);
-        self.has_expired(id) && self.retention.expiry_s(id).saturating_add(gaps_s) <= self.now_s
+        self.has_expired(id)
+            && self.retention.expiry_s(id).saturating_add(gaps_s) <= self.now_s
+            && !self.stands_in(id)
+    }
+
+    /// Whether it is the first full snapshot since one that was to be kept for longer, and that was skipped or has holes.
+    fn stands_in(&self, id: SnapshotId) -> bool {
+        let catalog = &self.council_state.catalog;
+        self.retention.tiers.iter().any(|tier| {
+            let due_s = id.0 - id.0 % tier.every_s;
+            let mut since = catalog.snapshots.range(SnapshotId(due_s)..);
+            catalog.since_s() <= Some(due_s)
+                && self.now_s < due_s.saturating_add(tier.keep_s)
+                && since.find(|(_, one)| self.is_full(one)).is_some_and(|(&first, _)| first == id)
+        })
+    }
+
+    /// Whether a review has ended the taking of it. The run's last snapshot has no other id to move to, and nothing is
+    /// learned after it is due.
+    fn is_closed(&self, id: SnapshotId) -> bool {
+        self.orders.last != Some(id) && self.council_state.catalog.may_have_forgotten(id)
+    }
+
+    pub fn is_taking(&self, id: SnapshotId) -> bool {
+        let catalog = &self.council_state.catalog;
+        catalog.is_taking(id, self.now_s) && !catalog.awaits_reopening() && !self.is_closed(id)
+    }
+
+    /// Whether one of the organiser's has had half of its time, and is still being taken. Room is then made for it, which
+    /// automatic ones must leave alone.
+    pub fn is_ordered_one_late(&self) -> bool {
+        let (catalog, soon_s) = (&self.council_state.catalog, self.now_s.saturating_add(TAKING_S / 2));
+        self.later(SnapshotId(0)).any(|one| {
+            let id = one.header.id;
+            one.ordered && self.is_taking(id) && !catalog.is_taking(id, soon_s) && !self.is_full(one)
+        })
     }
 
     /// Whether keeping it could keep later ones from being taken, for want of places in the catalog.
@@ -65,6 +100,7 @@ impl Rules<'_> {
         let (catalog, soon_s) = (&self.council_state.catalog, self.now_s.saturating_add(TAKING_S / 2));
         let advanced = self.later(SnapshotId(0)).filter(|one| !catalog.is_taking(one.header.id, soon_s));
         advanced.last().is_some_and(|manifest| manifest.ordered && !self.is_full(manifest))
+            || self.is_ordered_one_late()
     }
 
     /// The snapshots that came after this one.
@@ -83,9 +119,16 @@ impl Rules<'_> {
             && !self.later(id).any(|manifest| self.is_full(manifest))
     }
 
+    /// Whether it is the newest that every council has filled. A doubt keeps it, since one replica elsewhere may lie.
+    pub fn is_newest_full_with(&self, id: SnapshotId, elsewhere: &Elsewhere) -> bool {
+        self.council_state.catalog.snapshots.get(&id).is_some_and(|manifest| self.is_full(manifest))
+            && elsewhere.maybe_full.contains(&id)
+            && !self.later(id).any(|later| self.is_full(later) && elsewhere.full.contains(&later.header.id))
+    }
+
     /// The snapshots that are due and may begin, oldest first.
     ///
-    /// One that was missed while the council was down is taken late, since nothing was saved meanwhile. A later
+    /// One that was missed while the council was down is taken late, unless a review followed. A later
     /// snapshot shows that the council was not down. The run's last one may wait for its saves.
     pub fn due(&self) -> Vec<SnapshotId> {
         let (catalog, orders) = (&self.council_state.catalog, self.orders);
@@ -104,6 +147,7 @@ impl Rules<'_> {
         ids.extend(orders.last);
         ids.retain(|&id| {
             catalog.may_begin(id, self.retention.is_ordered(id))
+                && !self.is_closed(id)
                 && id.0 <= self.now_s.saturating_add(DATE_SLACK_S / 2)
                 && self.now_s < self.retention.expiry_s(id)
         });

@@ -70,6 +70,8 @@ pub struct List {
 pub struct Listed {
     /// A snapshot that is ordered with this id or a later one will be taken.
     pub now_s: u64,
+    /// Nothing more is taken for ids up to this. Zero if there has been no review.
+    pub reviewed_s: u64,
     pub summaries: Vec<Summary>,
     /// `None` for a part at its initial weights. One that has yet to be taken is left out.
     pub located: Vec<(PartId, Option<Copies>)>,

@@ -39,6 +39,17 @@ impl Lineage {
         self.earlier = vec![(Version::default(), self.since)];
     }
 
+    /// The same branch, which began from `parent`, with nothing from `save` up to that counted as an ancestor.
+    pub fn without(&self, save: Version, parent: Version) -> Self {
+        let before = save.step.checked_sub(1).map(|step| Version { step, ..save });
+        let mut lineage = self.branch(before.filter(|&before| self.includes(before)), self.since);
+        if lineage.earlier.is_empty() {
+            lineage.earlier.push(Default::default());
+        }
+        lineage.earlier.push((parent, parent));
+        lineage
+    }
+
     /// The lineage of a new branch that begins at `since`, from `parent` or from the initial weights.
     pub fn branch(&self, parent: Option<Version>, since: Version) -> Self {
         let mut earlier: Vec<_> = match parent {

@@ -150,6 +150,12 @@ pub enum Command {
         had_lost: Vec<PartId>,
         never_saved: Vec<PartId>,
     },
+    /// The part has just gone on from a later checkpoint than this save, which was given up. Nobody confirmed that one, so
+    /// the save is reported and its copies are kept, as after any give-up.
+    KeepGivenUp {
+        part: PartId,
+        save: Version,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -548,6 +554,15 @@ impl CouncilState {
                         // What a review waits for may be a later save than this, of which the record knows nothing.
                         record.has_lost |= record.is_in_review();
                     }
+                }
+            }
+            Command::KeepGivenUp { part, save } => {
+                if let Some(record) = self.records.get_mut(&part).filter(|one| one.salvaged && !one.in_census)
+                    && let Some(resumed) = record.saved_version()
+                    && save < resumed
+                    && resumed < record.lineage.since
+                {
+                    (record.lineage, record.has_lost) = (record.lineage.without(save, resumed), true);
                 }
             }
             Command::Discard(order) => {

@@ -252,10 +252,9 @@ fn snapshots_whose_date_has_passed_make_room_for_one_that_the_organiser_orders()
     order_a_snapshot_on_full_disks(619, 700);
 }
 
-/// The automatic ones that are due at the new date are still taking saves. About a third of the seeds fail.
+/// The automatic ones that are due at the new date are still taking saves.
 #[test]
-#[should_panic(expected = "the ordered snapshot got no room")]
-fn known_bug_expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones() {
+fn expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones() {
     (619..639).for_each(|seed| order_a_snapshot_on_full_disks(seed, 100));
 }
 

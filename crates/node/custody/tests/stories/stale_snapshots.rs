@@ -1,5 +1,6 @@
 //! Every voter goes back to before a snapshot was taken, or a rollback made.
 
+use hivemesh_custody::{SnapshotList, Tier};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 
@@ -110,9 +111,99 @@ fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_that_only_one_member_st
 
 /// No member that runs can tell that the part was ever taken.
 #[test]
-#[should_panic(expected = "the id gives other weights")]
-fn known_bug_a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away() {
+fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away() {
     half_forget_a_snapshot(true);
+}
+
+#[test]
+fn an_id_that_every_disk_has_forgotten_is_not_taken_again() {
+    run(234, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        swarm.rest().await;
+        let disks = copy_disks(&swarm, &swarm.up());
+        let (id, _) = swarm.take_snapshot().await;
+        go_back(&mut swarm, &disks).await;
+        swarm.train(true);
+        swarm.wait(150).await;
+        assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
+        swarm.take_snapshot().await;
+    });
+}
+
+/// The snapshot's only holders come back after the review, as its leader dies.
+#[test]
+fn a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_the_same_weights() {
+    run(235, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 14).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let disks = copy_disks(&swarm, &voters);
+        let (id, before) = swarm.take_snapshot().await;
+        let others = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)));
+        let is_outside = |part| swarm.snapshot_holders(id, part).iter().any(|node| others.contains(node));
+        let surviving = Vec::from_iter(swarm.parts().filter(|&part| is_outside(part)));
+        swarm.kill(&others);
+        go_back(&mut swarm, &disks).await;
+        swarm.train(true);
+        swarm.save_all(120).await;
+        swarm.kill(&swarm.voters()[..1]);
+        for node in others {
+            swarm.restart(node).await;
+        }
+        swarm.until("another leads", 60, |swarm| !swarm.leaders().is_empty()).await;
+        assert!(swarm.snapshots().await.get(id).is_some(), "it is not listed");
+        swarm.wait(90).await;
+        let reader = swarm.machine(11).run(swarm.life(11).archive.open_snapshot(id)).await.unwrap().unwrap();
+        for part in swarm.parts() {
+            let fetched = swarm.machine(11).run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
+            let expected = surviving.contains(&part).then(|| before[&part].version);
+            assert_eq!(fetched.map(|state| state.version), expected, "the id gives other weights");
+        }
+    });
+}
+
+async fn black_out(swarm: &mut Swarm, for_s: u64) {
+    let everyone = swarm.up();
+    swarm.kill(&everyone);
+    swarm.wait(for_s).await;
+    for node in everyone {
+        swarm.restart(node).await;
+    }
+}
+
+#[test]
+fn a_snapshot_is_kept_for_as_long_as_one_that_fell_due_in_a_blackout_would_have_been() {
+    run(236, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.config.retention.tiers =
+            vec![Tier { every_s: 30, keep_s: 60 }, Tier { every_s: 600, keep_s: 600 }];
+        let mut swarm = swarm.trained_by(7).await;
+        swarm.rest().await;
+        let now_s = swarm.snapshots().await.now_s;
+        let due_s = (now_s + 20).next_multiple_of(600);
+        swarm.wait(due_s - now_s - 20).await;
+        black_out(&mut swarm, 40).await;
+        let has_one = |list: SnapshotList| {
+            list.snapshots.iter().any(|one| (due_s..due_s + 150).contains(&one.id.0) && one.is_complete())
+        };
+        swarm.wait(540).await;
+        assert!(has_one(swarm.snapshots().await));
+        swarm.wait(400).await;
+        assert!(!has_one(swarm.snapshots().await));
+    });
+}
+
+#[test]
+fn the_last_snapshot_is_taken_although_it_fell_due_in_a_blackout() {
+    run(237, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        swarm.rest().await;
+        let id = swarm.config.retention.ordered_id(swarm.snapshots().await.now_s + 10);
+        swarm.orders.last = Some(id);
+        black_out(&mut swarm, 40).await;
+        swarm.serve_all(120).await;
+        swarm.fill_snapshot(id, 90).await;
+    });
 }
 
 #[test]
@@ -191,4 +282,28 @@ fn a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_r
             }
         });
     }
+}
+
+/// Every member works its id out from the curve, so a council can't move it to another.
+#[test]
+#[should_panic(expected = "the id gives other weights")]
+fn known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it() {
+    run(238, async |bed| {
+        let mut swarm = Swarm::training(bed, 7, 8).await;
+        swarm.rest().await;
+        let (disks, saves) = (copy_disks(&swarm, &swarm.up()), last_saves(&swarm));
+        swarm.train(true);
+        swarm.save_all(30).await;
+        swarm.rest().await;
+        let id = swarm.config.retention.ordered_id(swarm.snapshots().await.now_s);
+        swarm.orders.last = Some(id);
+        swarm.spread_orders();
+        swarm.fill_snapshot(id, 60).await;
+        let before = swarm.read_snapshot(id).await;
+        forget_all_since(&swarm, &saves);
+        go_back(&mut swarm, &disks).await;
+        swarm.wait(150).await;
+        let is_listed = swarm.snapshots().await.get(id).is_some();
+        assert!(!is_listed || swarm.read_snapshot(id).await == before, "the id gives other weights");
+    });
 }

@@ -17,8 +17,11 @@ impl Planner {
     pub fn plan_changes(&self, view: &View<'_>) -> Vec<Proposal> {
         let unwitnessed = |change| Proposal { change, witness: None };
         let is_open = view.catalog().since_s().is_some_and(|since_s| !view.is_future(SnapshotId(since_s)));
-        if !(is_open && view.catalog().needs_seconding()) {
-            return vec![unwitnessed(Change::Open { now_s: view.now_s })];
+        let is_misdated =
+            view.catalog().reviewed_s().is_some_and(|date_s| view.is_future(SnapshotId(date_s)));
+        if !is_open || is_misdated || view.catalog().awaits_reopening() {
+            let now_s = view.now_s;
+            return [Change::Reopen { now_s }, Change::Open { now_s }].map(unwitnessed).into();
         }
         let expired = self.expired(view).into_iter().map(Change::Expire);
         let mut proposals: Vec<_> = expired.chain(self.begun(view)).map(unwitnessed).collect();

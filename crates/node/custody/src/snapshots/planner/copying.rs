@@ -128,8 +128,9 @@ impl Planner {
             view.lacks(&item) && (self.entry(view, item).is_some() || plan.expected.contains_key(&item))
         });
         self.asked = asked;
-        for (&id, manifest) in catalog.snapshots.iter().filter(|(id, _)| catalog.is_taking(**id, view.now_s))
-        {
+        let only_ordered = view.is_ordered_one_late();
+        let taken = catalog.snapshots.iter().filter(|(id, _)| view.is_taking(**id));
+        for (&id, manifest) in taken.filter(|(_, manifest)| manifest.ordered || !only_ordered) {
             for (&part, record) in records.iter().filter(|&(&part, _)| manifest.lacks(part)) {
                 // Only the founder has an import, and its uplink is needed for the owners' fetches. The part is taken
                 // once its first owner has saved it.
@@ -181,7 +182,10 @@ impl Planner {
 
     /// Copies go from holder to holder, the scarcest first. The part's owner has no share in it.
     fn repair(&self, view: &View<'_>, plan: &mut CallPlan, bytes_of: impl Fn(PartId) -> usize) {
-        let items = view.council_state.catalog.snapshots.values().flat_map(|manifest| manifest.items());
+        let is_room_needed = view.is_ordered_one_late();
+        let manifests = view.council_state.catalog.snapshots.values();
+        let manifests = manifests.filter(|one| !is_room_needed || one.ordered || view.is_full(one));
+        let items = manifests.flat_map(|manifest| manifest.items());
         let mut short: Vec<(usize, Item)> = items.map(|item| (self.staying_copies(&item), item)).collect();
         short.retain(|(copies, item)| *copies < SNAPSHOT_COPIES && self.holders.contains_key(item));
         short.sort_unstable();

@@ -1,21 +1,10 @@
 //! Which snapshots a leader proposes to forget. One whose time is up stays for as long as nothing can take its place.
 
-use std::collections::BTreeSet;
-
 use hivemesh_ids::PartId;
 
 use super::{Planner, View};
 use crate::snapshots::SnapshotId;
 use crate::snapshots::catalog::Manifest;
-
-/// What the run's other councils have said of their shares.
-#[derive(Clone, Default)]
-pub struct Elsewhere {
-    /// The snapshots of which each of them has entered every part.
-    pub full: BTreeSet<SnapshotId>,
-    /// Those of which two running members hold each of those parts.
-    pub complete: BTreeSet<SnapshotId>,
-}
 
 impl Planner {
     pub(super) fn expired(&self, view: &View<'_>) -> Vec<SnapshotId> {
@@ -26,9 +15,6 @@ impl Planner {
         let has = |manifest: &Manifest, part: PartId| {
             manifest.is_unsaved(part)
                 || manifest.item(part).is_some_and(|item| self.holders.contains_key(&item))
-        };
-        let is_full = |manifest: &Manifest| {
-            view.is_full(manifest) && view.elsewhere.is_none_or(|all| all.full.contains(&manifest.header.id))
         };
         let is_complete = |manifest: &Manifest| {
             records.keys().all(|&part| has(manifest, part))
@@ -51,7 +37,7 @@ impl Planner {
             // The newest that is full may be complete again as soon as a holder returns.
             let is_needed = || {
                 is_complete(manifest)
-                    || (is_full(manifest) && !view.later(id).any(is_full))
+                    || view.elsewhere.is_some_and(|all| view.is_newest_full_with(id, all))
                     || view.is_newest_full(id)
                     || has_last_copies()
             };

@@ -23,7 +23,7 @@ impl Planner {
         let is_unproven = |holder: &SnapshotHolder, item: &Item| {
             (view.lacks(item) || !view.catalog().snapshots.contains_key(&item.id))
                 // A leader that is taking a snapshot knows what it asked for, unless the council has forgotten that.
-                && (self.is_in_doubt(view) || !view.catalog().is_taking(item.id, view.now_s))
+                && (self.is_in_doubt(view) || !view.is_taking(item.id))
                 && self.holders_of(item).count() == 1
                 && !holder.vouched.contains_key(item)
         };

@@ -38,8 +38,11 @@ impl Planner {
         for record in records.values().filter(|record| !record.salvaged) {
             *rolled_back.entry(record.rollback).or_default() += 1;
         }
+        let has_come = |&date_s: &u64| !view.is_future(SnapshotId(date_s));
+        let reviewed_s = catalog.reviewed_s().filter(has_come).unwrap_or(0);
         Some(Listed {
-            now_s: view.now_s.max(catalog.since_s().filter(|&since_s| !view.is_future(SnapshotId(since_s)))?),
+            now_s: view.now_s.max(catalog.since_s().filter(has_come)?).max(reviewed_s + 1),
+            reviewed_s,
             summaries,
             located,
             contacts: Vec::new(),

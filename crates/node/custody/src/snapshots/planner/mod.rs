@@ -15,10 +15,8 @@ use std::time::Duration;
 
 use hivemesh_ids::{PartId, PeerId};
 
-pub use expiry::Elsewhere;
-
 use super::wire::{Holdings, Kept, Proposal};
-use super::{Catalog, Change, Header, Item, Rules, SNAPSHOT_COPIES, SnapshotId};
+use super::{Catalog, Change, Elsewhere, Header, Item, Rules, SNAPSHOT_COPIES, SnapshotId};
 use crate::checkpoint::Label;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
 use crate::state_machine::CouncilState;

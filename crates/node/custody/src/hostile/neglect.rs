@@ -1,0 +1,128 @@
+//! A leader lets its council's snapshots go untaken, or says that they are in another state than they are.
+
+use std::sync::Arc;
+
+use hivemesh_testbed::{Testbed, run};
+
+use super::claims::call;
+use super::last_acts::roll_back;
+use super::last_resort::{States, export, list, order_snapshot, reader, with_snapshot};
+use super::swarm::Swarm;
+use crate::replica::Replica;
+use crate::snapshots::Change;
+use crate::snapshots::calendar::own_date_s;
+use crate::snapshots::wire::{AskContents, Contents, List, Proposal, Second};
+use crate::wire::{AskHeld, Held};
+use crate::{SnapshotId, Tier};
+
+/// Full disks look just the same to the other replicas.
+#[test]
+#[should_panic(expected = "the snapshot has holes")]
+fn known_bug_a_snapshot_is_taken_although_its_leader_neglects_it() {
+    run(451, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let replica = swarm.life(swarm.voters()[0]).custody.member().memberships[0].replica().unwrap();
+        let _neglect = replica.change_no_snapshots();
+        let id = order_snapshot(&mut swarm).await;
+        swarm.wait(600).await;
+        assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete()), "the snapshot has holes");
+    });
+}
+
+/// A run of two councils, whose newest snapshot is complete and expires in 80 s.
+async fn two_councils(bed: Testbed) -> (Swarm, SnapshotId, States) {
+    let mut swarm = Swarm::new(bed, 12);
+    (swarm.invite_only, swarm.config.councils) = (true, 2);
+    swarm.config.retention.tiers = vec![Tier { every_s: 120, keep_s: 120 }];
+    swarm.grow(16).await;
+    swarm.serve_all(60).await;
+    swarm.train(true);
+    swarm.wait(60).await;
+    swarm.rest().await;
+    swarm.wait(160 - list(&swarm).await.now_s % 120).await;
+    let id = list(&swarm).await.snapshots.last().unwrap().id;
+    let states = export(&swarm, id).await.unwrap();
+    (swarm, id, states)
+}
+
+fn leader_of(swarm: &Swarm, council: u16) -> (usize, Arc<Replica>) {
+    let (node, _) = swarm.leaders().into_iter().find(|(_, one)| one.council == council).unwrap();
+    (node, swarm.life(node).custody.member().memberships[usize::from(council)].replica().unwrap())
+}
+
+#[test]
+fn a_leader_that_takes_no_snapshots_cannot_have_another_council_drop_the_last_complete_one() {
+    run(452, async |bed| {
+        let (mut swarm, id, states) = two_councils(bed).await;
+        let (liar, replica) = leader_of(&swarm, 1);
+        let _neglect = replica.change_no_snapshots();
+        let (net, config, orders) = (&swarm.life(liar).net, swarm.config.clone(), swarm.orders);
+        let member = swarm.life(liar).custody.member();
+        net.serve(move |_, list: List| {
+            let (replica, config) = (member.memberships[usize::from(list.council)].replica(), config.clone());
+            async move {
+                let mut listed = replica?.list_snapshots(&config, orders, list).await?;
+                listed.summaries.iter_mut().for_each(|summary| summary.parts = 0);
+                Some(listed)
+            }
+        });
+        net.serve(|_, _: AskContents| std::future::ready(Some(Contents::default())));
+        swarm.wait(200).await;
+        assert_eq!(leader_of(&swarm, 1).0, liar);
+        assert!(export(&swarm, id).await == Ok(states.clone()), "no snapshot is complete");
+        // As after a ban.
+        swarm.kill(&[liar]);
+        roll_back(&mut swarm, id, &states).await;
+        swarm.wait(120).await;
+        let newest = list(&swarm).await.snapshots.into_iter().rfind(|one| one.is_complete());
+        assert!(newest.unwrap().id > id);
+    });
+}
+
+/// A later one is full in the leader's own council, and in no other.
+#[test]
+fn no_replica_seconds_the_end_of_the_last_snapshot_that_every_council_has_filled() {
+    run(454, async |bed| {
+        let (swarm, id, _) = two_councils(bed).await;
+        let neglect = leader_of(&swarm, 1).1.change_no_snapshots();
+        swarm.wait(130).await;
+        let (liar, replica) = leader_of(&swarm, 0);
+        assert!(replica.contents().unwrap().is_full.range(id..).filter(|(_, is_full)| **is_full).count() > 1);
+        for peer in replica.status().voters.into_iter().filter(|&peer| swarm.index(peer) != liar) {
+            for _ in 0..2 {
+                let now_s = own_date_s(swarm.life(liar).net.world());
+                let proposals = vec![Proposal { change: Change::Expire(id), witness: None }];
+                let asked = Second { council: 0, generation: 0, now_s, proposals, contacts: Vec::new() };
+                let seconded = call(&swarm, liar, swarm.index(peer), &asked).await.unwrap();
+                assert!(seconded.places.is_empty(), "it is seconded");
+            }
+        }
+        drop(neglect);
+        swarm.wait(60).await;
+        assert_eq!(list(&swarm).await.get(id), None);
+    });
+}
+
+/// The leader goes on listing copies that their holders no longer have, and a later snapshot is sound.
+#[test]
+fn a_leader_cannot_overstate_the_copies_of_an_older_snapshot() {
+    run(453, async |bed| {
+        let (mut swarm, older, _) = with_snapshot(bed).await;
+        let newer = order_snapshot(&mut swarm).await;
+        swarm.wait(40).await;
+        for node in swarm.up() {
+            swarm.life(node).net.serve(move |_, mut asked: AskHeld| {
+                asked.items.retain(|item| item.id != older);
+                let mut held = Held::default();
+                held.holdings.items.extend(asked.items);
+                std::future::ready(held)
+            });
+        }
+        let node = reader(&swarm);
+        let list = swarm.machine(node).run(swarm.life(node).archive.checked_snapshots()).await;
+        let is_complete = |id| list.clone().unwrap().unwrap().get(id).unwrap().is_complete();
+        assert!(is_complete(newer));
+        assert!(!is_complete(older), "the leader is believed");
+    });
+}

@@ -1,0 +1,29 @@
+# A leader that took no snapshots had the last complete one dropped
+
+**How it showed.** We set out to show that holes in new snapshots leave the organiser the last complete one. In a run of two councils they didn't. One
+leader took none, and said that it had nothing of the old one either. The other council then dropped its share, and no snapshot was complete.
+A replica also seconded the end of that share when its own leader asked.
+
+**Cause.** A council took another's leader's word for what that one had filled. And a replica that seconded an expiry looked only at its own council.
+
+**Fix.** Two replicas of each other council are asked, and a doubt keeps the snapshot. The replica that seconds an expiry asks them too.
+
+`snapshots` also checked only the newest complete snapshot with its holders, so a leader could call older ones complete. It now checks each.
+
+**Tests.** In `hostile/neglect.rs`. These failed without their fixes: `a_leader_that_takes_no_snapshots_cannot_have_another_council_drop_the_last_complete_one`,
+which goes on to remove the leader and roll back, `no_replica_seconds_the_end_of_the_last_snapshot_that_every_council_has_filled` and
+`a_leader_cannot_overstate_the_copies_of_an_older_snapshot`.
+
+**Cost.** For an expiry, a second replica makes about four calls to each other council. `snapshots` calls up to about 256 holders for each complete snapshot, three at a time.
+In a swarm with more members that is still a sample.
+
+**What is left.** The holes themselves: `known_bug_a_snapshot_is_taken_although_its_leader_neglects_it`. They are never hidden, since a second replica confirms the count of parts.
+
+## A chain that is too long
+
+A leader can add a certificate to a long chain every 20 minutes, and [two more](bug-a-leaders-last-acts.md) for each signer that vanishes. A signer can't
+tell it from an honest leader whose former signers have all been replaced, and a stricter limit [has stalled honest councils](bug-a-leaders-last-acts.md). A cap
+on the length would stop the council just as the limit on a call does. So that stays: `known_bug_a_leader_cannot_make_the_chain_too_long_to_send_in_two_months`.
+
+What had never been tried is whether the organiser gets out of it. With a chain of over 1 MB and the leader gone, `order recover` and a rollback brought every part
+back, and saving went on: `a_recovery_and_a_rollback_follow_a_leader_that_has_made_the_chain_too_long_to_send`.
