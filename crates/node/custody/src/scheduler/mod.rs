@@ -5,7 +5,7 @@
 //! - `partners.rs` chooses the holders of each owner's copies.
 //! - `spares.rs` has more copies made of a save that its owner is not repairing.
 //! - `complaints.rs` takes shards from an owner that answers no pulls.
-//! - `stagnation.rs` takes parts from an owner that no longer saves them.
+//! - `stagnation.rs` moves parts away from an owner that no longer saves them.
 //! - `voter_planner.rs` chooses voters and learners.
 //! - `assignment.rs` has what a poll carries each way.
 //!

@@ -3,6 +3,9 @@
 //! Only an owner knows whether it has work to save. But while anybody trains, every part gets new versions, so time is
 //! counted only while most parts of the same kind are being saved. Callers may only be unable to reach the owner, so
 //! nobody is accused.
+//!
+//! An honest owner whose work can't be saved yet looks just like one that withholds it. So a part is taken by force only
+//! after a lie. An owner that says it has nothing to save is asked to hand over, and one that says it has is left alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,8 +19,7 @@ use crate::state_machine::CouncilState;
 
 /// A round, in which most parts of a kind are saved, counts for no more than this. So a pause counts for little.
 const ROUND_COUNTED_MAX: Duration = Duration::from_secs(30);
-/// Its unsaved work is lost with it, so this is long. A slow link delays a save by minutes, and holders believe a
-/// thousand times the usual rate after this time.
+/// An owner of a few experts may well have no callers for a while, so this is long.
 const UNSAVED_MAX: Duration = Duration::from_secs(3600);
 /// For this long, an owner that has stopped saving gets only parts that nobody else has room for.
 const AVOIDED_FOR: Duration = Duration::from_secs(6 * 3600);
@@ -91,10 +93,12 @@ impl Stagnation {
             let is_false = version.is_some_and(|saved| {
                 (saved.generation, saved.epoch) == epoch && saved.step > 2 * STEP_BELIEVED_MAX
             });
-            if !is_false && self.clocks[kind(part)].counted - counted < UNSAVED_MAX {
+            let is_idle = self.clocks[kind(part)].counted - counted >= UNSAVED_MAX
+                && members.live(owner).is_some_and(|report| !report.has_unsaved);
+            if !is_false && !is_idle {
                 continue;
             }
-            self.stagnant.insert(part);
+            self.stagnant.extend(is_false.then_some(part));
             let saves_others = self.running.values().any(|other| {
                 other.owner == owner && other.made.is_some_and(|made| now < made + UNSAVED_MAX / 2)
             });

@@ -322,8 +322,7 @@ fn an_owner_that_alone_saves_nothing_for_an_hour_loses_its_parts_and_a_pause_doe
 
 /// Holders refuse one part's saves for 4,000 s, while the other parts are saved.
 #[test]
-#[should_panic(expected = "an honest owner's work was dropped")]
-fn known_bug_honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end() {
+fn honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end() {
     run(932, async |bed| {
         let swarm = Swarm::training(bed, 4, 8).await;
         let (part, owner) = swarm.ordinary_part();
@@ -339,5 +338,22 @@ fn known_bug_honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end(
         reject(&swarm, None);
         swarm.save_all(600).await;
         assert_eq!(swarm.history(part).steps_dropped(), 0, "an honest owner's work was dropped");
+    });
+}
+
+/// All its work is held back, so it saves nothing, as a liar might.
+#[test]
+fn an_owner_that_can_save_none_of_its_work_for_over_an_hour_keeps_it() {
+    run(933, async |bed| {
+        let swarm = Swarm::training(bed, 5, 5).await;
+        let is_alone = |&(part, owner): &(PartId, usize)| {
+            swarm.life(owner).host.served().len() == 1 && part.0 < swarm.config.shards_from
+        };
+        let (part, owner) = swarm.parts().map(|part| (part, swarm.owner(part))).find(is_alone).unwrap();
+        *swarm.life(owner).host.hurried.lock() = Some((part, f32::INFINITY));
+        swarm.wait(4000).await;
+        *swarm.life(owner).host.hurried.lock() = None;
+        swarm.save_all(60).await;
+        assert_eq!((swarm.owner(part), swarm.history(part).steps_dropped()), (owner, 0));
     });
 }
