@@ -80,6 +80,7 @@ impl Member {
         self.owner.take_tasks(council, generation, std::mem::take(&mut assignment.tasks), reviews_all);
         let Assignment { replica, last_replica_id, councils_each, .. } = assignment;
         membership.hear_of_replica(ReplicaNews { generation, replica, last_replica_id });
+        membership.replica().inspect(|replica| replica.note_silences(&assignment.silences));
         // The node's first council decides how many it serves. Until that has spoken, any other may.
         let preferences = &mut *self.preferences.lock();
         if context.layout.preference(context.id(), council) == 0 || preferences.councils.is_none() {

@@ -44,7 +44,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use hivemesh_ids::PeerId;
 use hivemesh_trust::{Endorsement, Scope, Statement};
@@ -220,6 +220,10 @@ impl Replica {
         if let Some((_, council_state)) = raft.state() {
             last_saves.observe(council_state, self.world().now());
         }
+    }
+
+    pub fn note_silences(&self, silences: &[(PeerId, Duration)]) {
+        self.state.lock().former_leaders.note_silences(silences, self.world().now());
     }
 
     pub fn state_if_sure(&self) -> Option<PersistentState<CouncilState>> {

@@ -1,5 +1,7 @@
 //! What a leader and a member tell each other in a poll.
 
+use std::time::Duration;
+
 use hivemesh_ids::{PartId, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +33,9 @@ pub struct Assignment {
     /// member finds out for itself.
     pub released: bool,
     pub notices: Notices,
+    /// Only to a replica: the members that have been silent, and for how long at least. If it comes to lead, it goes on
+    /// counting from there.
+    pub silences: Vec<(PeerId, Duration)>,
 }
 
 /// What every member's `status` shows of its council's parts. The lists may be cut short.

@@ -28,6 +28,8 @@ const EASE_TIME: Duration = Duration::from_secs(120);
 /// The factor by which the weight falls each time. A guess.
 const WEIGHT_STEP: f32 = 0.7;
 const WEIGHT_MIN: f32 = 0.1;
+/// Replicas are told of so many silent members at most: 4 KB.
+pub const SILENCES_MAX: usize = 128;
 
 /// All times are counted from when this leader's term began.
 #[derive(Default)]
@@ -38,8 +40,8 @@ pub struct MemberTable {
     /// Named suspects. They are treated as leaving, so they lose their replicas and stop counting as holders. Their
     /// parts are reassigned at once.
     pub distrusted: BTreeSet<PeerId>,
-    /// Earlier leaders found these absent, so their first reports are not awaited for long.
-    pub missed: BTreeSet<PeerId>,
+    /// How long earlier leaders have waited for these. Their first reports are awaited for that much less.
+    pub missed: BTreeMap<PeerId, Duration>,
     pub spares: Spares,
     pub complaints: Complaints,
 }
@@ -176,10 +178,25 @@ impl MemberTable {
         Duration::from_millis(ms.try_into().unwrap_or(0))
     }
 
+    fn missed_for(&self, peer: PeerId) -> Duration {
+        let is_unheard = |member: &MemberInfo| member.report.is_none() && !member.is_in_touch;
+        let missed = self.missed.get(&peer).filter(|_| self.all.get(&peer).is_some_and(is_unheard));
+        missed.copied().unwrap_or_default()
+    }
+
+    /// For [`Assignment::silences`]. They are rounded down to two lengths, so that assignments seldom change.
+    pub fn silences(&self) -> Vec<(PeerId, Duration)> {
+        let rounded = |(&peer, member): (&PeerId, &MemberInfo)| {
+            let silence = self.silence(peer) + self.missed_for(peer);
+            let length = [2 * MEMBER_LATE, MEMBER_LATE].into_iter().find(|&length| silence >= length)?;
+            (!member.is_in_touch).then_some((peer, length))
+        };
+        self.all.iter().filter_map(rounded).take(SILENCES_MAX).collect()
+    }
+
     pub fn is_dead(&self, peer: PeerId) -> bool {
         let patience = match self.all.get(&peer).filter(|member| member.report.is_some()) {
-            None if self.missed.contains(&peer) => MEMBER_LATE,
-            None => MEMBER_AWAITED,
+            None => MEMBER_AWAITED.saturating_sub(self.missed_for(peer)).max(MEMBER_LATE),
             Some(member) if member.is_in_touch => MEMBER_CONGESTED,
             Some(_) => MEMBER_DEAD,
         };

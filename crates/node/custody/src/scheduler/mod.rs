@@ -34,6 +34,7 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId, Version};
 
 pub use assignment::{Assignment, MemberReport, Notices, PartTask, Room, TaskKind};
+pub use members::SILENCES_MAX;
 pub use review::{KnownMembers, Memory, Review, STRANGERS_AWAITED, Verdict};
 pub use salvage::SearchResults;
 pub use spares::DueSpare;
@@ -116,7 +117,7 @@ impl Scheduler {
     }
 
     /// The same, for one that has reason to think these members gone.
-    pub fn having_missed(mut self, missed: BTreeSet<PeerId>) -> Self {
+    pub fn having_missed(mut self, missed: BTreeMap<PeerId, Duration>) -> Self {
         self.members.missed = missed;
         self
     }
@@ -389,7 +390,7 @@ impl Scheduler {
     }
 
     /// Brings each member's assignment up to date. One that has changed goes with the next poll, which is sent at
-    /// once if its tasks or its replica have changed.
+    /// once if its tasks or its replica have changed, or if a leader that may not last has news for its successor.
     pub fn update_assignments(&mut self, configuration: &Configuration, council_state: &CouncilState) {
         let ring = Ring::of(&self.members);
         let mut tasks = BTreeMap::<Owner, Vec<PartTask>>::new();
@@ -433,6 +434,10 @@ impl Scheduler {
 
         let voters: Vec<PeerId> = configuration.voters().map(|(_, peer)| peer).collect();
         let notices = self.notices(council_state);
+        // A leader that misses most of its voters is more likely deaf than right.
+        let prompt = voters.iter().filter(|&&voter| self.members.silence(voter) < MEMBER_LATE).count();
+        let silences = if 2 * prompt > voters.len() { self.members.silences() } else { Vec::new() };
+        let is_new = self.time_as_leader() < MEMBER_AWAITED;
         for peer in self.live_members() {
             let Some(member) = self.members.all.get_mut(&peer) else { continue };
             let Some(report) = &member.report else { continue };
@@ -457,13 +462,14 @@ impl Scheduler {
                 configuration_revision: configuration.revision(),
                 councils_each: self.councils_each,
                 notices: notices.clone(),
+                silences: replica.map(|_| silences.clone()).unwrap_or_default(),
             };
             if member.assignment.as_ref() != Some(&assignment) {
                 self.revisions += 1;
                 let pressing = member
                     .assignment
                     .as_ref()
-                    .is_none_or(|old| (&old.tasks, old.replica) != (&assignment.tasks, replica));
+                    .is_none_or(|old| (&old.tasks, old.replica) != (&assignment.tasks, replica) || (is_new && old.silences != assignment.silences));
                 (member.assignment, member.revision) = (Some(assignment), self.revisions);
                 member.polled.take_if(|_| pressing);
             }

@@ -13,7 +13,7 @@ use super::Scheduler;
 use super::members::MemberTable;
 use super::placement::lottery_number;
 use crate::checkpoint::Digest;
-use crate::limits::{COPIES_MIN, HOLDERS_MAX, MEMBER_AWAITED};
+use crate::limits::{COPIES_MIN, HOLDERS_MAX, MEMBER_AWAITED, MEMBER_LATE};
 use crate::state_machine::{Copies, CouncilState};
 
 /// An owner that runs has this long to get back to three copies. A part that doesn't run gets its fourth after as long,
@@ -136,10 +136,11 @@ impl Scheduler {
     fn find_lacking(&mut self, council_state: &CouncilState) -> Vec<(usize, usize, PartId, Copies)> {
         let (now, mut lacking) = (self.members.now, Vec::new());
         let before = std::mem::take(&mut self.members.spares.short);
-        // A new leader has yet to learn who runs what. Snapshots have a repair of their own, and the uplink of an
-        // import's only holder is needed for the owners' fetches.
+        // A new leader has yet to learn who runs what. It goes ahead sooner if it has taken over the wait for a member.
+        let awaited = if self.members.missed.is_empty() { MEMBER_AWAITED } else { MEMBER_LATE };
+        // Snapshots have a repair of their own, and the uplink of an import's only holder is needed for the owners' fetches.
         let records = council_state.records.iter().filter(|(_, record)| {
-            now >= MEMBER_AWAITED
+            now >= awaited
                 && !(record.in_census || record.is_imported() || record.is_just_rolled_back())
         });
         for (&part, record) in records {

@@ -226,8 +226,7 @@ fn the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another(
 }
 
 #[test]
-#[should_panic(expected = "is still with its dead owner")]
-fn known_bug_a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds() {
+fn a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds() {
     run(229, async |bed| {
         let swarm = Swarm::training(bed, 20, 22).await;
         let has_no_replica = |node| swarm.life(node).custody.status().replicas.is_empty();
@@ -240,5 +239,26 @@ fn known_bug_a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_
             swarm.wait(7).await;
         }
         assert!(swarm.history(part).owners.len() > owners, "{part:?} is still with its dead owner");
+    });
+}
+
+/// The holders that die have no replicas, so only the wait for their reports can show that they have gone.
+#[test]
+fn a_save_is_repaired_though_no_leader_lasts_for_ten_seconds() {
+    run(230, async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 26).await;
+        swarm.rest().await;
+        let has_no_replica = |&node: &usize| swarm.life(node).custody.status().replicas.is_empty();
+        let plain_holders = |part| Vec::from_iter(swarm.holders(part).into_iter().filter(has_no_replica));
+        let part = swarm.parts().take(24).max_by_key(|&part| plain_holders(part).len()).unwrap();
+        swarm.kill(&plain_holders(part)[..2]);
+        for _ in 0..6 {
+            let leader = swarm.voters()[0];
+            swarm.kill(&[leader]);
+            swarm.until("another leads", 60, |swarm| !swarm.leaders().is_empty()).await;
+            swarm.restart(leader).await;
+            swarm.wait(7).await;
+        }
+        assert!(swarm.live_copies(part) >= 3, "nobody has repaired the save");
     });
 }
