@@ -127,6 +127,8 @@ impl Scheduler {
     pub fn tick(&mut self, slowdown: u32) {
         self.members.now += TICK;
         self.voter_planner.tenure += TICK * slowdown;
+        let behind_for = &mut self.voter_planner.behind_for;
+        *behind_for = if slowdown > 1 { *behind_for + TICK * slowdown } else { Duration::ZERO };
     }
 
     pub fn time_as_leader(&self) -> Duration {

@@ -32,6 +32,10 @@ const LEARNER_RESTED: Duration = Duration::from_secs(20);
 /// A leader that isn't leaving leads for at least this long, so that councils can't pass their leadership around for
 /// ever.
 const LEADER_TENURE_MIN: Duration = Duration::from_secs(6);
+/// A leader whose backlog has stood for this long passes the lead on. By then it reports itself as starved.
+const BACKLOG_BORNE: Duration = Duration::from_secs(8);
+/// With more starved voters than this, the lead itself may be too much for anyone, and would only go round.
+const STARVED_OTHERS_MAX: usize = 1;
 
 const _: () =
     assert!(2 * (VOTERS_OF_SEVERAL + SPARE_LEARNERS) < REPLICAS_MAX, "a joint configuration must fit");
@@ -44,6 +48,8 @@ pub struct VoterPlanner {
     /// How long this leader has led. Unlike the members' clock, this one doesn't slow down when the leader is
     /// overloaded.
     pub tenure: Duration,
+    /// How long its backlog has stood.
+    pub behind_for: Duration,
     /// When each replica was last caught up with the log, or was first seen.
     kept_up: BTreeMap<ReplicaId, Duration>,
     /// Peers that were added as learners and never caught up, and when they were removed.
@@ -79,6 +85,7 @@ impl VoterPlanner {
             voters_wanted,
             me,
             tenure: Duration::ZERO,
+            behind_for: Duration::ZERO,
             kept_up: BTreeMap::new(),
             failed: BTreeMap::new(),
             liars: BTreeSet::new(),
@@ -99,6 +106,9 @@ impl VoterPlanner {
         self.kept_up = configuration.replicas().map(|(replica, ..)| (replica, since(replica))).collect();
         self.failed.retain(|_, since| now - *since < LEARNER_RESTED);
 
+        if let Some(relief) = self.relief(configuration, members, &is_caught_up) {
+            return Some(VoterPlan::TransferLeadership(relief));
+        }
         let mut groups = self.classify(configuration, members, &is_caught_up, is_missing);
         let mut conf_change = ConfChange::default();
         for (rank, replica) in groups.failed.drain(..) {
@@ -280,6 +290,32 @@ impl VoterPlanner {
                 .is_some()
         });
         better.take(SPARE_LEARNERS).map(|rank| rank.peer).collect()
+    }
+
+    /// The voter to take over from a leader with a backlog, which takes up to a minute to find a member dead. It must have
+    /// no reason to give the lead back.
+    fn relief(
+        &self,
+        configuration: &Configuration,
+        members: &MemberTable,
+        is_caught_up: impl Fn(ReplicaId) -> bool,
+    ) -> Option<ReplicaId> {
+        let others = configuration.voters().filter(|&(_, peer)| peer != self.me);
+        let others = others.filter_map(|(replica, peer)| Some((replica, peer, members.live(peer)?)));
+        let (starved, fit): (Vec<_>, Vec<_>) = others.partition(|(.., report)| report.is_starved);
+        if self.behind_for < BACKLOG_BORNE || starved.len() > STARVED_OTHERS_MAX {
+            return None;
+        }
+        let able = fit.into_iter().filter(|&(replica, peer, report)| {
+            is_caught_up(replica)
+                && members.silence(peer) < MEMBER_LATE
+                && (report.open || !members.is_open(self.me))
+                && report.writable
+                && !report.leaving
+                && report.councils_led == 0
+        });
+        // A transfer to one that has just died takes seconds to fail, so the next goes to whoever has answered since.
+        able.min_by_key(|&(_, peer, _)| members.silence(peer)).map(|(replica, ..)| replica)
     }
 
     /// The voter to transfer leadership to, if this leader is leaving, is behind a router, or leads several councils.

@@ -236,9 +236,9 @@ fn a_leader_with_a_backlog_says_so_and_has_saves_repaired_in_the_end() {
     assert!(repairs_under_a_backlog().iter().any(|&(_, has_said)| has_said));
 }
 
-/// Spare copies wait for the leader's verdict too. See `journal/bug-repair-without-an-owner.md`.
+/// Spare copies wait for the leader's verdict too, so it must pass the lead on.
 #[test]
-#[should_panic(expected = "the repair was late")]
-fn known_bug_a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute() {
-    assert!(repairs_under_a_backlog().iter().all(|&(took, _)| took < seconds(30)), "the repair was late");
+fn a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute() {
+    let repairs = repairs_under_a_backlog();
+    assert!(repairs.iter().all(|&(took, _)| took < seconds(30)), "the repair was late: {repairs:?}");
 }
