@@ -23,7 +23,7 @@ use window::FetchWindow;
 use crate::checkpoint::Label;
 use crate::config::council_of;
 use crate::directory::Directory;
-use crate::limits::{SLOW_CALL_TIME, TICK};
+use crate::limits::{CALL_TIME, SLOW_CALL_TIME, TICK};
 use crate::opinions::Opinion;
 use crate::retrieve::{FetchError, Retriever};
 use crate::state_machine::Copies;
@@ -36,6 +36,8 @@ const ARCHIVE_PATIENCE: Duration = Duration::from_secs(40);
 const ARCHIVE_ATTEMPTS: usize = 5;
 /// More shards than a council has.
 const COMPLAINED_OF_MAX: usize = 256;
+/// A complaint also goes to these, in case the leader ignores it. It is one more than a council's spare learners.
+const FOLLOWERS_TOLD: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
@@ -145,10 +147,13 @@ impl Archive {
                 if let Some(leader) = self.directory.leader(council)
                     && self.directory.call(leader, &complaint, SLOW_CALL_TIME).await == Ok(true)
                 {
-                    return;
+                    break;
                 }
                 self.directory.search(council, &[], true).await;
             }
+            let followers = self.directory.signers(council, self.directory.leader(council).as_slice());
+            let tell = |follower| self.directory.call(follower, &complaint, CALL_TIME);
+            futures::future::join_all(followers.into_iter().take(FOLLOWERS_TOLD).map(tell)).await;
         };
         futures::future::join_all((0..self.councils).map(tell)).await;
     }

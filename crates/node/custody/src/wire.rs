@@ -87,6 +87,8 @@ calls! {
     182: AskCouldVote [SMALL] => bool [SMALL], Control, Custody;
     215: KeepSpare [8 * SMALL] => bool [SMALL], Call, Custody;
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
+    224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
+    225: Unseat [SMALL] => bool [SMALL], Control, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -344,11 +346,25 @@ pub struct KeepSpare {
     pub contacts: Vec<Contact>,
 }
 
-/// Trainer to leader: the owners of these shards have long answered none of my pulls. The reply says whether it leads.
+/// Trainer to the leader and some followers: the owners of these shards have long answered none of my pulls. The reply says whether it leads.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Complain {
     pub council: u16,
     pub shards: Vec<PartId>,
+}
+
+/// Follower to a part's recorded owner: does a leader poll you, and has it given you this part?
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskGiven {
+    pub part: PartId,
+}
+
+/// Voter to voter: this leader neglects a part, and I am about to stand against it. The reply says whether that is heeded.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Unseat {
+    pub council: u16,
+    pub generation: u32,
+    pub leader: PeerId,
 }
 
 /// Holder to a replica, before it takes a copy on an owner's word or drops one on a leader's.

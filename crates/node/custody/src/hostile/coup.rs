@@ -9,6 +9,7 @@ use hivemesh_world::{Attack, Attacks};
 use super::swarm::Swarm;
 use crate::replica::attack::Usurper;
 use crate::snapshots::calendar::own_date_s;
+use crate::state_machine::Command;
 use crate::{ArchiveError, SnapshotOrders, read_checkpoint};
 
 /// A swarm at rest, so that each part's last save stays its last, and a voter that isn't the leader.
@@ -178,7 +179,7 @@ async fn keep_ending_epochs(swarm: &Swarm, liar: usize, usurper: &Usurper, every
         let state = swarm.life(liar).custody.member().memberships[0].replica().unwrap().council_state();
         let again = |(part, record): (_, crate::state_machine::PartRecord)| {
             let to = record.owner.filter(|owner| owner.peer != id)?;
-            Some(crate::state_machine::Command::Assign { by: id, to, parts: vec![(part, record.epoch)] })
+            Some(Command::Assign { by: id, to, parts: vec![(part, record.epoch)] })
         };
         let grants = state.unwrap().records.into_iter().filter_map(again).collect();
         swarm.machine(liar).run(usurper.propose(grants)).await;
@@ -246,23 +247,62 @@ fn a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused() {
     });
 }
 
-/// To each member it looks like a leader that has found room elsewhere.
+/// The liar stops planning, makes these commands of all parts and their epochs, and then leads for five minutes if it can.
+async fn neglect(bed: Testbed, commands: impl FnOnce(PeerId, Vec<(hivemesh_ids::PartId, u32)>) -> Command) {
+    let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+    swarm.wait(10).await;
+    let _held = usurper.plan_nothing();
+    let records = super::last_resort::council_state(&swarm).records;
+    let parts = records.into_iter().map(|(part, record)| (part, record.epoch)).collect();
+    swarm.machine(liar).run(usurper.propose(vec![commands(swarm.life(liar).net.id(), parts)])).await;
+    swarm.wait(40).await;
+    assert!(swarm.served().is_empty());
+    swarm.serve_all(260).await;
+    assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(false));
+    swarm.train(true);
+    swarm.save_all(90).await;
+    assert_eq!((accusations(&swarm).1, swarm.losses()), (0, 0));
+}
+
+/// To each member it looks like a leader that has found room elsewhere, so it is not accused.
 #[test]
-#[should_panic(expected = "the leader is not named")]
-fn known_bug_a_leader_that_gives_out_no_parts_is_accused() {
-    run(76, async |bed| {
-        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
-        swarm.wait(10).await;
-        let _held = usurper.plan_nothing();
-        let records = super::last_resort::council_state(&swarm).records;
-        let parts = records.into_iter().map(|(part, record)| (part, record.epoch)).collect();
-        swarm
-            .machine(liar)
-            .run(usurper.propose(vec![crate::state_machine::Command::Unassign { parts }]))
-            .await;
+fn a_leader_that_gives_out_no_parts_is_replaced() {
+    run(76, async |bed| neglect(bed, |_, parts| Command::Unassign { parts }).await);
+}
+
+#[test]
+fn a_leader_that_gives_all_parts_to_a_member_that_does_not_exist_is_replaced() {
+    let to = crate::state_machine::Owner { peer: PeerId([3; 32]), life: 1 };
+    run(78, async |bed| neglect(bed, |by, parts| Command::Assign { by, to, parts }).await);
+}
+
+/// It neither polls the other owners nor gives their parts away.
+#[test]
+fn a_leader_that_hears_only_its_replicas_is_replaced() {
+    run(79, async |bed| {
+        let swarm = Swarm::training(bed, 20, 40).await;
+        swarm.wait(30).await;
+        let leader = swarm.voters()[0];
+        let _held = Usurper::new(&swarm.life(leader).custody.member()).unwrap().plan_nothing();
+        let has_no_replica = |&node: &usize| swarm.life(node).custody.status().replicas.is_empty();
+        swarm.shun(&[leader], &Vec::from_iter(swarm.up().into_iter().filter(has_no_replica)));
+        swarm.wait(20).await;
+        swarm.save_all(300).await;
+        assert_eq!((accusations(&swarm).1, swarm.losses()), (0, 0));
+    });
+}
+
+#[test]
+fn an_honest_leader_stays_through_a_pause_and_while_parts_wait_for_room() {
+    run(80, async |bed| {
+        let (swarm, _) = rested(bed).await;
+        swarm.wait(60).await;
+        let rank = |swarm: &Swarm| swarm.life(0).custody.member().context.directory.rank(0);
+        let before = rank(&swarm);
         swarm.wait(300).await;
-        assert!(swarm.served().is_empty());
-        assert!(accusations(&swarm).1 >= 2, "the leader is not named");
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_room(Some(150)));
+        swarm.wait(400).await;
+        assert!(swarm.served().len() < 28 && rank(&swarm) == before);
     });
 }
 

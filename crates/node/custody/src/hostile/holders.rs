@@ -167,8 +167,7 @@ fn complaints_move_a_shard(leader_listens: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the complaints were ignored")]
-fn known_bug_a_shard_moves_though_its_leader_ignores_complaints() {
+fn a_shard_moves_though_its_leader_ignores_complaints() {
     assert!(complaints_move_a_shard(true));
     assert!(complaints_move_a_shard(false), "the complaints were ignored");
 }

@@ -17,6 +17,7 @@ mod successors;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use hivemesh_ids::PeerId;
 use hivemesh_world::World;
 use parking_lot::Mutex;
@@ -29,6 +30,7 @@ use crate::holder::CopyHolder;
 use crate::limits::MEMBER_TICK;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::owner::PartOwner;
+use crate::replica::{LEADER_WATCHED_EVERY, Replica};
 use crate::snapshots::SnapshotStore;
 
 /// Half of the shortest time between two saves, so that a snapshot asks for a save before its holders drop it.
@@ -86,6 +88,7 @@ impl Member {
         world.spawn(self.context.store.clone().keep_compacting());
         world.spawn(self.clone().keep_ticking());
         world.spawn(self.clone().watch_gathering());
+        world.spawn(self.clone().keep_watching_leaders());
         self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_reviewing(one.clone())));
         world.spawn(self.owner.clone().keep_challenging());
         world.spawn(self.clone().keep_planning_snapshots());
@@ -132,6 +135,18 @@ impl Member {
                 replica.watch_saves();
                 replica.tend_snapshots(&self.context.config, orders);
             }
+        }
+    }
+
+    /// Only a voter that follows looks at anything.
+    async fn keep_watching_leaders(self: Arc<Self>) {
+        loop {
+            self.world().sleep(LEADER_WATCHED_EVERY).await;
+            let watch = async |replica: Arc<Replica>| {
+                let free_bytes = self.free_bytes(replica.council);
+                replica.watch_leader(free_bytes).await
+            };
+            join_all(self.memberships.iter().filter_map(|membership| membership.replica()).map(watch)).await;
         }
     }
 

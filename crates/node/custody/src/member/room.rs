@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 
-use super::Member;
+use super::{Member, Preferences};
 use crate::Gathering;
 use crate::gathering::ROOM_SLACK;
 use crate::membership::CouncilMembership;
@@ -59,6 +59,19 @@ impl Member {
         let share = (free / councils).max(if has_turn { free.min(layout.memory_bytes.0) } else { 0 });
         let can_displace = used.iter().any(|&(experts, _)| experts > 0);
         Some(Room { expected_bytes, offered_bytes: here + share, must_shed: false, can_displace })
+    }
+
+    /// The memory for one more part that this node offers the council, at least when it is that council's turn. `None` if
+    /// it would take no part.
+    pub(super) fn free_bytes(&self, council: u16) -> Option<u64> {
+        let Preferences { parts_max, room_bytes, councils, .. } = *self.preferences.lock();
+        let layout = self.context.layout;
+        let parts = Vec::from_iter((0..layout.councils()).flat_map(|council| self.owner.parts(council)));
+        let used_bytes = parts.iter().map(|&part| layout.memory_bytes_of(part)).sum();
+        let free = room_bytes.unwrap_or(u64::MAX).saturating_sub(used_bytes);
+        let is_willing = self.wants_to_serve(council) == Some(true)
+            && parts_max.is_none_or(|most| parts.len() < most as usize);
+        is_willing.then(|| (free / u64::from(councils.unwrap_or(1))).max(free.min(layout.memory_bytes.0)))
     }
 
     /// The progress of the council that is furthest from starting.

@@ -14,10 +14,10 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskCouldVote, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify,
-    CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign, CreateReplica,
-    Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search,
-    Survey,
+    AskConfiguration, AskCouldVote, AskGiven, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit,
+    Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign,
+    CreateReplica, Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall,
+    RaftCallReply, Search, Survey, Unseat,
 };
 
 impl Member {
@@ -30,6 +30,12 @@ impl Member {
 
     fn serve_as_member(self: &Arc<Self>) {
         self.on(|member, from, poll| async move { member.answer_poll(from, poll) });
+        self.on(|member, _, AskGiven { part }| async move {
+            let council = member.context.layout.council_of(part);
+            member
+                .membership(council)
+                .is_some_and(|one| one.is_led() && member.owner.parts(council).contains(&part))
+        });
         self.on(|member, from, request| async move { member.name_leader(from, request) });
         self.on(
             |member, from, request| async move { member.create_replica(from, request).unwrap_or_default() },
@@ -128,6 +134,12 @@ impl Member {
                 return Opinion::Abstains;
             };
             replica.check_listing(asked).await
+        });
+        self.on(|member, from, Unseat { council, generation, leader }| async move {
+            member
+                .replica_in(council, generation)
+                .and_then(|replica| replica.hear_unseat(from, leader))
+                .is_some()
         });
         self.on(|member, _, AskContents { council }| async move { member.replica(council)?.contents() });
     }

@@ -2,6 +2,8 @@
 //!
 //! That happens when it has no voter to spare and the suspect's log is the longest: the others won't vote for the
 //! suspect, and it can't vote for them. Leading for a moment lets it even out the logs and hand over.
+//!
+//! A leader that a follower has [unseated](super::neglect) is refused votes in the same way, but is followed if it wins.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -14,21 +16,46 @@ use crate::limits::VOTER_HEARD_WITHIN;
 const LIFTED_AFTER: Duration = VOTER_HEARD_WITHIN;
 /// It falls again once a suspect has led for this long.
 const LEAD_MAX: Duration = Duration::from_secs(20);
+const UNSEATED_FOR: Duration = Duration::from_secs(3600);
+/// In that time, and each by another voter. So a liar can't use them up, and followers who are wrong cost little.
+const UNSEATED_MAX: usize = 2;
 
 pub struct BarredSuspects {
     pub named: BTreeSet<PeerId>,
     /// When the council last had a leader that needed no exception, or a suspect's turn ended.
     led: Instant,
     suspect_leads_since: Option<Instant>,
+    /// Each leader, by whom, and when.
+    unseated: Vec<(PeerId, PeerId, Instant)>,
 }
 
 impl BarredSuspects {
     pub fn new(now: Instant) -> Self {
-        Self { named: BTreeSet::new(), led: now, suspect_leads_since: None }
+        Self { named: BTreeSet::new(), led: now, suspect_leads_since: None, unseated: Vec::new() }
     }
 
     pub fn bars(&self, peer: PeerId, now: Instant) -> bool {
         self.named.contains(&peer) && now < self.led + LIFTED_AFTER
+    }
+
+    pub fn unseated(&self, now: Instant) -> impl Iterator<Item = PeerId> {
+        self.unseated.iter().filter(move |&&(.., when)| now < when + UNSEATED_FOR).map(|&(leader, ..)| leader)
+    }
+
+    pub fn refuses_vote(&self, peer: PeerId, now: Instant) -> bool {
+        self.unseated(now).any(|leader| leader == peer) && now < self.led + LIFTED_AFTER
+    }
+
+    /// Returns whether that is allowed.
+    pub fn unseat(&mut self, leader: PeerId, by: PeerId, now: Instant) -> bool {
+        self.unseated.retain(|&(.., when)| now < when + UNSEATED_FOR);
+        let is_repeat = |&(earlier, earlier_by, when): &(PeerId, PeerId, Instant)| {
+            by == earlier_by || (leader == earlier && now < when + LIFTED_AFTER)
+        };
+        let is_allowed =
+            by != leader && self.unseated.len() < UNSEATED_MAX && !self.unseated.iter().any(is_repeat);
+        self.unseated.extend(is_allowed.then_some((leader, by, now)));
+        is_allowed
     }
 
     pub fn hear_leader(&mut self, leader: PeerId, now: Instant) {

@@ -33,7 +33,8 @@ impl FormerLeaders {
     }
 
     pub fn note_silences(&mut self, silences: &[(PeerId, Duration)], now: Instant) {
-        let bounded = silences.iter().take(SILENCES_MAX).map(|&(peer, time)| (peer, time.min(MEMBER_AWAITED)));
+        let bounded =
+            silences.iter().take(SILENCES_MAX).map(|&(peer, time)| (peer, time.min(MEMBER_AWAITED)));
         self.silences = Some((bounded.collect(), now));
     }
 

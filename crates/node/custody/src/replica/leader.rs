@@ -232,6 +232,7 @@ impl Replica {
         let Some((configuration, council_state)) = raft.state() else { return };
         leader_state.ticks += 1;
         leader_state.scheduler.exclude_liars(liars);
+        leader_state.scheduler.pass_over(suspects.unseated(self.world().now()).collect());
         let slowdown = self.directory.slowdown();
         if leader_state.ticks.is_multiple_of(slowdown.into()) {
             leader_state.scheduler.tick(slowdown);

@@ -17,6 +17,7 @@
 //! - **InstallSnapshot is checked** against the other replicas' logs.
 //! - **Clients ask a second replica** before they act on what a leader says.
 //! - **A leader that is caught, or named as a suspect, is ignored,** so the election timeout replaces it.
+//! - **A follower stands against a leader that neglects a part** (`neglect.rs`).
 //!
 //! Reads go through the log, as entries with no command, and not through ReadIndex or a lease. So no answer depends on
 //! a clock.
@@ -31,6 +32,7 @@ mod cross_checks;
 mod former_leaders;
 mod last_saves;
 mod leader;
+mod neglect;
 mod reconfiguration;
 mod requests;
 mod review;
@@ -66,6 +68,8 @@ use chain_growth::ChainGrowth;
 use former_leaders::FormerLeaders;
 use last_saves::LastSaves;
 use leader::LeaderState;
+pub use neglect::LEADER_WATCHED_EVERY;
+use neglect::Neglect;
 pub use review::OpenReview;
 use validation::Candidacy;
 
@@ -115,6 +119,7 @@ struct ReplicaState {
     /// For each leader that has sent a doubt: the highest epoch before its first, and when that came.
     first_leaps: BTreeMap<PeerId, (u32, Instant)>,
     last_saves: LastSaves,
+    neglect: Neglect,
 }
 
 impl ReplicaState {
@@ -178,6 +183,7 @@ impl Replica {
             suspects: BarredSuspects::new(world.now()),
             first_leaps: BTreeMap::new(),
             last_saves: LastSaves::default(),
+            neglect: Neglect::default(),
         });
         let (has_writes, snapshot_check, stopped, outlived, outgrown, knows_its_past) = Default::default();
         let scope = layout.scope(council, generation);

@@ -90,21 +90,22 @@ impl Replica {
 
     /// It is only noted, so it needn't wait for the log. `None` unless this replica leads.
     pub fn hear_complaint(&self, from: PeerId, shards: Vec<PartId>) -> Option<()> {
-        let ReplicaState { raft, leader_state: Some(leader_state), last_saves, .. } = &mut *self.state.lock()
-        else {
-            return None;
-        };
+        let ReplicaState { raft, leader_state, last_saves, neglect, .. } = &mut *self.state.lock();
         let (_, council_state) = raft.state()?;
-        let member = self.directory.net.member_behind(from);
-        for part in shards.into_iter().collect::<BTreeSet<_>>() {
-            let unsaved_for = last_saves.unsaved_for(council_state, part, self.world().now());
-            if let Some(owner) =
-                leader_state.scheduler.hear_complaint(council_state, (member, part), unsaved_for)
-            {
-                tracing::warn!(part = part.0, %owner, "a shard's owner answers no pulls, so its shards go to others");
+        let (member, now) = (self.directory.net.member_behind(from), self.world().now());
+        for part in shards.into_iter().filter(|&part| self.layout.is_shard(part)).collect::<BTreeSet<_>>() {
+            let unsaved_for = last_saves.unsaved_for(council_state, part, now);
+            if let Some(leader_state) = leader_state {
+                if let Some(owner) =
+                    leader_state.scheduler.hear_complaint(council_state, (member, part), unsaved_for)
+                {
+                    tracing::warn!(part = part.0, %owner, "a shard's owner answers no pulls, so its shards go to others");
+                }
+            } else if let Some(owner) = council_state.records.get(&part).and_then(|record| record.owner) {
+                neglect.note_complaint(part, owner.peer, member, now);
             }
         }
-        Some(())
+        leader_state.as_ref().map(|_| ())
     }
 
     pub async fn audit(self: &Arc<Self>, holder: PeerId, audit: Audit) -> Option<Vec<SaveStatus>> {

@@ -84,6 +84,9 @@ impl Replica {
         {
             return false;
         }
+        if message.is_request_vote() && state.suspects.refuses_vote(from, self.world().now()) {
+            return false;
+        }
         let is_signer =
             || self.directory.with_chain(self.council, |chain| chain.signers().has(from)) == Some(true);
         match credential {

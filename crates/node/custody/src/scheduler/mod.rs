@@ -148,6 +148,11 @@ impl Scheduler {
         self.voter_planner.liars.clone_from(liars);
     }
 
+    /// The voters would not elect these, so the lead is not passed to them.
+    pub fn pass_over(&mut self, unseated: BTreeSet<PeerId>) {
+        self.voter_planner.unseated = unseated;
+    }
+
     pub fn on_report(&mut self, peer: PeerId, report: MemberReport) {
         self.members.on_report(peer, report);
     }
@@ -286,6 +291,7 @@ impl Scheduler {
                         && report.running.len() > 1
                 };
                 self.is_barred_from_hosting
+                    && !self.voter_planner.unseated.contains(&peer)
                     && is_caught_up(replica)
                     && self.members.live(peer).is_some_and(is_fit)
             };
@@ -468,10 +474,10 @@ impl Scheduler {
             };
             if member.assignment.as_ref() != Some(&assignment) {
                 self.revisions += 1;
-                let pressing = member
-                    .assignment
-                    .as_ref()
-                    .is_none_or(|old| (&old.tasks, old.replica) != (&assignment.tasks, replica) || (is_new && old.silences != assignment.silences));
+                let pressing = member.assignment.as_ref().is_none_or(|old| {
+                    (&old.tasks, old.replica) != (&assignment.tasks, replica)
+                        || (is_new && old.silences != assignment.silences)
+                });
                 (member.assignment, member.revision) = (Some(assignment), self.revisions);
                 member.polled.take_if(|_| pressing);
             }

@@ -140,8 +140,7 @@ impl Scheduler {
         let awaited = if self.members.missed.is_empty() { MEMBER_AWAITED } else { MEMBER_LATE };
         // Snapshots have a repair of their own, and the uplink of an import's only holder is needed for the owners' fetches.
         let records = council_state.records.iter().filter(|(_, record)| {
-            now >= awaited
-                && !(record.in_census || record.is_imported() || record.is_just_rolled_back())
+            now >= awaited && !(record.in_census || record.is_imported() || record.is_just_rolled_back())
         });
         for (&part, record) in records {
             let Some(copies) = record.saved.as_ref().map(|saved| self.with_spares(part, saved)) else {

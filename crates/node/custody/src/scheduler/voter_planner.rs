@@ -55,6 +55,7 @@ pub struct VoterPlanner {
     /// Peers that were added as learners and never caught up, and when they were removed.
     failed: BTreeMap<PeerId, Duration>,
     pub liars: BTreeSet<PeerId>,
+    pub unseated: BTreeSet<PeerId>,
     /// The absent voter that the last plan kept, for want of a second to remove with it.
     pub unpaired: Option<ReplicaId>,
 }
@@ -89,6 +90,7 @@ impl VoterPlanner {
             kept_up: BTreeMap::new(),
             failed: BTreeMap::new(),
             liars: BTreeSet::new(),
+            unseated: BTreeSet::new(),
             unpaired: None,
         }
     }
@@ -309,6 +311,7 @@ impl VoterPlanner {
         let able = fit.into_iter().filter(|&(replica, peer, report)| {
             is_caught_up(replica)
                 && members.silence(peer) < MEMBER_LATE
+                && !self.unseated.contains(&peer)
                 && (report.open || !members.is_open(self.me))
                 && report.writable
                 && !report.leaving
@@ -328,7 +331,8 @@ impl VoterPlanner {
         let mine = members.live(self.me)?;
         let others =
             configuration.voters().filter(|&(replica, peer)| peer != self.me && is_caught_up(replica));
-        let prompt = others.filter(|&(_, peer)| members.silence(peer) < MEMBER_LATE);
+        let prompt =
+            others.filter(|&(_, peer)| members.silence(peer) < MEMBER_LATE && !self.unseated.contains(&peer));
         let available = prompt.filter_map(|(replica, peer)| Some((replica, peer, members.live(peer)?)));
         let (replica, _, theirs) = (available.filter(|(.., report)| !report.leaving && report.writable))
             .min_by_key(|&(_, peer, report)| {

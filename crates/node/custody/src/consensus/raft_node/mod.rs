@@ -17,6 +17,7 @@ use super::election::{
     election_timeout_ticks,
 };
 use super::log::Log;
+use super::message::MessageBody;
 use super::probation::Probation;
 use super::quorum::{LogTrust, VOTERS_SAFE_MIN};
 use super::{
@@ -321,6 +322,17 @@ impl<M: StateMachine> RaftNode<M> {
             self.raw_node.transfer_leader(replica);
             self.process_ready();
         }
+    }
+
+    /// Campaigns as if the leader had passed the lead on, so that the others vote although they have one. False while a
+    /// write is under way.
+    pub fn campaign_now(&mut self) -> bool {
+        let is_written = self.unpersisted.is_empty();
+        if is_written {
+            self.step(self.raw_node.raft.leader_id, self.term(), MessageBody::TimeoutNow);
+            self.process_ready();
+        }
+        is_written
     }
 
     /// Reports whether a message arrived. `raft-rs` waits for that after a Raft snapshot, and goes back to probing a
