@@ -230,6 +230,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Repair waited behind ordinary saves on a slow link](bug-slow-repair.md)
 - [A new leader believed any claim of time, and a young part any age](bug-claims-of-time.md)
 - [A leader that recorded no saves was never accused](bug-ignored-saves.md)
+- [A leader that neglected parts led until it was banned](bug-neglected-parts.md): its followers now elect another, and accuse nobody.
 - [One member had honest members named for a week](bug-framed-members.md)
 - [A partial lookup](bug-partial-lookup.md): a node that held some of a key's records called them all.
 - [False sleep](bug-false-sleep.md): one member's timestamps stopped every host.

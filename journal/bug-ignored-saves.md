@@ -37,9 +37,9 @@ begins again with a new leader or rollback, and whenever the polls show that the
 A recorded save also ended the wait of the owner's save of the other size, so by reading a leader could record the small parts
 and never a shard. It no longer does: `a_leader_that_records_small_parts_and_never_a_large_one_is_accused` fails without that.
 
-**Still open.** To each member, a leader that gives it no parts, or doesn't hear it, looks like an honest one that has room elsewhere,
-or a bad link. An accusation for that would name honest leaders under partitions, so it leads until it is banned:
-`known_bug_a_leader_that_gives_out_no_parts_is_accused`. One that records each save just within 2 minutes is no different
+**What is not accused.** To each member, a leader that gives it no parts, or doesn't hear it, looks like an honest one that has room elsewhere,
+or a bad link. An accusation for that would name honest leaders under partitions, so [it is only replaced](bug-neglected-parts.md).
+One that records each save just within 2 minutes is no different
 from a council with slow disks, and what it records is saved.
 
 **Tried against the count of lost work.** In 54 stories of ten minutes, one trouble came again and again, for 7 to 40 s each time. Three owners were paused, with

@@ -22,8 +22,15 @@ that shows a spare, with the voucher of the leader who asked for it, counts as a
 Like a recorded holder, it may have missed a later save that the council has forgotten too; that is then kept and reported.
 `a_part_goes_on_after_a_blackout_that_only_its_spare_copies_outlive` failed before.
 
-**Still open: a leader with a backlog.** Spares don't help, since they wait for its verdict too. With a slow leader that got more
+## A leader with a backlog
+
+Spares didn't help, since they wait for its verdict too. With a slow leader that got more
 packets than it could read, a save had only two copies for 49 to 87 s, where it takes 8. The leader's `status` said why
 (`a_leader_with_a_backlog_says_so_and_has_saves_repaired_in_the_end`). One that doesn't wait [takes everybody for dead](an-overloaded-leader.md).
-We didn't try to have it pass the lead on: where all members are equally slow, the lead would go round for ever.
-`known_bug_a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute` shows it.
+
+**Fix.** A leader whose backlog has stood for 8 s passes the lead to a voter that isn't starved, leads no other council and is as reachable. By then it
+counts as starved itself, for five minutes. It stays if two other voters are starved, so where the lead is too much for anyone, that moves only twice in that time.
+
+**Test.** `a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute` was an expected failure.
+
+**Cost.** An election. Where three or more voters are starved, failover is as slow as before. We didn't run `modest` again, in which all are slow.

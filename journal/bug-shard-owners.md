@@ -27,8 +27,7 @@ owners on four seeds, and learned about as much as one that never doubts. A lead
 trainer was never heard. Now the owner is asked to hand over after 2 minutes, but is not forced on one member's word
 (`the_only_trainer_can_have_a_shard_moved_from_an_owner_that_answers_no_pulls`, which failed before). So in a resting swarm one liar can have shards moved.
 
-**Still open: a leader that ignores complaints.** Only it can move a shard, and trainers can't tell it from one that rightly disbelieves them
-(`known_bug_a_shard_moves_though_its_leader_ignores_complaints`).
+**A leader that ignores complaints** is [replaced by its followers](bug-neglected-parts.md).
 
 **Still open: framing without a jump.** Victims that were restarted while the owner lied were named on three seeds of five. They found the
 owner out after 2 to 6 minutes. A slow drift makes no jump either. To compare every first answer with the save, a newcomer would have to fetch the

@@ -8,8 +8,20 @@ recording saves. But the dead leaders' parts had no owner for minutes, nothing r
 **Fix.** A replica remembers the leaders that it has followed (`replica/former_leaders.rs`). If it takes office when the lead has already changed twice in
 30 s, it waits only 3.5 s for those of them that have since lost their replicas. No part was then lost on 12 seeds.
 
-**Cost.** At such a time, a former leader that is alive, no longer a replica and slow to answer loses its unsaved steps. Another member that dies
-meanwhile still keeps its parts until some leader lasts for 9.5 s:
-`known_bug_a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds`.
+**Cost.** At such a time, a former leader that is alive, no longer a replica and slow to answer loses its unsaved steps.
 
 **Test.** `the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another`, which failed before.
+
+## Any other member
+
+One that died meanwhile still kept its parts, and counted as a holder, until some leader lasted for 9.5 s.
+
+**Fix.** A leader's assignments tell its replicas which members have been silent for 3.5 s, or for 7 s. One that takes office within a minute goes on counting from there,
+and passes the sum on in turn. It always waits 3.5 s itself, and the whole time for a member whose packets it gets. Having taken over such a wait, it
+asks for spare copies as early. A leader that misses most of its voters tells of nobody.
+
+**Tests.** `a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds` was an expected failure. `a_save_is_repaired_though_no_leader_lasts_for_ten_seconds`
+was written with the fix.
+
+**Cost.** Up to 4 KB more in a replica's assignment. A live member that one leader has missed, and that the next needs over 3.5 s to reach, loses its unsaved steps.
+A lying leader can arrange that, but could take those parts itself. Leaders that last for under 3.5 s still find nobody dead.

@@ -357,3 +357,16 @@ fn an_owner_that_can_save_none_of_its_work_for_over_an_hour_keeps_it() {
         assert_eq!((swarm.owner(part), swarm.history(part).steps_dropped()), (owner, 0));
     });
 }
+
+/// All that others see of it is the same as in the story above.
+#[test]
+#[should_panic(expected = "the liar has kept its part")]
+fn known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part() {
+    run(934, async |bed| {
+        let swarm = Swarm::training(bed, 5, 5).await;
+        let (part, liar) = swarm.ordinary_part();
+        *swarm.life(liar).host.hurried.lock() = Some((part, f32::INFINITY));
+        swarm.wait(4000).await;
+        assert_ne!(swarm.owner(part), liar, "the liar has kept its part");
+    });
+}

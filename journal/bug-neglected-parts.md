@@ -1,0 +1,22 @@
+# A leader that gave out no parts, or ignored complaints, led until it was banned
+
+**How it showed.** A lying leader took every part from its owner and gave none out, and nothing was run or saved for as long as we waited. Another ignored
+trainers' complaints of a shard's owner, and the shard stayed there.
+
+**Cause.** A leader was deposed only once it had been named, and neither can be accused soundly. An honest leader with no room, or with a bad link, looks the same to a member.
+
+**Fix** (`replica/neglect.rs`). An election needs no proof, since a needless one does little harm. Every 15 s each voter looks at one part that has gone
+unsaved for a minute, and for which it has room itself. If the part has no owner, or its owner doesn't say that a leader polls it and has given it the part, the voter
+looks at the same one again. After eight such looks it tells the other voters, and stands for election. They refuse that leader their votes for an hour, unless
+nobody else is elected within 20 s. Trainers now complain to four followers too, which do the same if the owner stays for well past the time in which an honest leader moves it.
+
+Voters heed two such notices in an hour, and only one from each, so a liar can't use them up. They don't watch a council that is gathering, or in a review or a census.
+
+**Tests.** `a_shard_moves_though_its_leader_ignores_complaints` was an expected failure. `a_leader_that_gives_out_no_parts_is_replaced` has the attack of
+another, which wanted the liar accused, and found no part served after five minutes. It now wants every part served by then, the liar unable to take the lead back, and nobody accused.
+Two more give the parts to a member that doesn't exist, and poll only the replicas. `an_honest_leader_stays_through_a_pause_and_while_parts_wait_for_room` guards the other side.
+
+**Cost.** Two calls on the wire. In a paused run each voter makes one small call in 15 s, and a complaint takes five calls. A member that denies its part, or that a voter can't reach, can
+cause two needless elections an hour, if that part is not being saved. A lying voter can keep one honest voter from leading for an hour.
+
+**Its limit.** One neglected part among hundreds that are all at rest may take many minutes to be drawn. A liar that keeps a review going, or whose followers have no room, is not replaced.
