@@ -233,6 +233,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A leader that neglected parts led until it was banned](bug-neglected-parts.md): its followers now elect another, and accuse nobody.
 - [One member had honest members named for a week](bug-framed-members.md)
 - [A partial lookup](bug-partial-lookup.md): a node that held some of a key's records called them all.
+- [An unconfirmed heir](bug-unconfirmed-heir.md): the checker of joins took it for a running owner.
 - [False sleep](bug-false-sleep.md): one member's timestamps stopped every host.
 - [A busy impostor](bug-busy-impostor.md): it hid an expert from new clients.
 - [One member's records](bug-one-members-records.md): a hidden host, a full store, and a dead host that stays listed.

@@ -65,6 +65,8 @@ pub struct PartFacts {
     pub reads: Vec<ReadLine>,
     pub steps: Vec<NewVersion>,
     pub owns: Vec<NewVersion>,
+    /// When each of those began to serve, where the record says.
+    pub confirmed: BTreeMap<Version, f64>,
     pub deposed: Vec<(Version, f64)>,
     /// By version and weights: who synced them, and when.
     pub stored: BTreeMap<(Version, Name), Vec<(Name, f64)>>,
@@ -209,9 +211,10 @@ impl Facts {
                     gradients,
                 });
             }
-            Line::Own { node, part, t, parent, version: made, weights } => {
+            Line::Own { node, part, t, confirmed, parent, version: made, weights } => {
                 let (part, parent, version) = (group.part(parts, part)?, parent.map(version), version(made));
                 let weights = part.hashed(version, name(weights));
+                part.confirmed.extend(confirmed.map(|t| (version, t)));
                 part.owns.push(NewVersion {
                     node: name(node),
                     t,

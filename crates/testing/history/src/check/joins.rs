@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use hivemesh_ids::Version;
 
-use super::facts::{Facts, PartFacts};
+use super::facts::{Facts, NewVersion, PartFacts};
 use super::verdict::Verdict;
 use crate::FaultEvent;
 use crate::contract::{DEAD_RECORD_S, JOIN_DEADLINE_S};
@@ -47,7 +47,9 @@ fn excuse(facts: &Facts, part: &PartFacts, join: &Join) -> Option<String> {
         let fault = facts.faults.during(node, from, until).find(excuses)?;
         Some(format!("a fault ({}) was acting on {who}", fault.kind))
     };
-    let first_owner = part.owns.iter().rfind(|own| own.t <= from);
+    // An heir that waits for its council's answer is not yet running.
+    let began = |own: &NewVersion| part.confirmed.get(&own.version).copied().unwrap_or(own.t);
+    let first_owner = part.owns.iter().rfind(|own| began(own) <= from);
     // A restarted node owns nothing until it says so again.
     let ownerless = match first_owner {
         Some(own) => {
@@ -57,10 +59,10 @@ fn excuse(facts: &Facts, part: &PartFacts, join: &Join) -> Option<String> {
         None => !part.owns.is_empty(),
     };
     let mut owners =
-        first_owner.into_iter().chain(part.owns.iter().filter(|own| (from..=until).contains(&own.t)));
+        first_owner.into_iter().chain(part.owns.iter().filter(|own| (from..=until).contains(&began(own))));
     // From a deposing until the successor starts, if that is within the 10 s.
     let vacant = |&(version, t): &(Version, f64)| {
-        t <= until && !part.owns.iter().any(|own| own.version > version && own.t <= t.max(from))
+        t <= until && !part.owns.iter().any(|own| own.version > version && began(own) <= t.max(from))
     };
     (ownerless || part.deposed.iter().any(vacant))
         .then(|| "the expert had no running owner".into())

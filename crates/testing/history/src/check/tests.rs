@@ -394,6 +394,18 @@ fn a_join_takes_ten_seconds_unless_a_fault_stood_in_its_way() {
 }
 
 #[test]
+fn an_heir_is_no_running_owner_until_its_council_has_confirmed_it() {
+    let paused = History::trained().join(50.0, 60.0, "failed").fault(41.0, &["a"], "paused");
+    let heir = paused.own(45.0, "c", Some((1, 40)), (2, 40));
+    heir.breaks("join");
+    heir.clone().but("confirmed", 49).breaks("join");
+    heir.but("confirmed", 61).holds();
+    // While the old owner runs, the expert has one.
+    let handover = History::trained().join(50.0, 60.0, "failed").own(45.0, "c", Some((1, 40)), (2, 40));
+    handover.but("confirmed", 61).breaks("join");
+}
+
+#[test]
 fn no_lookup_begun_30_seconds_after_a_crash_returns_the_host_unless_it_is_back() {
     let crashed = History::default().fault(10.0, &["a"], "down");
     crashed.clone().lookup(39.9, &["a"]).lookup(40.0, &["b"]).holds();

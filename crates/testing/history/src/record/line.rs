@@ -82,6 +82,9 @@ pub enum Line {
         node: String,
         part: String,
         t: f64,
+        /// When its council's answer came, and it began to serve. `t` is when it asked.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        confirmed: Option<f64>,
         parent: Option<VersionTuple>,
         version: VersionTuple,
         weights: String,
@@ -176,11 +179,12 @@ impl Line {
             Self::Call { t0, t1, .. } | Self::Lookup { t0, t1, .. } | Self::Join(Join { t0, t1, .. }) => {
                 (*t0, *t1) = (change(*t0), change(*t1));
             }
-            Self::Fault { t, until, .. } => (*t, *until) = (change(*t), until.map(&change)),
+            Self::Fault { t, until: later, .. } | Self::Own { t, confirmed: later, .. } => {
+                (*t, *later) = (change(*t), later.map(&change))
+            }
             Self::Ask { t, .. }
             | Self::Read { t, .. }
             | Self::Step { t, .. }
-            | Self::Own { t, .. }
             | Self::Deposed { t, .. }
             | Self::Stored { t, .. }
             | Self::Saved { t, .. }

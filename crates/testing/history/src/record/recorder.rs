@@ -193,8 +193,8 @@ impl NodeRecorder {
             }
             Event::Own { part, parent, version, weights } => {
                 let (parent, version, weights) = (parent.map(stamp), stamp(version), weights.to_string());
-                let t = self.state.lock().loaded.remove(&part).unwrap_or(t);
-                Line::Own { node, part: name(part), t, parent, version, weights }
+                let (t, confirmed) = (self.state.lock().loaded.remove(&part).unwrap_or(t), Some(t));
+                Line::Own { node, part: name(part), t, confirmed, parent, version, weights }
             }
             Event::Deposed { part, version } => {
                 Line::Deposed { part: name(part), t, version: stamp(version) }
