@@ -15,8 +15,10 @@ the check of promise 5 goes on testing the leases, and is as strict as it was.
 **Cost.** Among 16 members on home links, a new client's first lookup took 2.05 s at the median, where the DHT alone took 0.97. Of 100, 21 timed out, where none had; all 100 second tries
 succeeded, in 0.63 s. A lookup that lists a dead host waits until that falls silent, and one that lists only a dead host may time out.
 
-**Its limit.** The liar's record still lies in caches. Calls pass over it for the heir's, whose epoch is newer. And `live_experts`, which waits for nothing,
-still says what the client last knew until it hears from a peer.
+**Its limit.** The liar's record still lies in caches. Calls pass over it for the heir's, whose epoch is newer.
+
+**`live_experts` had the same fault,** and listed a host that had died during a sleep. It now waits until two hosts' timestamps have shown that the client did not sleep, and otherwise asks each host. That costs it a round trip.
+`a_client_whose_clocks_stood_still_calls_no_expert_live_whose_host_died_meanwhile` shows that the list which it used to return has the dead host's expert, and that the new one doesn't.
 
 **Tried against it.** A paused host was left out. [That and most of the cost are mended](bug-lookups-left-out-live-hosts.md), by a new rule for which hosts are listed.
 

@@ -17,4 +17,17 @@ reshuffles a seed. `a_server_calls_a_listing_complete_only_once_writers_have_com
 **Cost.** For a key's first 12 s, a read asks all three of its servers. So does a read of a key that no writer names
 among its first 32 at a server, as in a swarm of two or three.
 
-**What is left.** A server that lies can still call a partial listing complete. A client reads again when it finds no owner.
+## A server that lies
+
+**How it showed.** One member took a key near an expert's, and called an empty listing complete. A newcomer's `lookup` then said that the expert had no host.
+
+**Cause.** A read took one node's word, and honest nodes passed it on.
+
+**Fix** (`dht/src/confirm.rs`). `lookup` asks the key's servers themselves, until two have called their listings complete or the nearest three have answered. A member that stores nothing doesn't count among those.
+Every other read still takes one node's word. But one that brings no news has the servers asked in that way afterwards, so the reader's next try finds what was hidden.
+
+**Tests.** `a_server_that_calls_a_partial_listing_complete_keeps_no_host_out_of_a_lookup` failed before. `a_server_that_calls_a_partial_listing_complete_hides_no_expert_from_a_newcomer` passed before too, on seven seeds, and only guards joins.
+
+**Cost.** A first `lookup` dials up to three servers more. Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
+
+**Its limit.** The liar is still believed if both of the key's other servers are overdue, or if it is the only member that a newcomer knows. In an open run one person can be all three servers.

@@ -123,7 +123,10 @@ class Swarm:
         return [name for layer in layers for name, _ in self._connection.experts_in(layer)]
 
     def live_experts(self) -> list[str]:
-        """The experts that a gate may choose now. The list fills in the seconds after the first call."""
+        """The experts that a gate may choose now. The list fills in the seconds after the first call.
+
+        It takes a round trip, to make sure that this machine has not just woken with an old list.
+        """
         return self._connection.live_experts()
 
     def wait_for_experts(self, experts: Iterable[str] | None = None, *, timeout_s: float = 30.0) -> None:

@@ -1,9 +1,13 @@
 //! Reading who owns what: one part at a time when asked, or all of them ahead of time for a gate.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hivemesh_dht::Key;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Routes;
 use hivemesh_protocol::calls::Forward;
@@ -32,28 +36,47 @@ impl Client {
     /// The live hosts that claim the part, newest epoch first. It times out if it can't yet tell of one of them.
     ///
     /// Records alone can't show that a host is alive. Any member can vouch for a dead one's, and they look young to a
-    /// client whose clocks stood still while it slept.
+    /// client whose clocks stood still while it slept. Nor does one server's word show that no record is missing.
     pub async fn lookup(&self, part: PartId) -> Result<Vec<PeerId>, CallError> {
         let (world, dht, began) = (self.world(), &self.shared.dht, self.world().now());
         let deadline = began + GIVE_UP_AFTER;
-        // A claim often arrives well before the read is complete.
-        let dial_early = async {
-            let (key, _) = directory::leaf(self.spec(), part)?;
-            loop {
-                dht.next_update(key).await;
-                let hosts = self.cached_claims(part).into_iter().map(|claim| claim.host);
-                hosts.filter(|&host| host != self.net().id()).for_each(|host| self.net().warm(host));
+        let (key, _) = self.leaf(part)?;
+        // The usual read is the quickest way to the first claims and to the key's servers.
+        let hurry = dht.get(key, deadline).then(|_| std::future::pending());
+        let mut read = pin!(async {
+            tokio::select! {
+                biased;
+                confirmed = dht.get_confirmed(key, deadline) => confirmed,
+                never = hurry => never,
+            }
+        });
+        // A claim often arrives well before the read is complete, and its host is asked at once.
+        let (mut asked, mut checks, mut verdicts) =
+            (BTreeSet::new(), FuturesUnordered::new(), BTreeMap::new());
+        let mut is_read = false;
+        let claims = loop {
+            let (news, claims) = (dht.next_update(key), self.cached_claims(part));
+            for host in claims.iter().map(|claim| claim.host).filter(|&host| asked.insert(host)) {
+                checks.push(dht.is_alive(host, began, deadline).map(move |verdict| (host, verdict)));
+            }
+            if is_read {
+                break claims;
+            }
+            tokio::select! {
+                biased;
+                records = &mut read => is_read = records.map(|_| true).or(Err(CallError::Timeout))?,
+                Some((host, verdict)) = checks.next() => verdicts.extend([(host, verdict)]),
+                () = news => {}
             }
         };
-        let claims = tokio::select! {
-            biased;
-            claims = self.claims(part, false, deadline) => claims?,
-            Some(never) = dial_early => never,
-        };
-        let verdicts = join_all(claims.iter().map(|claim| dht.is_alive(claim.host, began, deadline))).await;
         let mut hosts = Vec::new();
-        for (claim, is_alive) in claims.iter().zip(verdicts) {
-            hosts.extend(is_alive.ok_or(CallError::Timeout)?.then_some(claim.host));
+        for OwnershipClaim { host, .. } in claims {
+            while !verdicts.contains_key(&host)
+                && let Some((other, verdict)) = checks.next().await
+            {
+                verdicts.insert(other, verdict);
+            }
+            hosts.extend(verdicts.get(&host).copied().flatten().ok_or(CallError::Timeout)?.then_some(host));
         }
         world.record(Event::Lookup { client: self.id(), took: world.since(began), hosts: &hosts });
         Ok(hosts)
@@ -76,13 +99,17 @@ impl Client {
         skip_cache: bool,
         deadline: Instant,
     ) -> Result<Vec<OwnershipClaim>, CallError> {
-        let (key, index) = directory::leaf(self.spec(), part)
-            .ok_or_else(|| CallError::Invalid(format!("there is no part {}", part.0)))?;
+        let (key, index) = self.leaf(part)?;
         let dht = &self.shared.dht;
         let records =
             if skip_cache { dht.refetch(key, deadline).await } else { dht.get(key, deadline).await };
         let records = records.map_err(|_| CallError::Timeout)?;
         Ok(directory::claims(&records).remove(&index).unwrap_or_default())
+    }
+
+    fn leaf(&self, part: PartId) -> Result<(Key, u16), CallError> {
+        directory::leaf(self.spec(), part)
+            .ok_or_else(|| CallError::Invalid(format!("there is no part {}", part.0)))
     }
 
     /// From now on, follows every part's owner and stays connected to them all.
@@ -164,6 +191,20 @@ impl Client {
             (!self.net().is_silent(host)).then_some((part, bias))
         };
         (0..self.spec().experts()).map(PartId).filter_map(available).collect()
+    }
+
+    /// The same experts, for someone who is told that they are alive. It waits for a round trip, since until it hears
+    /// from others a client can't know that it has slept, and that they have died meanwhile.
+    pub async fn live_experts(&self) -> Vec<PartId> {
+        let experts: Vec<_> = {
+            let (experts, now) = (self.available_experts(), self.world().now());
+            let owners = self.shared.owners.lock();
+            experts.into_iter().filter_map(|(part, _)| Some((part, owners.owner(part, now)?))).collect()
+        };
+        let deadline = self.world().now() + GIVE_UP_AFTER;
+        let hosts = experts.iter().map(|&(_, host)| host).collect();
+        let alive = self.shared.dht.alive_among(hosts, deadline).await;
+        experts.into_iter().filter(|(_, host)| alive.contains(host)).map(|(part, _)| part).collect()
     }
 
     /// How many hosts are answering. Zero until [`Self::watch_all`].

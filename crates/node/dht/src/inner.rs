@@ -1,5 +1,6 @@
 //! What the DHT's tasks share, and the two things that they all do: call a peer and look up a key.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -9,11 +10,12 @@ use hivemesh_net::{CallError, Contact, Net, Reachability, Rpc};
 use hivemesh_world::World;
 use parking_lot::{Mutex, MutexGuard};
 use rand::Rng as _;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 use crate::announcement::AnnouncementId;
 use crate::awake::AwakeProof;
 use crate::bootstrap::BootstrapList;
+use crate::confirm::SPARE_CONFIRMATIONS_MAX;
 use crate::life_signs::Unanswered;
 use crate::limits::{CALL_TIMEOUT, SHORTLIST, TIMEOUT_SLACK};
 use crate::lookup::{IterativeLookup, LookupStep};
@@ -38,6 +40,7 @@ pub(crate) struct DhtInner {
     pub peer_met: Notify,
     /// Told when [`DhtState::online_since`] changes.
     pub woke: Notify,
+    pub spare_confirmations: Arc<Semaphore>,
     config: DhtConfig,
     started: Instant,
     /// The random origin of the clock that others see, so that a time from before a restart is never believed.
@@ -117,7 +120,19 @@ impl DhtInner {
         };
         let (started, clock_start_ms) = (world.now(), world.rng().random_range(0..1 << 41));
         let (state, [publisher_wake, peer_met, woke]) = (Mutex::new(state), Default::default());
-        Self { net, world, publisher_wake, peer_met, woke, config, started, clock_start_ms, state }
+        let spare_confirmations = Arc::new(Semaphore::new(SPARE_CONFIRMATIONS_MAX));
+        Self {
+            net,
+            world,
+            publisher_wake,
+            peer_met,
+            woke,
+            spare_confirmations,
+            config,
+            started,
+            clock_start_ms,
+            state,
+        }
     }
 
     /// All access goes through here, so that no record is ever seen that was leased before a sleep.

@@ -11,6 +11,7 @@
 mod announcement;
 mod awake;
 mod bootstrap;
+mod confirm;
 #[cfg(test)]
 mod hostile_tests;
 mod inner;
@@ -127,14 +128,38 @@ impl Dht {
         if self.inner.has_fresh(key) { Ok(self.cached(key)) } else { self.refetch(key, deadline).await }
     }
 
-    /// From the swarm, together with whatever else is cached and unexpired.
+    /// From the swarm, together with whatever else is cached and unexpired. It takes one node's word that no writer is
+    /// missing. But if that brings no news, two servers are asked afterwards, so a liar can't mislead a reader for long.
     pub async fn refetch(&self, key: Key, deadline: Instant) -> Result<Vec<DhtRecord>, LookupError> {
+        let before = self.cached(key);
+        let records = self.read(key, deadline, || self.inner.read_detached(key)).await?;
+        let is_known = |new: &DhtRecord| {
+            let at = before.binary_search_by_key(&new.writer, |old| old.writer);
+            at.is_ok_and(|at| before[at].value == new.value)
+        };
+        if records.iter().all(is_known) {
+            self.inner.confirm_in_background(key);
+        }
+        Ok(records)
+    }
+
+    /// For an answer from which no one node can leave a writer out. It is slower, since the servers must be dialled.
+    pub async fn get_confirmed(&self, key: Key, deadline: Instant) -> Result<Vec<DhtRecord>, LookupError> {
+        self.read(key, deadline, || self.inner.confirm_detached(key)).await
+    }
+
+    async fn read<F: Future<Output = bool>>(
+        &self,
+        key: Key,
+        deadline: Instant,
+        attempt: impl Fn() -> F,
+    ) -> Result<Vec<DhtRecord>, LookupError> {
         let inner = &self.inner;
         let alone = || inner.state().table.is_cut_off(inner.world.now());
         // A founder that nobody has joined yet is the only server there is.
         let founding = || inner.role() == DhtRole::Server && alone() && inner.state().bootstrap.is_empty();
         let read = async {
-            while !(founding() || inner.read_detached(key).await) {
+            while !(founding() || attempt().await) {
                 inner.world.sleep(TIMEOUT_SLACK).await;
             }
         };
@@ -183,6 +208,12 @@ impl Dht {
     /// answered nothing for 10 s. `None` if neither is known by the deadline.
     pub async fn is_alive(&self, writer: PeerId, since: Instant, deadline: Instant) -> Option<bool> {
         self.inner.is_alive(writer, since, deadline).await
+    }
+
+    /// Those of `writers` that were heard here less than a lease ago, by a clock that has not stood still since, or
+    /// that answer now. It takes a round trip.
+    pub async fn alive_among(&self, writers: BTreeSet<PeerId>, deadline: Instant) -> BTreeSet<PeerId> {
+        self.inner.alive_among(writers, deadline).await
     }
 
     /// Asks a member's neighbours for its newest contact. Returns whether `net` now has one.

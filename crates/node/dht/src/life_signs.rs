@@ -3,10 +3,11 @@
 //! For a while, nothing tells a host that is slow or paused from a dead one for which a liar vouches. Then there is no
 //! verdict, so that a list of hosts is never wrong in either way.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 
@@ -62,18 +63,36 @@ impl DhtInner {
         is_gone.then_some(false)
     }
 
-    /// This node's clocks may have stood still since, which the replies of members that it knew before would show.
+    pub async fn alive_among(&self, writers: BTreeSet<PeerId>, deadline: Instant) -> BTreeSet<PeerId> {
+        let (net, asked) = (&self.net, self.world.now());
+        let half_time = asked + deadline.saturating_duration_since(asked) / 2;
+        let witnesses = Vec::from_iter(writers.iter().copied());
+        let is_awake = self.hear_witnesses(asked, witnesses, half_time).await;
+        let check = |writer| async move {
+            let was_heard = is_awake && net.heard_within(writer, LEASE).is_some();
+            (was_heard || net.call(writer, &Revalidate, deadline).await.is_ok()).then_some(writer)
+        };
+        join_all(writers.into_iter().map(check)).await.into_iter().flatten().collect()
+    }
+
     async fn was_heard_within_a_lease(&self, writer: PeerId, deadline: Instant) -> bool {
-        let net = &self.net;
-        let Some(heard) = net.heard_within(writer, LEASE) else { return false };
-        let was_known = |peer| peer != writer && !net.has_connected_since(peer, heard);
+        let Some(heard) = self.net.heard_within(writer, LEASE) else { return false };
         let mut members: Vec<_> = self.state().table.heard_lately(self.world.now()).collect();
+        members.retain(|&peer| peer != writer);
+        self.hear_witnesses(heard, members, deadline).await && self.net.heard_within(writer, LEASE).is_some()
+    }
+
+    /// This node's clocks may have stood still, which the replies of members that it knew before would show. Returns
+    /// whether enough have replied. If they did show it, `net` then counts nobody as lately heard.
+    async fn hear_witnesses(&self, since: Instant, mut members: Vec<PeerId>, deadline: Instant) -> bool {
+        let net = &self.net;
+        let was_known = |peer| !net.has_connected_since(peer, since);
         members.retain(|&peer| self.is_warm(peer) && was_known(peer));
         members.sort_by_cached_key(|&peer| net.round_trip(peer));
         let ask =
             |peer| async move { net.call(peer, &Revalidate, deadline).await.is_ok() && was_known(peer) };
         let replies: FuturesUnordered<_> = members.into_iter().take(WITNESSES + 1).map(ask).collect();
         let witnesses = replies.filter(|&has_answered| std::future::ready(has_answered)).take(WITNESSES);
-        witnesses.count().await == WITNESSES && net.heard_within(writer, LEASE).is_some()
+        witnesses.count().await == WITNESSES
     }
 }

@@ -163,7 +163,7 @@ impl DhtInner {
         false
     }
 
-    async fn read_from(
+    pub async fn read_from(
         &self,
         peer: PeerId,
         key: Key,

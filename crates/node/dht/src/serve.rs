@@ -143,7 +143,7 @@ impl DhtInner {
     }
 
     /// Whether this node has been one of the closest servers for long enough to have heard from every writer of `key`.
-    fn stores_all_of(&self, key: Key) -> bool {
+    pub fn stores_all_of(&self, key: Key) -> bool {
         let (state, now) = (self.state(), self.world.now());
         state.server_since.is_some_and(|since| since + SETTLED_AFTER <= now)
             && state.store.listed(key, now).next().is_some()

@@ -102,6 +102,10 @@ impl RoutingTable {
         self.entries.get(&peer).is_some_and(|entry| entry.silence.is_some())
     }
 
+    pub fn is_server(&self, peer: PeerId) -> bool {
+        self.entries.get(&peer).is_some_and(RoutingEntry::is_live_server)
+    }
+
     pub fn knows_a_server(&self) -> bool {
         self.entries.values().any(RoutingEntry::is_live_server)
     }

@@ -39,6 +39,9 @@ struct Interest {
     /// When a background read last began.
     begun: Option<Instant>,
     lock: ReadLock,
+    /// The same, for reads from two servers.
+    confirmed: Option<Instant>,
+    confirm_lock: ReadLock,
 }
 
 impl Watchlist {
@@ -62,13 +65,21 @@ impl Watchlist {
     }
 
     pub fn read_lock(&mut self, key: Key) -> ReadLock {
+        self.interest(key).lock.clone()
+    }
+
+    pub fn confirm_lock(&mut self, key: Key) -> ReadLock {
+        self.interest(key).confirm_lock.clone()
+    }
+
+    fn interest(&mut self, key: Key) -> &Interest {
         if self.keys.len() >= self.watched + RECENT_KEYS_MAX && !self.keys.contains_key(&key) {
             let unwatched = self.keys.iter().filter(|(_, interest)| interest.rank.is_none());
             if let Some((&oldest, _)) = unwatched.min_by_key(|(_, interest)| interest.read) {
                 self.keys.remove(&oldest);
             }
         }
-        self.keys.entry(key).or_default().lock.clone()
+        self.keys.entry(key).or_default()
     }
 
     pub fn last_read(&self, key: Key) -> Option<Instant> {
@@ -79,6 +90,14 @@ impl Watchlist {
         self.keys.entry(key).and_modify(|interest| interest.read = Some(now));
     }
 
+    pub fn mark_confirmed(&mut self, key: Key, now: Instant) {
+        self.keys.entry(key).and_modify(|interest| interest.confirmed = Some(now));
+    }
+
+    pub fn is_confirmed(&self, key: Key, now: Instant) -> bool {
+        self.keys.get(&key).and_then(|interest| interest.confirmed).is_some_and(|at| now < at + READ_EVERY)
+    }
+
     /// Whether the cache is as good as a read.
     pub fn is_fresh(&self, key: Key, now: Instant) -> bool {
         let Some(interest) = self.keys.get(&key) else { return false };
@@ -86,7 +105,9 @@ impl Watchlist {
     }
 
     pub fn forget_reads(&mut self) {
-        self.keys.values_mut().for_each(|interest| (interest.read, interest.begun) = (None, None));
+        for interest in self.keys.values_mut() {
+            (interest.read, interest.begun, interest.confirmed) = (None, None, None);
+        }
     }
 
     /// The keys to read in this tick, at most `room`. They count as begun.

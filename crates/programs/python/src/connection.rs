@@ -105,7 +105,7 @@ impl Connection {
         let (guest, client) = (self.guest.clone(), self.client.clone());
         self.worker.run(py, async move {
             guest.follow_experts();
-            client.available_experts().into_iter().map(|(part, _)| client.spec().part_name(part)).collect()
+            client.live_experts().await.into_iter().map(|part| client.spec().part_name(part)).collect()
         })
     }
 

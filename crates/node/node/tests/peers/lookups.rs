@@ -94,3 +94,25 @@ fn the_first_read_after_a_sleep_waits_for_no_server_that_died_meanwhile() {
         assert!(late.is_empty(), "{late:?} were not found in time");
     });
 }
+
+#[test]
+fn a_client_whose_clocks_stood_still_calls_no_expert_live_whose_host_died_meanwhile() {
+    run(seed(), |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let swarm = Swarm::of(&bed, 8, 16).await;
+        let ((part, dead), (machine, guest)) = (a_host(&swarm), swarm.guest().await);
+        guest.client.watch_all();
+        bed.sleep(seconds(20)).await;
+        let began = bed.now();
+        assert_eq!(guest.client.live_experts().await.len(), 16);
+        assert!(bed.now() - began < seconds(1) / 2);
+        machine.pause(true);
+        dead.machine.kill();
+        bed.sleep(seconds(60)).await;
+        machine.resume();
+        assert!(guest.client.available_experts().iter().any(|one| one.0 == part), "it knew at once");
+        assert!(!guest.client.live_experts().await.contains(&part));
+        bed.sleep(seconds(20)).await;
+        assert_eq!(guest.client.live_experts().await.len(), 16, "with the heirs");
+    });
+}
