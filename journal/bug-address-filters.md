@@ -16,5 +16,17 @@ reached it only through some third member, and none ever directly, it counts as 
 **Its limit.** Just after a restart the router may still let in an address that the last process wrote to. If that one dials first, the node counts as open, and keeps relays as before.
 
 **Tried against it.** Four honest members with limits on flows closed an open node, since they dial through their own relays. Such a dial no longer counts.
-`members_that_are_short_of_flows_close_no_open_node` failed without that. Three keys in an open run still do it, and look just like three strangers at a filtering router:
-`known_bug_one_persons_keys_close_no_open_node_in_an_open_run`. The node stays reachable, but keeps no records and relays nothing meanwhile.
+`members_that_are_short_of_flows_close_no_open_node` failed without that.
+
+## Three keys in an open run
+
+**How it showed.** Three keys that dialled only through others closed an open node. They needed no addresses, since a relay may name any.
+
+**Fix.** At a router that filters by address, the direct way works as soon as the node has answered. So a dial counts only once that has happened, and its peer has [proved its address](bug-reflection.md#a-forged-address). In an open run the three are counted by address.
+
+**Test.** `one_persons_keys_close_no_open_node_in_an_open_run` had been expected to fail.
+
+**Cost.** A newcomer that leaves within a round trip of its handshake no longer counts.
+
+**Its limit.** Three members, or one person with three public addresses, can hold back their direct packets until the node has written to them: `known_bug_one_person_with_many_addresses_closes_no_open_node`.
+The node then gets the very packets that it would behind such a router, so no rule can tell. It stays reachable, and the first honest stranger opens it again.

@@ -17,12 +17,20 @@ so it doesn't rest on personal invites. Ignoring pure clients was no option: the
 ## A liar could then hide a sleep
 
 One contradiction refuted an alarm, however many had raised it, and even a stranger's first message counted as one. Now a first message shows nothing, and with personal invites it takes as many members
-to refute an alarm as have raised one in the last 15 s. `one_member_hides_no_sleep` failed before. **Cost:** two lying members can interrupt a node that hears only one honest member in 3 s.
+to refute an alarm as have raised one in the last 15 s. `one_member_hides_no_sleep` failed before. That let two lying members interrupt a node that hears only one honest member.
 
-**In an open run this can't be mended.** The node sees some keys whose clocks jumped and some whose clocks didn't. Either it slept and the second lot are one person's, or it didn't and the
-first lot are. We considered believing only keys that were known for longer, but a node forgets all clocks when it wakes, and the liar would be the first to be known again. Believing the alarm lets
-one person stop every host, and doubting it only lets records and leases run up to 26 s too long, on which no safety rests. So one contradiction is still enough there.
-`known_bug_one_persons_keys_hide_no_sleep_in_an_open_run` shows it. [`lookup` is not misled](bug-lookups-left-out-live-hosts.md) if any honest peer's timestamp reaches the client.
+## Two liars, and an open run
 
-**Tried against it.** The cost of two liars is real: `known_bug_two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member`. Two alarms and one denial are also what
-a true sleep with one liar looks like, so to doubt them would let one member hide it again.
+We had argued that neither could be mended, since one round of alarms and denials looks the same whoever is lying. Two things do tell them apart.
+
+- **An honest peer raises one alarm for each sleep.** So a member that has raised four in five minutes no longer counts against those who contradict it. Its alarm is still believed if nobody does.
+- **Keys are free, but addresses are not.** In an open run, peers are counted by the IPv4 address or IPv6 /48 at which they have [proved to be](bug-reflection.md#a-forged-address). A relayed peer can raise or contradict an alarm, but adds to neither count.
+  Since one person may have many addresses, only four contradicted alarms in five minutes are believed in this way. After that one contradiction is enough, as before.
+
+**Tests.** `two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member` and `one_persons_keys_hide_no_sleep_in_an_open_run` had been expected to fail. `two_members_that_begin_their_false_alarms_together_are_soon_ignored` failed before too.
+`one_person_with_many_addresses_interrupts_a_node_only_a_few_times` guards the other side.
+
+**Cost.** Two liars, or in an open run two addresses, can add four short interruptions in five minutes to the four that any peer can cause. A node whose clocks stand still over four times in five minutes can have the later sleeps hidden by one liar.
+
+**Its limit.** A person with as many addresses as the node hears honest peers still hides a sleep: `known_bug_one_person_with_many_addresses_hides_no_sleep`. With that, the two sides differ in nothing that the node can see, and personal invites are the remedy.
+Records and leases then run up to 26 s too long, on which no safety rests. [`lookup` is not misled](bug-lookups-left-out-live-hosts.md) if any honest peer's timestamp reaches the client.

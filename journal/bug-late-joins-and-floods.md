@@ -26,7 +26,10 @@ judges its age.
 
 **Fix.** That queue doesn't count against a member that has lately had no more than 4 KB, with its new reply.
 
-**Test.** `a_newcomer_reaches_an_owner_whose_capped_uplink_is_full`. The story on real processes has not been repeated. If the owner's own calls keep two seconds waiting, neither an answer nor a refusal is in time.
+**Test.** `a_newcomer_reaches_an_owner_whose_capped_uplink_is_full`. The story on real processes has not been repeated.
+
+**A longer queue.** When the owner's own calls kept two seconds waiting, neither an answer nor a refusal was in time. Now, behind over 0.7 s, a connection's first 16 KB of replies in its first 10 s go with control messages.
+All new connections together get an eighth of the uplink in that way, which is what it costs the others. `a_newcomer_reaches_an_owner_whose_uplink_waits_for_longer_than_a_call_may_take` failed before.
 
 ## Joins in a rollback
 
@@ -47,6 +50,11 @@ That holds only while at most half of the members say so. `a_starved_owners_expe
 
 **Still open.** Joins are late for the first 30 s, which the `known_bug_` test shows. A leader that took such an owner for dead within a join's 10 s would do the same to one whose link has collapsed, and drop its unsaved steps.
 And with 0.004 of a core and calls of 256 rows, the owner showed no lag and kept its parts, while 23 of 24 joins were late.
+
+With about 1.4% of a core, 3 of 184 joins were late on real processes after the fix.
+
+**A starved bootstrap node** makes joins late too. A newcomer that has one address can learn another only from the node that is there, so no change of ours can help, but an invite with several addresses does.
+`known_bug_a_newcomer_joins_through_a_node_with_a_ten_thousandth_of_a_core` shows it.
 
 ## Still open: a downlink of 2 Mbps
 

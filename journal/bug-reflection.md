@@ -32,8 +32,25 @@ The tests are `replies_cannot_be_turned_on_another_node_of_the_run` and `a_calle
 
 **Cost.** A peer with a limit on flows loses its first packet to each node that it reaches through two relays, and not only to those that are new to its relay.
 
-**What is left.** A relay's own client can draw replies onto it, which is what a relay is for, and someone who can forge IP addresses can turn two round trips' worth on anyone.
-A member can name any address in its contact, which peers then dial. A relay passes its bytes on to public addresses, one for one.
-
 **Tried against it.** An honest caller's link was cut in either direction for 2, 6 and 15 s, at round trips of 100 and 600 ms, while it went on asking for 8 KB.
 No call failed that began after the cut had ended (`an_honest_caller_is_answered_again_soon_after_a_cut_in_either_direction`). On real processes, 1,669 bytes made a node send 624, and its relay sent nothing.
+
+## A forged address
+
+**How it showed.** A connected peer sent its requests from another machine's address, and 1,033 bytes made a node send 148,260 there.
+
+**Cause.** A connection followed its peer's last authentic packet, wherever that claimed to come from.
+
+**Fix** (`transport/route_proof.rs`). A nonce is sent by the new route alone, and the peer must repeat it inside its connection, so another member's answer proves nothing. Until then a peer that has asked for anything over a packet is sent
+16 KB, three times what has come by that route, and 1 KB a second. That includes retransmissions. A handshake proves its route only if it went by no other.
+
+**Test.** `a_forged_address_is_sent_little_more_than_was_sent_in_its_name` is that case, on the test bed. It was not run on real sockets.
+
+**Cost.** A new kind of packet and of control message. After a change of address, and on a new connection through a NAT, a reply that is far larger than its request can wait for a round trip.
+
+## What is left
+
+A relay's own client can draw replies onto it, which is what a relay is for, and a relay passes its bytes on to public addresses, one for one.
+
+A member can name any address in its contact, and each peer that calls it then dials there for 10 s: `known_bug_an_address_that_a_contact_names_is_sent_little_more_than_the_contact`. A contact of 118 bytes drew 32,200 from one peer.
+Only a packet to that address can show whether it is true, and QUIC's first has 1,200 bytes. A small probe before it would add a round trip to every first call, and at 1 s that no longer fits the deadline.

@@ -12,6 +12,8 @@
 `a_client_that_has_refused_an_owners_certificate_soon_takes_its_next` fails without that.
 
 **Cost.** One more call on the wire. Anyone can say that it refuses, which costs a council two signatures for each part every 30 s at most, and the part is served meanwhile.
-If the council's own chain is at fault, new signatures don't help.
+
+**If the council's own chain is at fault,** new signatures don't help, and nothing else that an owner could fetch would. But an owner keeps only a chain that it has checked, by the code that callers use. By reading, they differ only if they
+follow [rival councils](bug-second-council.md), or if one has not yet heard that [the organiser's key was replaced](bug-replace-key.md). Those are mended where they arise, so we built nothing here.
 
 **Tried against it.** By reading only. A false refusal can't get an heir a certificate that its leader hasn't confirmed, since only a part that has been confirmed is renewed, and the old certificate is shown until the new one is whole.

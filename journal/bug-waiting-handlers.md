@@ -22,7 +22,16 @@ QUIC was given it, and nothing was charged until its header had been read.
 
 **Not built.** Dropping a handler that waits. Many are written to run to their end, and one that stopped between a write and its record could lose a save.
 
-**Its limit.** In an open run, some eighty keys can still have the one kind of call that they flood refused to others. No rule can tell them from eighty members.
-`known_bug_a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it` shows it, and that other kinds are answered.
-
 **Tried against it.** On real processes again, five keys' 5,000 challenges raised a holder's peak from 118 to 200 MB, and 63 MB of empty offers a node's from 104 to 166.
+
+## Many keys in an open run
+
+**How it showed.** Some eighty keys, each within a modest member's share, had the kind of call that they flooded refused to others.
+
+**Fix.** Handlers have a reserve of 16 MB besides, for callers that hold no more than two small calls. In an open run each IPv4 address or IPv6 /48 gets two places in it, however many keys it has. Relayed callers share one address's places.
+
+**Tests.** `a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it` had been expected to fail. `any_number_of_keys_at_four_hundred_addresses_leave_room_in_their_own_kind_of_handler` counts the places.
+
+**Cost.** Handlers can take 112 MB of the budget, where they took 96. During such a flood, a caller that is relayed or shares the flooder's address may still be refused.
+
+**Its limit.** One person with over 500 addresses fills the reserve too, and no rule can tell those from as many members: `known_bug_one_person_with_many_addresses_leaves_room_in_a_handler`. Other kinds of call are still answered.

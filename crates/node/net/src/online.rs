@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant, SystemTime};
 
-use hivemesh_ids::PeerId;
 use serde::{Deserialize, Serialize};
 
-use crate::limits::TICK;
+use crate::limits::{CONNECTIONS_MAX, TICK};
+use crate::transport::Origin;
 
 /// A shorter gap can't be told from a retransmission at a round trip of 1 s.
 const SLEEP_MIN: Duration = Duration::from_secs(3);
@@ -17,7 +17,7 @@ const SLEEP_MIN: Duration = Duration::from_secs(3);
 /// together, since keys cost nothing.
 const ALARMS_MAX: u8 = 4;
 const ALARM_MEMORY: Duration = Duration::from_secs(300);
-/// Any further alarm is believed unless, within this time, as many members show that we were awake as have lately
+/// Any further alarm is believed unless, within this time, as many origins show that we were awake as have lately
 /// raised one. A council's leader polls more often than this.
 const REFUTATION_TIME: Duration = Duration::from_secs(3);
 /// How long an alarm counts in that. A waking node hears from its neighbours in less.
@@ -40,10 +40,15 @@ pub struct OnlineTracker {
     last_packet: Instant,
     /// How many alarms have been believed at once, and since when.
     alarms: (u8, Instant),
-    /// When an alarm came that was not, unless it has been refuted, and the members that have contradicted it.
-    doubted_alarm: Option<(Instant, BTreeSet<PeerId>)>,
-    /// The members that have lately raised such an alarm, and when.
-    alarmed_by: BTreeMap<PeerId, Instant>,
+    /// How many have been believed in that time although some peer contradicted them.
+    contested_alarms: u8,
+    /// When an alarm came that was not believed at once, unless it has been refuted, and who has contradicted it.
+    doubted_alarm: Option<(Instant, BTreeSet<Option<Origin>>)>,
+    /// Who has lately raised such an alarm, and when.
+    alarmed_by: BTreeMap<Origin, Instant>,
+    /// How many each has raised in that time, and the last that was counted. An honest peer raises one for each sleep,
+    /// so one that goes on raising them loses its say against those who contradict it.
+    alarms_raised: BTreeMap<Origin, (u8, Instant)>,
     /// The last alarm, whether or not it was believed.
     last_alarm: Option<Instant>,
 }
@@ -74,8 +79,10 @@ impl OnlineTracker {
             ticked: (now, wall),
             last_packet: now,
             alarms: (0, now),
+            contested_alarms: 0,
             doubted_alarm: None,
             alarmed_by: BTreeMap::new(),
+            alarms_raised: BTreeMap::new(),
             last_alarm: None,
         }
     }
@@ -98,9 +105,11 @@ impl OnlineTracker {
     /// Returns whether the node has slept since the last tick.
     pub fn tick(&mut self, now: Instant, wall: SystemTime) -> bool {
         self.alarmed_by.retain(|_, raised| now - *raised < ALARM_COUNTS_FOR);
-        let is_unrefuted =
-            self.doubted_alarm.as_ref().is_some_and(|&(raised, _)| now - raised >= REFUTATION_TIME);
-        let overslept = self.overslept(now, wall) || is_unrefuted;
+        let unrefuted = self.doubted_alarm.take_if(|(raised, _)| now - *raised >= REFUTATION_TIME);
+        if unrefuted.as_ref().is_some_and(|(_, contradicted_by)| !contradicted_by.is_empty()) {
+            self.contested_alarms = self.contested_alarms.saturating_add(1);
+        }
+        let overslept = self.overslept(now, wall) || unrefuted.is_some();
         self.ticked = (now, wall);
         if overslept {
             self.last_packet = now;
@@ -136,11 +145,12 @@ impl OnlineTracker {
         Timestamp((self.reading(now) & !0xff | u32::from(self.era)).to_le_bytes())
     }
 
-    /// Returns whether `timestamp` shows that our clock stood still. All the keys of one `member` have one say.
+    /// Returns whether `timestamp` shows that our clock stood still. All the keys of one `origin` have one say. A
+    /// peer that has none can raise an alarm and contradict one, but adds nothing to the count on either side.
     pub fn compare(
         &mut self,
         now: Instant,
-        member: PeerId,
+        origin: Option<Origin>,
         clock: &mut Option<PeerClock>,
         timestamp: Timestamp,
     ) -> bool {
@@ -164,15 +174,16 @@ impl OnlineTracker {
             // A peer that has just seen the jump itself says nothing against it by keeping time afterwards.
             if clock.alarmed.is_none_or(|alarmed| now - alarmed > ALARM_COUNTS_FOR) {
                 self.doubted_alarm.take_if(|(_, contradicted_by)| {
-                    contradicted_by.insert(member);
-                    contradicted_by.len() >= self.alarmed_by.len()
+                    contradicted_by.insert(origin);
+                    contradicted_by.iter().flatten().count().max(1) >= self.alarmed_by.len()
                 });
             }
             return false;
         }
         (clock.offset, clock.alarmed, self.last_alarm) = (offset, Some(now), Some(now));
         if now - self.alarms.1 > ALARM_MEMORY {
-            self.alarms = (0, now);
+            (self.alarms, self.contested_alarms) = ((0, now), 0);
+            self.alarms_raised.clear();
         }
         if self.is_in_doubt() {
             self.era = self.era.wrapping_add(1);
@@ -184,9 +195,25 @@ impl OnlineTracker {
             self.woke(now);
         } else {
             self.doubted_alarm.get_or_insert((now, BTreeSet::new()));
-            self.alarmed_by.insert(member, now);
+            if let Some(origin) = origin.filter(|&origin| self.has_a_say(now, origin)) {
+                self.alarmed_by.insert(origin, now);
+            }
         }
         believed
+    }
+
+    /// Counts an alarm. Messages that waited through one sleep can raise several in a row, which count as one.
+    fn has_a_say(&mut self, now: Instant, origin: Origin) -> bool {
+        // One person may have many addresses, and must not be able to stop every host with them.
+        let is_suspect = matches!(origin, Origin::Network(_)) && self.contested_alarms >= ALARMS_MAX;
+        if is_suspect || self.alarms_raised.len() >= CONNECTIONS_MAX {
+            return false;
+        }
+        let (count, counted) = self.alarms_raised.entry(origin).or_insert((1, now));
+        if now - *counted >= REFUTATION_TIME {
+            (*count, *counted) = (count.saturating_add(1), now);
+        }
+        *count <= ALARMS_MAX
     }
 
     fn woke(&mut self, now: Instant) {

@@ -46,12 +46,15 @@ pub struct PerConnection {
     granted_rate: f64,
     pub(super) grant_use: GrantUse,
     pub(super) deliveries: Vec<Delivery>,
+    /// The replies that have overtaken others because the connection was new.
+    pub(super) favoured_bytes: usize,
 }
 
 impl Default for PerConnection {
     fn default() -> Self {
         Self {
             exchanges: 0,
+            favoured_bytes: 0,
             waiting: Vec::new(),
             is_peer_backing_off: false,
             told_backing_off: false,

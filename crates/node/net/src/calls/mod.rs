@@ -26,7 +26,7 @@ pub use handlers::HANDLERS_MAX;
 pub use server::{Handler, ReadyRequest, ReplyHandle, Service};
 
 use crate::handles::{CallNumber, StreamKey};
-use crate::pace::FairQueue;
+use crate::pace::{FairQueue, LeakyBucket};
 use crate::transport::Transport;
 use downloads::Downloads;
 use exchange::StreamExchange;
@@ -43,6 +43,8 @@ pub struct CallLayer {
     exchanges: BTreeMap<StreamKey, StreamExchange>,
     /// The requests and replies that are waiting for the uplink.
     queue: FairQueue<QueueEntry>,
+    /// Limits what newcomers' replies take out of turn.
+    first_replies: LeakyBucket,
     downloads: Downloads,
     memory: MemoryBudget,
     handlers: HandlerRoom,
@@ -57,6 +59,7 @@ impl CallLayer {
             services: Services::default(),
             exchanges: BTreeMap::new(),
             queue: FairQueue::new(),
+            first_replies: LeakyBucket::new(now),
             downloads: Downloads::default(),
             memory: MemoryBudget::default(),
             handlers: HandlerRoom::default(),

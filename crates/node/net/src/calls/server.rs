@@ -23,6 +23,14 @@ use crate::wire::message::{MessageHeader, MessageKind, Rejection, encode};
 
 /// A reply this short, such as a host's refusal, overtakes the rest of its class.
 const SHORT_REPLY_BYTES: usize = 160;
+/// So do a new connection's first replies to calls, up to this size in all, when the rest wait for this long. A
+/// newcomer has no time to try until the queue is shorter.
+const FIRST_REPLIES_BYTES: usize = 16 << 10;
+const FIRST_REPLIES_BACKLOG: Duration = Duration::from_millis(700);
+const NEW_CONNECTION_TIME: Duration = Duration::from_secs(10);
+/// All new connections together get this share of the uplink in that way, and may be this far ahead of it.
+const FIRST_REPLIES_SHARE: f64 = 0.125;
+const FIRST_REPLIES_BURST: Duration = Duration::from_secs(2);
 
 /// Takes the caller, the connection's version and the request. Gives `None` if the request can't be read.
 pub type Handler = Arc<dyn Fn(PeerId, u8, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
@@ -125,30 +133,29 @@ impl CallLayer {
     }
 
     pub(super) fn on_request(&mut self, transport: &mut Transport, key: StreamKey, body: Bytes) {
-        let Some(&StreamExchange { member, held_bytes, method: Some(method), .. }) = self.exchanges.get(&key)
+        let Some(&StreamExchange { peer, member, held_bytes, method: Some(method), .. }) =
+            self.exchanges.get(&key)
         else {
             return;
         };
         let decoded_bytes = body.len() * (method.expansion - 1);
-        let place = HandlerPlace { method: method.id, member, bytes: HANDLER_BYTES + decoded_bytes };
-        if !self.handlers.has_room_for(&place)
-            || !self.take_memory(transport, member, held_bytes, decoded_bytes)
-        {
+        let origin = transport.origin_of(peer);
+        let Some(place) = self.handlers.enter(method.id, member, origin, HANDLER_BYTES + decoded_bytes)
+        else {
+            return self.reject(transport, key, Rejection::Busy);
+        };
+        if !self.take_memory(transport, member, held_bytes, decoded_bytes) {
+            self.handlers.leave(place);
             return self.reject(transport, key, Rejection::Busy);
         }
-        let Some(exchange) = self.exchanges.get_mut(&key) else { return };
+        let Some(exchange) = self.exchanges.get_mut(&key) else { return self.handlers.leave(place) };
         exchange.held_bytes += decoded_bytes;
-        let Some(service) = self.services.by_method.get(&method.id) else {
-            return;
+        let service = self.services.by_method.get(&method.id);
+        let Some((service, connection)) = service.zip(transport.connections.get(key.0)) else {
+            return self.handlers.leave(place);
         };
-        let Some(connection) = transport.connections.get(key.0) else { return };
-        self.handlers.enter(&place);
-        let handle = ReplyHandle {
-            caller: exchange.peer,
-            place,
-            key,
-            held_bytes: std::mem::take(&mut exchange.held_bytes),
-        };
+        let handle =
+            ReplyHandle { caller: peer, place, key, held_bytes: std::mem::take(&mut exchange.held_bytes) };
         let version = connection.version(transport.versions());
         self.services.ready.push(ReadyRequest { handler: service.handler.clone(), version, body, handle });
     }
@@ -157,7 +164,7 @@ impl CallLayer {
     pub fn reply(&mut self, transport: &mut Transport, handle: ReplyHandle, body: Option<Bytes>) {
         let (now, ReplyHandle { place, key, held_bytes, .. }) = (transport.now, handle);
         let member = place.member;
-        self.handlers.leave(&place);
+        self.handlers.leave(place);
         self.memory.release(member, held_bytes);
         let Some(&StreamExchange { method: Some(method), expires, .. }) = self.exchanges.get(&key) else {
             return;
@@ -165,7 +172,9 @@ impl CallLayer {
         let Some(body) = body.filter(|body| body.len() <= method.reply_bytes_max) else {
             return self.reject(transport, key, Rejection::Malformed);
         };
-        let class = if body.len() <= SHORT_REPLY_BYTES { Class::Control } else { method.class };
+        let overtakes = body.len() <= SHORT_REPLY_BYTES
+            || method.class == Class::Call && self.favour_newcomer(transport, key.0, body.len());
+        let class = if overtakes { Class::Control } else { method.class };
         let rtt = transport.connections.get(key.0).map(|known| known.rtt().min()).unwrap_or_default();
         let time_left = (expires - now).saturating_sub(rtt);
         if !self.can_leave_within(transport, time_left, class, body.len())
@@ -182,6 +191,21 @@ impl CallLayer {
         if may_begin {
             self.enqueue(key, QueuePosition::new(now, rtt));
         }
+    }
+
+    /// Returns whether a reply of this size may overtake other calls, and if so counts it.
+    fn favour_newcomer(&mut self, transport: &mut Transport, number: ConnectionNumber, bytes: usize) -> bool {
+        let (now, backlog) = (transport.now, self.time_to_send(transport, Class::Call, 0));
+        let Some(connection) = transport.connections.get_mut(number) else { return false };
+        let is_favoured = backlog > FIRST_REPLIES_BACKLOG
+            && connection.age(now) < NEW_CONNECTION_TIME
+            && connection.calls.favoured_bytes + bytes <= FIRST_REPLIES_BYTES
+            && self.first_replies.queue(now) < FIRST_REPLIES_BURST;
+        if is_favoured {
+            connection.calls.favoured_bytes += bytes;
+            self.first_replies.charge(now, bytes, transport.link.up.rate() * FIRST_REPLIES_SHARE);
+        }
+        is_favoured
     }
 
     /// A rejection is smaller than the request that provoked it, so it skips the queue.

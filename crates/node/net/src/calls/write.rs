@@ -53,7 +53,7 @@ impl CallLayer {
     }
 
     /// How long until `bytes` more of `class` would have left.
-    fn time_to_send(&self, transport: &Transport, class: Class, bytes: usize) -> Duration {
+    pub(super) fn time_to_send(&self, transport: &Transport, class: Class, bytes: usize) -> Duration {
         transport.link.up.delay(transport.now, with_parity(self.queue.bytes_through(class, bytes)))
     }
 
@@ -136,8 +136,9 @@ impl CallLayer {
             return None;
         }
         // A caller that acknowledges nothing may have turned its replies on somebody else.
-        let is_unheard =
-            side == CallSide::Server && unsent.body_bytes > QUIC_PACKET_BYTES && connection.is_deaf(now);
+        let is_unheard = side == CallSide::Server
+            && unsent.body_bytes > QUIC_PACKET_BYTES
+            && (connection.is_deaf(now) || connection.awaits_route_proof(now));
         // A long message to a silent peer would only delay the others.
         let wait = if is_unheard || connection.is_silent(now) && unsent.body_bytes > QUANTUM_BYTES {
             GRANT_PERIOD
@@ -233,6 +234,9 @@ impl CallLayer {
         let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
         let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
         connection.transfers.choke.has_had_long_reply |= is_long_reply;
+        if exchange.side == CallSide::Server && unsent.body_bytes > QUIC_PACKET_BYTES {
+            connection.note_long_reply();
+        }
         // QUIC keeps what it is given until the peer acknowledges it. A slice would keep the whole of a long reply, even
         // after the memory budget had taken that back.
         let quantum = match is_long_reply {

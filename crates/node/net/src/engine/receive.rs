@@ -101,6 +101,7 @@ impl Engine {
                 Purpose::Relay,
             ),
             Ok(Packet::ProbeAnswer(nonce)) => self.nat.far_relays.on_answer(nonce),
+            Ok(Packet::Challenge { from, nonce }) => self.transport.on_challenge(from, nonce),
             Err(UnreadablePacket::Stranger { version, mac }) => {
                 self.transport.refuse_stranger(route, version, mac, bytes)
             }
@@ -191,13 +192,10 @@ impl Engine {
         let Some(peer) = connection.peer() else { return };
         match message {
             ControlMessage::Hello(contact) => {
-                let (is_first, missed_via) = (!connection.is_greeted(), connection.missed_via());
+                let is_first = !connection.is_greeted();
                 if transport.on_hello(number, *contact).is_err() {
                     self.close_connection(number, CloseCode::Misbehaved.into());
                 } else if is_first {
-                    if let Some(relay) = missed_via {
-                        nat.on_missed_by(transport, peer, relay);
-                    }
                     calls.accept_requests(transport, number);
                 }
             }
@@ -211,6 +209,11 @@ impl Engine {
                 }
             }
             ControlMessage::DialBack { nonce, port } => transport.dial_back(number, nonce, port),
+            ControlMessage::ChallengeAnswer(nonce) => {
+                if let Some(proven) = transport.on_challenge_answer(peer, nonce) {
+                    nat.on_route_proven(transport, peer, proven);
+                }
+            }
             ControlMessage::Allocate => nat.server.on_allocate(transport, number),
             ControlMessage::Allocated(address) => nat.on_allocated(transport, number, address),
         }

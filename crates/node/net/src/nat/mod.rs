@@ -19,7 +19,7 @@ use hivemesh_ids::PeerId;
 use crate::Reachability;
 use crate::contact::Candidates;
 use crate::handles::ConnectionNumber;
-use crate::transport::Transport;
+use crate::transport::{Connection, Transport};
 use crate::wire::envelope::Route;
 use dial_back::{DialBackTest, Exposure};
 pub use far_relays::FarRelays;
@@ -99,12 +99,15 @@ impl NatTraversal {
         None
     }
 
-    /// Such a dial has turned out to be this peer's. If the relay is its own, it may be short of flows, and never
-    /// have tried the direct way.
-    pub fn on_missed_by(&mut self, transport: &Transport, peer: PeerId, relay: SocketAddr) {
-        let Some(contact) = transport.peers.contact_of(peer) else { return };
-        if contact.candidates().relays.iter().flatten().all(|own| own.relay != relay) {
-            self.strangers.note_miss(transport.peers.member_behind(peer));
+    /// Such a dial counts once the direct way has begun to work, as it does when our answer opens a router. If the relay
+    /// is the peer's own, it may be short of flows, and never have tried that way before.
+    pub fn on_route_proven(&mut self, transport: &Transport, peer: PeerId, number: ConnectionNumber) {
+        let connection = transport.connections.get(number).filter(|connection| !connection.is_relayed());
+        if let Some(relay) = connection.and_then(Connection::missed_via)
+            && let Some((contact, origin)) = transport.peers.contact_of(peer).zip(transport.origin_of(peer))
+            && contact.candidates().relays.iter().flatten().all(|own| own.relay != relay)
+        {
+            self.strangers.note_miss(origin);
         }
     }
 

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use hivemesh_ids::PeerId;
+use crate::transport::Origin;
 
 /// A packet may be lost, and a member can dial through others on purpose.
 const WITNESSES: usize = 3;
 
 pub enum Strangers {
     /// None has reached us directly, and these members have failed to.
-    Missed(BTreeSet<PeerId>),
+    Missed(BTreeSet<Origin>),
     /// One has, which nobody can talk us out of.
     GetThrough,
 }
@@ -24,7 +24,7 @@ impl Default for Strangers {
 }
 
 impl Strangers {
-    pub fn note_miss(&mut self, member: PeerId) {
+    pub fn note_miss(&mut self, member: Origin) {
         if let Self::Missed(members) = self
             && members.len() < WITNESSES
         {

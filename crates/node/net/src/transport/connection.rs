@@ -7,6 +7,7 @@ use hivemesh_ids::PeerId;
 use quinn_proto::{ConnectionHandle, Dir, ReadError, StreamId};
 
 use super::dial::PendingDial;
+use super::route_proof::RouteProof;
 use super::tail_loss::UnackedTails;
 use crate::calls::PerConnection;
 use crate::limits::{ACK_DELAY, QUEUE_PROBING, REDIAL_PERIOD};
@@ -59,6 +60,7 @@ pub(super) struct Handshake {
 /// Which way packets go, and whether that way works.
 pub(super) struct PathState {
     pub route: Route,
+    pub proof: RouteProof,
     pub rtt: Rtt,
     pub last_received: Option<Instant>,
     pub last_sent: Instant,
@@ -119,6 +121,7 @@ impl Connection {
             handshake,
             path: PathState {
                 route,
+                proof: RouteProof::new(route, now),
                 rtt: Rtt::new(now),
                 last_received: None,
                 last_sent: now,
@@ -181,6 +184,20 @@ impl Connection {
     /// Whether they have gone unacknowledged, though the peer may still be sending.
     pub fn is_deaf(&self, now: Instant) -> bool {
         self.path.unacked_since.is_some_and(|since| now - since > self.patience())
+    }
+
+    /// Whether its route has had all that it may until the peer has shown that it is there.
+    pub fn awaits_route_proof(&self, now: Instant) -> bool {
+        !self.path.proof.wait(now, self.route()).is_zero()
+    }
+
+    /// QUIC is being given a reply of more than a packet.
+    pub fn note_long_reply(&mut self) {
+        self.path.proof.note_long_reply();
+    }
+
+    pub fn age(&self, now: Instant) -> Duration {
+        now - self.opened
     }
 
     pub fn missed_via(&self) -> Option<SocketAddr> {

@@ -42,13 +42,11 @@ impl Transport {
 
     /// A peer's timestamp can reveal a sleep in which all of this machine's clocks stood still.
     pub fn on_timestamp(&mut self, peer: PeerId, timestamp: Timestamp) {
-        // In an open run keys are free, so however many agree, they may all be one person's.
-        let member =
-            if self.peers.policy().invite_only { self.peers.member_behind(peer) } else { PeerId([0; 32]) };
+        let origin = self.origin_of(peer);
         if self
             .peers
             .clock_mut(peer)
-            .is_some_and(|clock| self.online.compare(self.now, member, clock, timestamp))
+            .is_some_and(|clock| self.online.compare(self.now, origin, clock, timestamp))
         {
             self.on_wake();
         }

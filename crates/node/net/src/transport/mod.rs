@@ -9,6 +9,7 @@ mod lifecycle;
 mod liveness;
 mod paths;
 mod receive;
+mod route_proof;
 mod tail_loss;
 mod transmit;
 
@@ -26,6 +27,7 @@ pub use dial::{DialTarget, DialWaiter, NextDial};
 pub use handshake::Compatibility;
 pub use lifecycle::CloseReason;
 pub use receive::Received;
+pub use route_proof::Origin;
 
 use crate::handles::ConnectionNumber;
 use crate::link::Link;

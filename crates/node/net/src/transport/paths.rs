@@ -84,6 +84,7 @@ impl Transport {
     }
 
     pub fn on_route_changed(&mut self, number: ConnectionNumber) {
+        self.challenge_route(number);
         let Some(connection) = self.connections.get_mut(number) else { return };
         match connection.route() {
             Route::Relayed(_) => {
@@ -134,6 +135,7 @@ impl Transport {
             for quic in &connection.handshake.first_flight.clone() {
                 self.send_quic(number, quic);
                 if let Some(id) = target {
+                    self.note_handshake_by(number, None);
                     self.send_through_members(id, Packet::Handshake { preamble, quic });
                 }
             }

@@ -46,7 +46,7 @@ impl Transport {
                     handshake.newest_version = theirs.versions.newest;
                 }
                 let is_initial = packet.len() >= INITIAL_PACKET_BYTES && quic::is_handshake(packet);
-                self.deliver(number, route, event, is_initial).map(Received::Delivered)
+                self.deliver(number, route, event, is_initial, packet.len()).map(Received::Delivered)
             }
             DatagramEvent::NewConnection(incoming) => Some(Received::NewConnection(incoming)),
             DatagramEvent::Response(_) => {
@@ -64,6 +64,7 @@ impl Transport {
         route: Route,
         event: ConnectionEvent,
         is_initial: bool,
+        bytes: usize,
     ) -> Option<DeliveredPacket> {
         let quic = &mut self.connections.get_mut(number)?.quic;
         let before = quic.stats().frame_rx;
@@ -72,6 +73,7 @@ impl Transport {
         // QUIC counts frames only from packets that are authentic and new.
         let is_ack_eliciting = quic::ack_eliciting(&after) > quic::ack_eliciting(&before);
         if is_ack_eliciting || after.acks > before.acks {
+            self.connections.get_mut(number)?.path.proof.received(route, bytes);
             self.on_authentic_packet(number, route);
         }
         let revealed_loss = self.process_acks(number);

@@ -50,7 +50,8 @@ impl Transport {
             burst.scratch.clear();
             let queue = self.link.up.delay(self.now, 0);
             let is_link_full = queue > QUEUE_FULL;
-            let choked = connection.transfers.choke.packet_wait(self.now);
+            let unproven = connection.path.proof.wait(self.now, connection.route());
+            let choked = connection.transfers.choke.packet_wait(self.now).max(unproven);
             self.acks.set_window_closed((is_link_full || !choked.is_zero()) && !connection.quic.is_closed());
             let sent = connection.quic.poll_transmit(self.now, 1, &mut burst.scratch);
             self.acks.set_window_closed(false);
@@ -84,6 +85,11 @@ impl Transport {
             self.protect(number, &burst.packets(), &mut scratch);
             burst.scratch = scratch;
         }
+        // The last challenge may have been lost.
+        let is_held = self.connections.get(number).is_some_and(|known| known.awaits_route_proof(self.now));
+        if is_held || !burst.ends.is_empty() {
+            self.challenge_route(number);
+        }
         self.burst = burst;
         if let Some(connection) = self.connections.get_mut(number) {
             connection.sending.dirty = false;
@@ -114,6 +120,7 @@ impl Transport {
     pub(super) fn send_quic(&mut self, number: ConnectionNumber, quic: &[u8]) {
         let Some(connection) = self.connections.get_mut(number) else { return };
         connection.path.last_sent = self.now;
+        connection.path.proof.sent(self.now, connection.path.route, quic.len());
         let purpose = connection.purpose;
         if !is_handshake(quic) {
             return self.link.send(self.now, connection.route(), Packet::Quic(quic), purpose);
@@ -130,7 +137,14 @@ impl Transport {
             self.send_through_members(id, Packet::Handshake { preamble, quic });
         }
         for route in self.handshake_routes(number) {
+            self.note_handshake_by(number, Some(route));
             self.link.send(self.now, route, Packet::Handshake { preamble, quic }, purpose);
+        }
+    }
+
+    pub(super) fn note_handshake_by(&mut self, number: ConnectionNumber, route: Option<Route>) {
+        if let Some(connection) = self.connections.get_mut(number).filter(|known| known.peer().is_none()) {
+            connection.path.proof.note_handshake_by(route);
         }
     }
 
@@ -165,7 +179,8 @@ impl Transport {
     }
 
     pub fn retransmit(&mut self, number: ConnectionNumber, overdue: Overdue) {
-        if !overdue.tail_packets.is_empty() {
+        let is_held = self.connections.get(number).is_some_and(|known| known.awaits_route_proof(self.now));
+        if !overdue.tail_packets.is_empty() && !is_held {
             overdue.tail_packets.iter().for_each(|packet| self.send_quic(number, packet));
             // If it was the acknowledgement that was lost, only a new packet brings another.
             self.ping_over(number, &[overdue.route]);

@@ -26,6 +26,7 @@ const KEEP_ALIVE: u8 = 7;
 const INTRODUCE: u8 = 8;
 const PROBE: u8 = 9;
 const PROBE_ANSWER: u8 = 10;
+const CHALLENGE: u8 = 11;
 
 pub type HandshakeMac = [u8; 16];
 
@@ -124,6 +125,11 @@ pub enum Packet<'a> {
     /// Asks whether a node of this run is at the end of a route. Any answers, with as many bytes.
     Probe([u8; 8]),
     ProbeAnswer([u8; 8]),
+    /// Asks the receiver to repeat the nonce in its connection with `from`.
+    Challenge {
+        from: PeerId,
+        nonce: [u8; 8],
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,6 +174,7 @@ impl PacketCodec {
             Packet::KeepAlive => put(&[&[KEEP_ALIVE]]),
             Packet::Probe(nonce) => self.write_relayed(PROBE, nonce, &[], out),
             Packet::ProbeAnswer(nonce) => self.write_relayed(PROBE_ANSWER, nonce, &[], out),
+            Packet::Challenge { from, nonce } => self.write_relayed(CHALLENGE, (from, nonce), &[], out),
         }
     }
 
@@ -189,6 +196,9 @@ impl PacketCodec {
             [DIAL_BACK, nonce @ ..] => nonce.try_into().ok().map(Packet::DialBack),
             [PROBE, rest @ ..] => self.read_relayed(rest).map(|(nonce, _)| Packet::Probe(nonce)),
             [PROBE_ANSWER, rest @ ..] => self.read_relayed(rest).map(|(nonce, _)| Packet::ProbeAnswer(nonce)),
+            [CHALLENGE, rest @ ..] => {
+                self.read_relayed(rest).map(|((from, nonce), _)| Packet::Challenge { from, nonce })
+            }
             [KEEP_ALIVE] => Some(Packet::KeepAlive),
             _ => None,
         };
@@ -297,7 +307,9 @@ mod tests {
                 Packet::Parity(inner),
                 Packet::Forward { to: address, inner },
                 Packet::Forwarded { from: address, inner },
-                Packet::Introduce { peer: PeerId([3; 32]), inner }, Packet::DialBack(nonce), Packet::KeepAlive, ] {
+                Packet::Introduce { peer: PeerId([3; 32]), inner }, Packet::DialBack(nonce), Packet::KeepAlive,
+                Packet::Challenge { from: PeerId([3; 32]), nonce },
+            ] {
                 let bytes = written(&envelope, packet);
                 prop_assert_eq!(envelope.read(&bytes), Ok(packet));
             }

@@ -57,6 +57,8 @@ pub enum ControlMessage {
     ContactQuery { id: PeerId, sequence: u64 },
     /// Whether the sender is backing off, and wants shorter calls to keep to its grants too.
     BackingOff(bool),
+    /// The nonce of a `Challenge` packet, which shows that the route by which that went leads to the sender.
+    ChallengeAnswer([u8; 8]),
 }
 
 /// Why a connection is closed, as QUIC's application error code.

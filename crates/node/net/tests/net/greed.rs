@@ -130,10 +130,19 @@ fn calls_that_wait_in_one_handler_leave_room_for_a_save_and_for_a_modest_caller_
     });
 }
 
-/// Nothing tells one person's keys from as many members.
+#[test]
+fn a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it() {
+    keys_that_wait_leave_room(100, 56);
+}
+
+/// Nothing tells them from as many members.
 #[test]
 #[should_panic(expected = "the honest calls are refused")]
-fn known_bug_a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_caller_of_it() {
+fn known_bug_one_person_with_many_addresses_leaves_room_in_a_handler() {
+    keys_that_wait_leave_room(1200, 8);
+}
+
+fn keys_that_wait_leave_room(keys: usize, calls_each: usize) {
     run(14, |bed| async move {
         bed.set_links(Links::steady(20.0));
         let (caller, host) = pair(&bed);
@@ -146,7 +155,7 @@ fn known_bug_a_hundred_keys_that_wait_in_one_handler_leave_room_for_another_call
                 pattern(10)
             }
         });
-        let _liars = pester::<CONTROL>(&bed, &host, (100, 56), (0, 0, 60.0), |_| ()).await;
+        let _liars = pester::<CONTROL>(&bed, &host, (keys, calls_each), (0, 0, 60.0), |_| ()).await;
         bed.sleep(s(10.0)).await;
         assert_eq!(caller.call(&host).await.err(), None, "another kind of call fails");
         let outcome = caller.echo::<CONTROL>(&host, 0, 10, s(30.0)).await;

@@ -134,17 +134,18 @@ fn a_sleep_is_still_noticed_after_a_liar_has_used_up_the_alarms() {
     });
 }
 
-/// A liar uses up the alarms with one key. The clock of its other stands still for just as long as the sleeper's.
-fn no_sleep_is_hidden(invite_only: bool) {
+/// A liar uses up the alarms with one key. The clocks of its others stand still for just as long as the sleeper's.
+fn no_sleep_is_hidden(invite_only: bool, witnesses: u8) {
     run(5, |bed| async move {
         let member = |seed| node(&bed, seed, invite_only.then(|| certificate(ORGANISER, seed)));
         let (sleeper, honest, liar) = (member(10), [11, 12, 13].map(member), member(14));
-        let as_guest = certificate(ORGANISER, 14).for_guest(&key(14), key(15).id());
-        let witness = node(&bed, 15, invite_only.then_some(as_guest));
+        let as_guest = |seed| certificate(ORGANISER, 14).for_guest(&key(14), key(seed).id());
+        let witness = |seed| node(&bed, seed, invite_only.then(|| as_guest(seed)));
+        let witnesses = Vec::from_iter((15..15 + witnesses).map(witness));
         if invite_only {
             sleeper.net.set_access_policy(policy());
         }
-        let callers = [&honest[..], std::slice::from_ref(&witness)].concat();
+        let callers = [&honest[..], &witnesses].concat();
         join_all(callers.iter().chain([&liar]).map(|peer| peer.meet(std::slice::from_ref(&sleeper)))).await;
         keep_calling(&bed, &callers, &sleeper);
         liar.machine.set_clock(0.0, 9e6);
@@ -155,9 +156,9 @@ fn no_sleep_is_hidden(invite_only: bool) {
         bed.sleep(s(40.0)).await;
         let before = sleeper.net.online_since();
 
-        [&sleeper, &witness].iter().for_each(|node| node.machine.pause(true));
+        witnesses.iter().chain([&sleeper]).for_each(|node| node.machine.pause(true));
         bed.sleep(s(15.0)).await;
-        [&sleeper, &witness].iter().for_each(|node| node.machine.resume());
+        witnesses.iter().chain([&sleeper]).for_each(|node| node.machine.resume());
         bed.sleep(s(8.0)).await;
         assert!(before.is_some());
         assert_ne!(sleeper.net.online_since(), before, "the sleep was hidden");
@@ -166,20 +167,58 @@ fn no_sleep_is_hidden(invite_only: bool) {
 
 #[test]
 fn one_member_hides_no_sleep() {
-    no_sleep_is_hidden(true);
+    no_sleep_is_hidden(true, 1);
+    no_sleep_is_hidden(true, 3);
 }
 
-/// It looks just like three keys' false alarms, which one honest peer refutes.
+#[test]
+fn one_persons_keys_hide_no_sleep_in_an_open_run() {
+    no_sleep_is_hidden(false, 1);
+}
+
+/// It looks just like three addresses' false alarms, which three honest peers refute.
 #[test]
 #[should_panic(expected = "the sleep was hidden")]
-fn known_bug_one_persons_keys_hide_no_sleep_in_an_open_run() {
-    no_sleep_is_hidden(false);
+fn known_bug_one_person_with_many_addresses_hides_no_sleep() {
+    no_sleep_is_hidden(false, 3);
 }
 
-/// It looks just like a sleep that one member denies.
+/// Each of the liar's keys has a new address, and raises one alarm.
 #[test]
-#[should_panic(expected = "the liars are still believed")]
-fn known_bug_two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member() {
+fn one_person_with_many_addresses_interrupts_a_node_only_a_few_times() {
+    run(7, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let (victim, honest) = pair(&bed);
+        honest.meet(std::slice::from_ref(&victim)).await;
+        keep_calling(&bed, std::slice::from_ref(&honest), &victim);
+        let mut beliefs = Vec::new();
+        for _ in 0..50 {
+            let liars = nodes(&bed, 3);
+            join_all(liars.iter().map(|liar| liar.meet(std::slice::from_ref(&victim)))).await;
+            liars.iter().for_each(|liar| liar.machine.set_clock(0.0, 9e6));
+            bed.sleep(s(1.0)).await;
+            join_all(liars.iter().map(|liar| liar.echo::<CONTROL>(&victim, 0, 0, s(60.0)))).await;
+            liars.iter().for_each(|liar| liar.machine.kill());
+            bed.sleep(s(3.0)).await;
+            beliefs.extend(victim.net.online_since());
+        }
+        assert!(beliefs.len() > 40, "it was seldom online");
+        beliefs.dedup();
+        assert!(beliefs.len() <= 9, "it was interrupted {} times", beliefs.len());
+    });
+}
+
+#[test]
+fn two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member() {
+    two_liars_are_soon_ignored(true);
+}
+
+#[test]
+fn two_members_that_begin_their_false_alarms_together_are_soon_ignored() {
+    two_liars_are_soon_ignored(false);
+}
+
+fn two_liars_are_soon_ignored(is_one_first: bool) {
     run(6, |bed| async move {
         bed.set_links(Links::steady(100.0));
         let member = |seed| node(&bed, seed, Some(certificate(ORGANISER, seed)));
@@ -197,7 +236,7 @@ fn known_bug_two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_me
             }
             before.is_none() || victim.net.online_since() != before
         };
-        assert!(!is_believed(&[&first]).await, "one liar is enough");
+        assert!(!is_one_first || !is_believed(&[&first]).await, "one liar is enough");
         assert!(!is_believed(&[&first, &second]).await, "the liars are still believed");
     });
 }
