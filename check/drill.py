@@ -5,10 +5,11 @@ import signal
 import sys
 from pathlib import Path
 
-from strict import hostile_drills, node_drills, run_drills
+from strict import hostile_drills, keeping_drills, node_drills, run_drills
 from strict.bench import Bench
 
-DRILLS = {drill.__name__: drill for drill in (*node_drills.ALL, *run_drills.ALL, *hostile_drills.ALL)}
+MODULES = (node_drills, run_drills, hostile_drills, keeping_drills)
+DRILLS = {drill.__name__: drill for module in MODULES for drill in module.ALL}
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("drill", choices=DRILLS)
@@ -18,8 +19,8 @@ parser.add_argument("--data", required=True, help="6 MB of text is enough")
 parser.add_argument("--out", required=True, type=lambda path: Path(path).resolve(), help="a new folder")
 parser.add_argument("--seed", type=int, default=1)
 options = parser.parse_args()
-if options.drill == "upgrade" and not options.older:
-    parser.error("`upgrade` needs --older")
+if options.drill in ("upgrade", "other_versions", "beside") and not options.older:
+    parser.error(f"`{options.drill}` needs --older")
 signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 bench = Bench(options)

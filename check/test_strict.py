@@ -9,7 +9,7 @@ from strict.judge import judged
 PART, SHARD, OUTPUT, OTHER = "0.0", "trunk.0", [1.0, 2.0], [1.0, 2.1]
 
 
-class Planted(unittest.TestCase):
+class Record(unittest.TestCase):
     def add(self, ev, t, host="client", **fields):
         self.events.append(event := {"ev": ev, "t": t, "host": host, "by": host, **fields})
         return event
@@ -39,6 +39,12 @@ class Planted(unittest.TestCase):
     def breaks(self, *promises):
         self.assertEqual({promise for promise, _ in judged(self.events).broken}, set(promises))
 
+    def tell(self, **fields):
+        for status in (e for e in self.events if e["ev"] == "status"):
+            status |= {"troubles": [], "waiting": [], "abandoned": [], "unreadable": [], "trains": False} | fields
+
+
+class Planted(Record):
     def test_a_clean_record(self):
         self.breaks()
 
@@ -167,6 +173,12 @@ class Planted(unittest.TestCase):
         export["versions"][PART] = [0, 1, 4]
         self.breaks("P42")
 
+    def test_a_resumed_export_lacks_a_save_from_between_its_attempts(self):
+        export = self.export(40, {PART: [0, 1, 5]}, first_t0=2)
+        self.breaks()
+        export["versions"][PART] = [0, 1, 4]
+        self.breaks("P43")
+
     def test_an_export_mixes_both_sides_of_a_rollback(self):
         self.call("saved", 10, [0, 1, 7], part=SHARD)
         self.add("way_back", 28, t0=25, code=0)
@@ -220,10 +232,6 @@ class Planted(unittest.TestCase):
     def test_two_councils_at_the_end_or_two_foundings(self):
         self.status |= {"leads": [0], "founding": "second"}
         self.breaks("P1", "P34")
-
-    def tell(self, **fields):
-        for status in (e for e in self.events if e["ev"] == "status"):
-            status |= {"troubles": [], "waiting": [], "abandoned": [], "unreadable": [], "trains": False} | fields
 
     def test_a_storm_is_queued_or_unanswered_or_takes_memory(self):
         calls = [self.call("forward", 40, None, outcome, storm=True) for outcome in ("ok", "Busy", "Busy", "TimedOut")]

@@ -11,7 +11,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from pathlib import Path
 
-from strict import keeping_rules, telling_rules
+from strict import keeping_rules, plug_rules, telling_rules
 
 ENDS = {
     "down": ("up",),
@@ -49,6 +49,8 @@ def highest(events):
 
 
 class Judge:
+    same = staticmethod(same)
+
     def __init__(self, events):
         events = sorted(events, key=lambda e: e["t"])
         self.zero, self.ev = events[0]["t"], group(events, lambda e: e["ev"])
@@ -351,25 +353,10 @@ class Judge:
                     if s and (e["versions"].get(p) or []) < s["version"]
                 }
                 resumed = e.get("first_t0", e["t0"]) < e["t0"]
-                undone = any(
-                    e.get("first_t0", e["t0"]) < o["t"] < e["t0"] and o["code"] == 0 for o in self.ev["way_back"]
-                )
-                what = (
-                    "a resumed export has parts that a finished rollback had undone"
-                    if undone
-                    else "an export lacks a save from before it began"
-                )
-                if resumed and not undone:
-                    self.notes["P43: a resumed export has parts older than the saves at its start"] += bool(old)
-                    old = {
-                        p: v
-                        for p, v in old.items()
-                        if (s := self.confirmed[p](e["first_t0"])) and (v[0] or []) < s["version"]
-                    }
                 self.need(
                     "P44" if e.get("folder", "").startswith("offline-model") else "P43" if resumed else "P42",
                     not old,
-                    what,
+                    "an export lacks a save from before it began",
                     e["t"],
                     len(old),
                     list(old.items())[:3],
@@ -416,10 +403,11 @@ class Judge:
             self.need("P19", e["code"] == 0, "a client's process was ended", e)
         for e in self.ev["sweep"]:
             self.need("P1", not e["silent"], "experts don't answer at the end", e)
-        for e in self.ev["status"]:
+        liars = {e["id"] for e in self.ev["liar"]}
+        for e in (e for e in self.ev["status"] if e["id"] not in liars):
             self.need(
                 "P60",
-                not e["named"] and not e["duplicate"],
+                not [charge for charge in e["named"] if charge.split()[0] not in liars] and not e["duplicate"],
                 "an honest member was named, or taken for a twin",
                 e["t"],
                 e["host"],
@@ -458,7 +446,7 @@ def judged(events):
     judge = Judge(events)
     for rule in (judge.saves, judge.versions, judge.calls, judge.gradients, judge.joins, judge.taking, judge.nodes):
         rule()
-    for rule in (*keeping_rules.ALL, *telling_rules.ALL):
+    for rule in (*keeping_rules.ALL, *telling_rules.ALL, *plug_rules.ALL):
         rule(judge)
     return judge
 

@@ -4,12 +4,28 @@ import shutil
 import time
 from collections import Counter
 from functools import partial
+from pathlib import Path
 
 from strict.rig import each, together
 from strict.stories import leave, recover_if_stuck, take_snapshot
 
 #: These take copies away. Each round leaves every known save at least `spare` of them.
-ERASING = ("stale", "empty", "destroy", "damage")
+ERASING = ("stale", "empty", "destroy", "damage", "ban")
+#: These strike no member in particular.
+GENERAL = {
+    "blackout",
+    "partition",
+    "rollback",
+    "snapshot",
+    "text",
+    "rate",
+    "halt",
+    "newcomers",
+    "key",
+    "recover",
+    "give_up",
+}
+WRONG_CLOCKS_S = (-400 * 86400, -86400, -3600, -40, 40, 3600, 15 * 86400, 400 * 86400)
 KINDS = "stale,stale,empty,destroy,damage,restart,blackout,sleep,partition,leave,rest,rollback"
 
 
@@ -32,19 +48,80 @@ def _strike(rig, kind, node):
     elif kind == "damage":
         node.kill()
         node.damage(rig.random.choice(("copies-*", "council-*", "mandate-*", "orders", "*")))
-        node.start(*[rig.fresh_invite()] * (node is not rig.founder))
+        node.start(*rig.way_in(node))
     elif kind == "sleep":
         node.pause(away_s)
     elif kind == "full":
         node.full(away_s)
     elif kind == "rest":
         node.spell("paused", "resumed", away_s, partial(_rest, rig, node), partial(rig.command, "resume", on=node))
+    elif kind == "move":
+        node.move()
+    elif kind == "clock":
+        node.set_clock(rig.random.choice(WRONG_CLOCKS_S))
+        time.sleep(away_s)
+        if rig.random.random() < 0.6:
+            node.set_clock(0)
+    elif kind == "ban":
+        node.spell("cut", "mended", away_s, partial(rig.order, "ban", node.id), partial(_unban, rig, node), how="ban")
+    elif kind == "shrink":
+        rig.command("limits", "--disk-mb", rig.random.choice((10, 12, 20)), on=node)
+        time.sleep(away_s)
+        rig.command("limits", "--disk-mb", "none", on=node)
     elif kind == "leave" and not leave(rig, node, 150):
         node.start()
     else:
         node.destroy()
         shutil.rmtree(node.folder)
         rig.add(1, "--host-only" not in node.flags)
+
+
+def _unban(rig, node):
+    """An order that fails may or may not stand, so it is given again."""
+    for _ in range(5):
+        if rig.order("unban", node.id)["code"] == 0:
+            break
+    time.sleep(10)
+
+
+def _add_text(rig):
+    """The words of the run's own text in a new order."""
+    words, file = Path(rig.options.data).read_bytes()[:1_500_000].split(), rig.options.out / f"{time.time_ns()}.txt"
+    file.write_bytes(b" ".join(rig.random.sample(words, len(words))))
+    rig.order("add-data", file)
+
+
+def _replace_key(rig):
+    run = rig.options.out / "run"
+    rig.wait(lambda: rig.order("replace-key", "--recovery", run / "recovery.key")["code"] == 0, 100)
+
+
+def _while_off(rig, nodes, *order, **fields):
+    """The organiser takes these for gone, and gives an order. Then they return."""
+    stays = next(node for node in rig.those(lambda s: s["peers"]) if node not in nodes)
+    rig.say("off", nodes=[node.host for node in nodes])
+    each(lambda node: node.kill(), nodes)
+    time.sleep(30)
+    rig.order(*order, on=stays, kill_after_s=100, **fields)
+    time.sleep(rig.random.choice((2, 15, 45)))
+    each(lambda node: node.start(), nodes)
+
+
+def _recover(rig):
+    voters = rig.voters()
+    groups = [rig.random.sample(voters, len(voters) // 2 + 1) for _ in range(200)]
+    if gone := next((group for group in groups if _leaves_copies(rig, group, 1)), None):
+        _while_off(rig, gone, "recover", "0", ev="recover")
+
+
+def _give_up(rig):
+    part = min(rig.saves, key=lambda p: (sum(bool((n.status or {}).get("votes")) for n in rig.holders(p)), p))
+    _while_off(rig, rig.holders(part), "give-up", part, ev="way_back", part=part)
+
+
+def _halt(rig):
+    rig.order("pause")
+    time.sleep(rig.random.choice((3, 15, 30)))
 
 
 def _rest(rig, node):
@@ -80,7 +157,28 @@ def mix(rig, rounds="4", at_once="3", most="3", spare="1", kinds=KINDS):
     snapshot = take_snapshot(rig)
     rig.take("--midway", "--snapshot", snapshot)
     rig.wait(lambda: rig.founder.status["safe_to_leave"], 60)
-    rollback = partial(rig.order, "rollback", snapshot, ev="way_back", snapshot=snapshot, kill_after_s=200)
+    snapshots = [snapshot]
+
+    def rollback():
+        chosen = rig.random.choice(snapshots)
+        rig.order("rollback", chosen, ev="way_back", snapshot=chosen, kill_after_s=200)
+
+    def another_snapshot():
+        if taken := take_snapshot(rig, kill_after_s=150):
+            snapshots.append(taken)
+
+    general = {
+        "partition": partial(_partition, rig),
+        "rollback": rollback,
+        "snapshot": another_snapshot,
+        "text": partial(_add_text, rig),
+        "rate": lambda: rig.order("rate", rig.random.choice((0.3, 1, 2))),
+        "halt": partial(_halt, rig),
+        "key": partial(_replace_key, rig),
+        "recover": partial(_recover, rig),
+        "give_up": partial(_give_up, rig),
+        "newcomers": partial(rig.add, 2),
+    }
 
     def later(action):
         time.sleep(rig.random.uniform(0, 8))
@@ -89,23 +187,31 @@ def mix(rig, rounds="4", at_once="3", most="3", spare="1", kinds=KINDS):
     for _ in range(int(rounds)):
         drawn = set(rig.random.sample(kinds.split(","), int(at_once)))
         free, struck = rig.those(lambda s: True), {}
+        if drawn & {"recover", "give_up"}:
+            # These choose their own victims.
+            drawn = drawn & GENERAL - {"blackout", "partition"} - ({"give_up"} if "recover" in drawn else set())
         if rig.random.random() < 0.5:
             free.sort(key=lambda node: not (node.status or {}).get("leads"))
-        for kind in sorted(drawn - {"blackout", "partition", "rollback"}):
+        for kind in sorted(drawn - GENERAL):
             for node in [node for node in free if node not in struck][: rig.random.randint(1, int(most))]:
                 erased = [node, *(other for other in struck if struck[other] in ERASING)]
+                if "text" in kinds and node is rig.founder and kind in ("destroy", "leave"):
+                    continue
                 if kind not in ERASING or _leaves_copies(rig, erased, int(spare)):
                     struck[node] = kind
         if "blackout" in drawn:
             struck = dict.fromkeys(free, "restart") | struck
         rig.say("mix", drawn=sorted(drawn), struck={node.host: kind for node, kind in struck.items()})
         actions = [partial(_strike, rig, kind, node) for node, kind in struck.items()]
-        actions += [partial(_partition, rig)] * ("partition" in drawn) + [rollback] * ("rollback" in drawn)
+        actions += [action for kind, action in general.items() if kind in drawn]
         together(*(partial(later, action) for action in actions))
+        if "halt" in drawn:
+            rig.wait(lambda: rig.order("resume")["code"] == 0, 60)
         recover_if_stuck(rig, " and ".join(sorted(drawn)))
         each(lambda node: node.keep_disk(), [n for n in rig.running() if not n.old or rig.random.random() < 0.4])
     time.sleep(10)
-    rig.take("--midway", "--snapshot", snapshot)
+    for snapshot in snapshots:
+        rig.take("--midway", "--snapshot", snapshot)
 
 
 def recovery(rig, how="off", count="5", away="50"):

@@ -5,11 +5,14 @@ import json
 import os
 import shutil
 import signal
+import struct
 import subprocess
 import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+
+from strict.power import Disk, build_shim
 
 PORT = 7423
 BLOCK = 4096
@@ -187,10 +190,17 @@ class Node(Place):
         if rig.options.small_disks:
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=60m", "none", self.disk], check=True)
             rig.mounts.append(self.disk)
+        self.power = Disk(self.disk) if rig.options.power_cuts else None
+        if self.power:
+            rig.mounts.append(self.disk)
+        self.clock = out / "logs" / f"{self.host}.clock"
+        self.clock.write_bytes(bytes(8))
+        self.environment = ENVIRONMENT | {"LD_PRELOAD": str(build_shim(out)), "SHIM_CLOCK": str(self.clock)}
+        self.program, self.look_every_s = rig.options.hivemesh, 1.5
         self.folder, self.hivemesh = self.disk / "node", [*self.inside, rig.options.hivemesh]
         self.flags = ["--no-port-mapping", *([] if trains else ["--host-only"]), *rig.options.flag]
         self.status, self.id, self.exists, self.old, self.hidden = None, None, False, None, False
-        self.kept_t = None
+        self.kept_t, self.invite = None, None
         self.busy = threading.Lock()
         threading.Thread(target=self.watch, daemon=True).start()
 
@@ -199,25 +209,45 @@ class Node(Place):
             shutil.rmtree(self.folder)
             shutil.copytree(self.old, self.folder)
         elif disk == "empty":
-            key = (self.folder / "node.key").read_bytes()
+            # A personal invite is its own key.
+            keys = {path: path.read_bytes() for path in self.folder.glob("node.key")}
             shutil.rmtree(self.folder)
             self.folder.mkdir()
-            (self.folder / "node.key").write_bytes(key)
+            for path, key in keys.items():
+                path.write_bytes(key)
+        if self.power:
+            self.power.sync()
         self.rig.control("restore", self.link["host"])
         self.fault("up", disk=disk, kept_t=self.kept_t if disk == "stale" else None)
         with self.log.open("a") as log:
             print(f"--- {time.time():.1f}: starts with its {disk} disk", file=log, flush=True)
-            command = [*self.hivemesh, "join", *arguments, "--dir", self.folder, "--port", str(PORT), *self.flags]
-            self.process = subprocess.Popen(command, stdout=log, stderr=log, env=ENVIRONMENT)
+            command = [self.program, "join", *arguments, "--dir", self.folder, "--port", str(PORT), *self.flags]
+            self.process = subprocess.Popen(
+                [*self.inside, *command], stdout=log, stderr=log, env=self.environment | self.rig.environment
+            )
         self.exists = True
 
     def kill(self):
         process, self.process, self.status = self.process, None, None
         if process:
-            process.kill()
-            process.wait()
+            self.end(process, lambda: self.fault("down"))
             self.rig.control("blackhole", self.link["host"])
-            self.fault("down")
+
+    def end(self, process, ended=lambda: None):
+        """With --power-cuts, every kill also takes what the node hadn't synced."""
+        if self.power:
+            process.send_signal(signal.SIGSTOP)
+            self.power.cut()
+        process.kill()
+        process.wait()
+        ended()
+        if self.power:
+            self.power.restore()
+
+    def set_clock(self, offset_s):
+        self.fault("clock", offset_s=offset_s)
+        with self.clock.open("r+b") as file:
+            file.write(struct.pack("q", offset_s))
 
     def destroy(self):
         self.exists = False
@@ -227,7 +257,7 @@ class Node(Place):
     def restart(self, away_s, disk="own"):
         self.kill()
         time.sleep(away_s)
-        self.start(*[self.rig.fresh_invite()] * (disk == "empty" and "--key" not in self.flags), disk=disk)
+        self.start(*(self.rig.way_in(self) if disk == "empty" else []), disk=disk)
 
     def keep_disk(self):
         """A copy of the folder as it is at one instant, to come back with later."""
@@ -284,7 +314,7 @@ class Node(Place):
 
     def watch(self):
         reported = None
-        while not self.rig.ending.wait(1.5):
+        while not self.rig.ending.wait(self.look_every_s):
             if (process := self.process) is None:
                 continue
             if process.poll() is not None:

@@ -32,6 +32,7 @@ class Rig:
     def __init__(self, options):
         self.options, self.random, self.ending = options, random.Random(options.seed), threading.Event()
         self.nodes, self.clients, self.mounts, self.others, self.saves = [], [], [], [], {}
+        self.environment = {}
         (options.out / "logs").mkdir(parents=True)
         self.log = Record(options.out / "record", "faults", "outside")
         shape = [
@@ -92,6 +93,7 @@ class Rig:
             f"--tokens={self.options.tokens}",
         ]
         command += [*self.options.init, *["--data", self.options.data] * bool(self.options.data)]
+        command += ["--invite-only"] * self.options.invite_only
         self.invite = json.loads(subprocess.check_output(command))["invite"]
         file = run / "run.toml"
         for old, new in (edit.split("=>") for edit in self.options.edit):
@@ -104,13 +106,17 @@ class Rig:
         invite, added = invite or self.fresh_invite(), []
         for index in range(count):
             added.append(self.new_node(index < trainers))
-            added[-1].start(invite)
+            added[-1].invite = self.fresh_invite() if self.options.invite_only else invite
+            added[-1].start(added[-1].invite)
             time.sleep(gap_s)
         return added
 
     def found(self):
         self.init()
         self.founder.start()
+        if self.options.invite_only:
+            self.wait(self.running, 30)
+            self.invite = self.fresh_invite()
         self.add(self.options.nodes - 1, self.options.trainers - 1, self.invite)
         self.wait_for_council(min(9, self.options.nodes))
         self.start_clients()
@@ -157,7 +163,15 @@ class Rig:
 
     def invite_from(self, node, *more):
         command = [*node.hivemesh, "invite", "--json", "--dir", node.folder, *more]
-        return json.loads(subprocess.check_output(command, timeout=3, stderr=subprocess.DEVNULL))["invite"]
+        command += ["--key", self.options.out / "run"] * self.options.invite_only
+        told = json.loads(subprocess.check_output(command, timeout=3, stderr=subprocess.DEVNULL))
+        return told["invites"][0] if self.options.invite_only else told["invite"]
+
+    def way_in(self, node):
+        """What a member that has lost its folder gives to `join`. A personal invite is its key, so it has just one."""
+        if node is self.founder:
+            return []
+        return [node.invite, "--via", self.fresh_invite()] if self.options.invite_only else [self.fresh_invite()]
 
     def fresh_invite(self):
         for node in self.those(lambda s: s["parts"]) + self.running():
@@ -290,6 +304,7 @@ class Rig:
 
     def finish(self):
         self.say("finish")
+        self.log.write("finish")
         (self.options.out / "stop").touch()
         for place in self.clients:
             with suppress(subprocess.TimeoutExpired):
@@ -303,8 +318,7 @@ class Rig:
         for node in living:
             process, node.process = node.process, None
             if process:
-                process.kill()
-                process.wait()
+                node.end(process)
         self.take("--folder", "offline-model", "--from-folders", *(node.folder for node in living))
 
     def close(self):

@@ -22,8 +22,8 @@ def _gentlest(rig, choices):
 
 
 def recover_if_stuck(rig, after, limit_s=100):
-    if not rig.wait_for_saving(after, limit_s):
-        rig.order("recover", "0", ev="recover", on=rig.those(lambda s: s["peers"])[0])
+    if not rig.wait_for_saving(after, limit_s) and (members := rig.those(lambda s: s["peers"])):
+        rig.order("recover", "0", ev="recover", on=members[0])
         rig.wait_for_saving("order recover")
 
 
