@@ -221,6 +221,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A forgotten snapshot](bug-forgotten-snapshot.md): stale voters left it out of the list, and could take its id again.
 - [A run that is founded twice](bug-founded-twice.md): why its first invite leads to either swarm.
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
+- [A review or a census took a second council's copies for later saves](bug-second-councils-copies.md)
+- [A council's only voter could start a second one, where no note stopped it](bug-sole-voters.md)
+- [An organiser that was cut off lost saves by `order recover`](bug-recovered-alone.md)
 - [Clients after a merge](bug-clients-after-a-merge.md): they took the true owners for impostors.
 - [Short-lived leaders](bug-short-lived-leaders.md): none lasted for long enough to find its predecessors dead.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.

@@ -17,6 +17,11 @@ and three holders, and no message can reach it, so it could be stopped only by m
 Those saves are kept and reported as lost when the two meet, as before. Nor can the new council wait until the old one has stopped, since
 the order is for voters that will never answer. `known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered` shows it.
 
+We tried a rule for the old council: that it confirms nothing while most of the holders on its record are away. That test then passed. But with ten more members on the old side, saves went on as before
+(`known_bug_a_council_that_is_cut_off_with_most_members_confirms_no_save_after_it_is_recovered`). And five voters that outlive most of their members saved nothing, and repaired no part that was down to one copy
+(`saving_goes_on_when_most_members_die_at_once_but_five_voters_do_not` failed). Those five hear just what the five that are cut off do, so no rule passes both tests, and we undid it. The order can't check more either: its side hears
+the same whether the others are dead or cut off. What can be mended is the likeliest case, in which [the organiser is cut off alone](bug-recovered-alone.md).
+
 **Earlier losses.** The new council forgot the warnings. Members now tell the census of them, and it takes two members'
 word. Test: `a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses`.
 

@@ -20,6 +20,8 @@ just then began those parts from random weights, if it met only a member that he
 enough, since the chain lags. The organiser's folder now has a list of the first members too, and all but one of them must answer, or else
 `order recover` is needed as before. `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` failed before.
 
+That list was only written beside the saves, and not before them. [It now comes first](bug-sole-voters.md).
+
 The second council is the lesser harm. Without this fix `status` advises `order recover` there, and by reading, that census would hear the same members, begin
 every part anew, and outrank the true council for good. This one gives way: `a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_that_it_forgot`.
 

@@ -10,5 +10,5 @@
 The first three tests failed before, and all pass.
 
 **Cost.** A named suspect may lead for 20 s when nobody else has been elected for 20 s. A lying signer can still keep a
-restarted council of under four from electing, [until it is banned](bug-a-leaders-last-acts.md). A voter whose disk has gone back to just before a promotion is held back
-for only a minute, if the certificate that follows the promotion was never made and none of its signers can be reached.
+restarted council of under four from electing, [until it is banned](bug-a-leaders-last-acts.md). A voter whose disk has gone back to just before a promotion was held back
+for only a minute, and [now waits for its learners](bug-sole-voters.md).

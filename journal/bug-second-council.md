@@ -71,19 +71,22 @@ every part went on from the true saves, but a trainer's score stayed 0.07 bits f
 objects, long before the founder returns, to a rollback that undid a save made 0.6 s after the order.
 
 **What is left.** If the organiser's folder goes back with the node's, the founder has and hears just what a lone one does that was
-switched off for as long. So either both wait for an order or neither does, and a lone founder must resume. The same holds if the node
-died within half a second of the council's growing, and for another node that has been a council's only voter, which has no note.
+switched off for as long. So either both wait for an order or neither does, and a lone founder must resume. A node that
+died just as its council grew, and a sole voter that isn't the founder, have [rules of their own](bug-sole-voters.md).
 
 A second council that is old, or has twice as many signers as the first has members, still doesn't give way. We chose that: a few members
 who return from a forgotten trial would otherwise undo a large run, and the opposite rule would let a lying founder's chain displace a small true
-one. `status` says that the council has split, and `order recover` is allowed. A blackout during a merge may adopt the second council's
-copies, which was not tried.
+one. `status` says that the council has split, and `order recover` is allowed. A blackout during a merge could adopt
+[the second council's copies](bug-second-councils-copies.md), which is mended.
 
 **Tried against the second pass.** The true council gave way, and its saves were abandoned, when its founder had once restarted alone with a clock
 a day ahead. Numbers never fall, so its chain kept that date, and the second council's members all counted as witnesses. A member now first asks
 its own signers, and believes no witness if two of them have followed their chain for longer. The halves then stay split and say so:
 `the_first_council_stays_although_its_founders_clock_was_a_day_ahead`, which failed before. That costs a round of calls for each witness during a merge.
 A pure client doesn't ask, and may follow either half until `order recover`. [Clients](bug-clients-after-a-merge.md) had a bug of their own.
+
+That split stays, as `known_bug_two_councils_merge_although_the_founders_clock_was_a_day_ahead`. The second half could give way on its witnesses' dates alone. But it hears just what a true council
+would whose rival's members had clocks that were behind, and that one must stay. A split that is reported loses nothing.
 
 We also tried the two rules that would close what is left, and undid both.
 

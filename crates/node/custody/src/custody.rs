@@ -266,6 +266,19 @@ impl Custody {
                      `hivemesh join --key` and that folder"
                 ));
             }
+            if is_unpolled && membership.replica().is_some_and(|replica| replica.misses_members()) {
+                troubles.push(format!(
+                    "this node has restarted as council {council}'s only voter, and can't tell whether the council has grown \
+                     since its folder was written, so it waits for members that it knew; start them again, or give it \
+                     any member's `hivemesh invite`"
+                ));
+            }
+            if membership.replica().is_some_and(|replica| replica.lacks_company()) {
+                troubles.push(format!(
+                    "council {council} has been recovered, but has under three members, so it may be this node that is cut \
+                     off; its parts wait until more have joined"
+                ));
+            }
             if self.is_split(council) {
                 troubles.push(format!(
                     "council {council} has split in two, because a voter that was once its only one came back with an old \

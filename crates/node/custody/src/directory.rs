@@ -2,7 +2,7 @@
 
 mod rivals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -51,6 +51,8 @@ struct Known {
     leader_certificates: BTreeMap<u16, LeaderCertificate>,
     trust: TrustStore,
     rivals: BTreeMap<u16, rivals::Rival>,
+    /// The councils whose chains have just given way.
+    giving_way: BTreeSet<u16>,
     looked_up: BTreeMap<PeerId, Instant>,
     answered: Option<Instant>,
     rng: Rng,
@@ -63,6 +65,7 @@ impl Directory {
             leader_certificates: BTreeMap::new(),
             trust: TrustStore::new(organiser.clone()),
             rivals: BTreeMap::new(),
+            giving_way: BTreeSet::new(),
             looked_up: BTreeMap::new(),
             answered: None,
             rng: net.world().rng(),

@@ -103,9 +103,10 @@ impl Chain {
         self.parting_from(rival).is_some_and(|(own, other)| other / RESTART_SKIP < own / RESTART_SKIP)
     }
 
-    fn is_young(&self) -> bool {
-        let born = self.certificates().take_while(is_sole_made).last().map_or(0, |one| one.signers.number);
-        self.signers().number.saturating_sub(born) <= YOUNG_CERTIFICATES_MAX
+    /// The same, unless it has run for long since. The two may have parted late in a run that had shrunk to one voter.
+    fn may_give_way_to(&self, rival: &Self) -> bool {
+        let is_young = |(born, _)| self.signers().number.saturating_sub(born) <= YOUNG_CERTIFICATES_MAX;
+        self.gives_way_to(rival) && self.parting_from(rival).is_some_and(is_young)
     }
 
     /// If the two are of different histories: for each, the last number that a sole signer gave it since they parted. Only a
@@ -134,7 +135,7 @@ impl TrustStore {
     pub fn question_about(&self, chain: &Chain) -> Option<AskFollowedSince> {
         let (rival, own) = (self.complete(chain)?, self.known(chain.scope)?);
         let question = AskFollowedSince { council: chain.scope.council, history: rival.history()? };
-        (own.is_young() && own.gives_way_to(&rival)).then_some(question)
+        own.may_give_way_to(&rival).then_some(question)
     }
 
     /// `witness` must be a member, and must itself have shown the chain as its council's, and `since_s` is its answer to the
@@ -151,7 +152,7 @@ impl TrustStore {
         let since_s = since_s.filter(|_| rival.history().is_some_and(|(_, born)| born == name));
         let is_older = own.has_only_its_founder()
             || since_s.is_some_and(|since_s| since_s <= born / RESTART_SKIP / SKIPS_PER_S);
-        let needed = (own.is_young() && own.gives_way_to(&rival)).then(|| own.signers().peers.len() / 2 + 1);
+        let needed = own.may_give_way_to(&rival).then(|| own.signers().peers.len() / 2 + 1);
         let rival = Self::new(self.organiser.clone()).learn(&rival)?;
         let witnesses = self.witnesses.entry(council).or_default();
         if witnesses.len() < WITNESSES_MAX * (1 + usize::from(is_older)) || witnesses.contains_key(&witness) {

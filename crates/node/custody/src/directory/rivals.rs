@@ -28,6 +28,15 @@ impl Directory {
         })
     }
 
+    /// Whether this node has left a second council, and has yet to [settle](Self::note_given_way) what it has of that.
+    pub fn is_giving_way(&self, council: u16) -> bool {
+        self.known.lock().giving_way.contains(&council)
+    }
+
+    pub fn note_given_way(&self, council: u16) {
+        self.known.lock().giving_way.remove(&council);
+    }
+
     /// Like [`Self::learn`], for a certificate that `peer` has shown as that of its own leader.
     pub async fn learn_from(&self, peer: PeerId, certificate: LeaderCertificate) -> bool {
         let is_news = self.learn(certificate.clone());
@@ -59,7 +68,7 @@ impl Directory {
     }
 
     fn hear_rival(&self, witness: PeerId, certificate: LeaderCertificate, since_s: Option<u64>) -> bool {
-        let (council, Known { leader_certificates, trust, rivals, .. }) =
+        let (council, Known { leader_certificates, trust, rivals, giving_way, .. }) =
             (certificate.council(), &mut *self.known.lock());
         match trust.hear_rival(&certificate.chain, witness, since_s) {
             Some(Rivalry::GaveWay) => {
@@ -68,6 +77,7 @@ impl Directory {
                     "this council began from an old disk, so this node joins the one that it forgot"
                 );
                 rivals.remove(&council);
+                giving_way.insert(council);
                 leader_certificates.remove(&council);
                 leader_certificates.extend(certificate.check(trust).map(|whole| (council, whole)));
                 return true;

@@ -111,14 +111,18 @@ impl CopyHolder {
     pub fn inventory(&self, membership: &CouncilMembership) -> DiskInventory {
         let is_wanted = |part| self.context.layout.council_of(part) == membership.council;
         let items = self.snapshots.holdings(is_wanted).items;
-        DiskInventory {
+        let mut inventory = DiskInventory {
             held: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
             vouchers: self.context.store.vouchers(is_wanted),
             in_snapshots: items.into_iter().map(|item| (item.part, item.label)).collect(),
             remembered: [self.saves_heard_of(membership.council), membership.remembered_saves()].concat(),
             had_lost: membership.remembered_losses(),
             first_council: membership.first_council(),
-        }
+        };
+        inventory.held.retain(|(_, label)| !membership.is_disowned(label.version));
+        inventory.in_snapshots.retain(|(_, label)| !membership.is_disowned(label.version));
+        inventory.remembered.retain(|(_, copies)| !membership.is_disowned(copies.label.version));
+        inventory
     }
 
     fn world(&self) -> &World {

@@ -257,6 +257,8 @@ fn a_census_takes_no_import_from_a_member_that_shows_the_founders_chain() {
         swarm.wait(30).await;
         let has_replica = |&node: &usize| node != 1 && !swarm.life(node).custody.status().replicas.is_empty();
         swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(has_replica).chain([0])));
+        // Only two may be left, and a census of so few decides nothing.
+        swarm.grow(1).await;
         let organiser = swarm.up()[1];
         swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
         swarm.wait(90).await;

@@ -15,6 +15,7 @@ use hivemesh_world::format::Format;
 
 use super::Member;
 use crate::limits::{MEMBER_TICK, MEMBERS_MAX};
+use crate::replica::FirstMembers;
 
 /// For each council, the generation and the revision of the last configuration that had another voter.
 type Note = BTreeMap<u16, (u32, u64)>;
@@ -52,11 +53,13 @@ impl Member {
         for membership in self.memberships.iter().filter(|one| !note.contains_key(&one.council)) {
             self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council, met.clone()));
         }
-        let (mut written, mut met_written) = (note.clone(), met.len());
+        let (mut written, mut met_written) = (note.clone(), Arc::new(met.clone()));
+        let mut can_write = true;
         loop {
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
-                replica.compare_with_note(noted);
+                let is_kept_up = can_write && met.len() < MEMBERS_MAX;
+                replica.compare_with_note(noted, FirstMembers { noted: met_written.clone(), is_kept_up });
                 note.extend(
                     noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
                 );
@@ -65,11 +68,17 @@ impl Member {
                 );
             }
             let mut pause = MEMBER_TICK;
-            if met.len() != met_written {
-                match disk.replace(&met_name, MET.encode(&met).into()).await {
-                    Ok(()) => met_written = met.len(),
-                    Err(_) => pause = RETRY,
+            if met.len() != met_written.len() {
+                let was_writable = can_write;
+                can_write = disk.replace(&met_name, MET.encode(&met).into()).await.is_ok();
+                if can_write {
+                    met_written = Arc::new(met.clone());
                 }
+                // Saves and promotions are waiting for this news.
+                if was_writable {
+                    continue;
+                }
+                pause = if can_write { pause } else { RETRY };
             }
             if note != written {
                 match disk.replace(&name, NOTE.encode(&note).into()).await {

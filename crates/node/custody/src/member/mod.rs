@@ -112,6 +112,7 @@ impl Member {
     fn tick(&self, membership: &Arc<CouncilMembership>) {
         let council = membership.council;
         let Preferences { is_leaving, is_start_ordered, .. } = *self.preferences.lock();
+        self.disown_if_giving_way(membership);
         membership.update_replica();
         membership.replica().inspect(|replica| replica.distrust(&self.suspects.lock().clone()));
         self.owner.tick(council, is_leaving);

@@ -157,25 +157,47 @@ impl Member {
             .unwrap_or(0)
     }
 
-    /// What this node holds, or remembers as a replica or from an audit, that is later than the `saves`, and its
-    /// spare copies of those themselves.
-    pub(super) fn testify(
-        &self,
-        membership: &CouncilMembership,
-        saves: Vec<(PartId, Option<Version>)>,
-    ) -> Vec<Testimony> {
-        let (context, saves) = (&self.context, saves.into_iter().collect::<BTreeMap<_, _>>());
-        let is_later =
-            |part, label: Label| saves.get(&part).is_some_and(|&saved| saved < Some(label.version));
+    /// What this node holds, or remembers as a replica or from an audit, each with its holders.
+    fn known_checkpoints(&self, membership: &CouncilMembership) -> BTreeMap<(PartId, Label), Vec<PeerId>> {
+        let (context, council) = (&self.context, membership.council);
         let state = membership.replica().and_then(|replica| replica.council_state());
         let records = state.into_iter().flat_map(|state| state.records);
         let logged = records.filter_map(|(part, record)| Some((part, record.saved?)));
-        let mut known = BTreeMap::new();
-        let heard = self.holder.later_saves(membership.council).into_iter();
-        for (part, Copies { label, holders }) in heard.chain(membership.remembered_saves()).chain(logged) {
-            known.insert((part, label), holders);
+        let heard = self.holder.later_saves(council).into_iter();
+        let remembered = heard.chain(membership.remembered_saves()).chain(logged);
+        let held = context
+            .store
+            .labels()
+            .into_iter()
+            .filter(|&(part, _)| context.layout.council_of(part) == council);
+        (remembered.map(|(part, Copies { label, holders })| ((part, label), holders)))
+            .chain(held.map(|copy| (copy, vec![context.id()])))
+            .collect()
+    }
+
+    pub(super) fn disown_if_giving_way(&self, membership: &Arc<CouncilMembership>) {
+        let (directory, council) = (&self.context.directory, membership.council);
+        if directory.is_giving_way(council) {
+            let known = self.known_checkpoints(membership).into_keys().map(|(_, label)| label.version);
+            // A save that is under way may yet reach this disk.
+            membership.disown(known.chain(self.owner.epochs_begun(council)));
+            directory.note_given_way(council);
         }
-        known.extend(context.store.labels().into_iter().map(|copy| (copy, vec![context.id()])));
+    }
+
+    /// What this node knows of that is later than the `saves`, and its spare copies of those themselves.
+    pub(super) fn testify(
+        &self,
+        membership: &Arc<CouncilMembership>,
+        saves: Vec<(PartId, Option<Version>)>,
+    ) -> Vec<Testimony> {
+        let (context, saves) = (&self.context, saves.into_iter().collect::<BTreeMap<_, _>>());
+        let is_later = |part, label: Label| {
+            saves.get(&part).is_some_and(|&saved| saved < Some(label.version))
+                && !membership.is_disowned(label.version)
+        };
+        self.disown_if_giving_way(membership);
+        let mut known = self.known_checkpoints(membership);
         let spares = BTreeSet::from_iter(self.holder.spares());
         let is_spare = |part, label: Label| {
             saves.get(&part) == Some(&Some(label.version)) && spares.contains(&(part, label.digest))

@@ -253,6 +253,7 @@ impl Member {
     /// Once this node has answered a new generation, it stores nothing more for the old one.
     fn answer_search(&self, from: PeerId, Search { leader_certificate }: Search) -> Option<DiskInventory> {
         let membership = self.membership_led_by(from, leader_certificate)?;
+        self.disown_if_giving_way(membership);
         // This stops a replica of the old generation, which makes its saves remembered.
         membership.update_replica();
         Some(self.holder.inventory(membership))

@@ -1,6 +1,7 @@
 //! This node's membership of one council: what the leader last told it, how it finds a leader, and its Raft replica if
 //! it has one. The owner and the holder only read from here.
 
+mod disowned;
 mod find_leader;
 mod followed;
 mod replica_slot;
@@ -32,8 +33,11 @@ pub struct CouncilMembership {
     leader: Mutex<LeaderView>,
     slot: Mutex<ReplicaSlot>,
     followed: Mutex<Option<followed::Followed>>,
+    /// `None` unless this node has left a second council.
+    disowned: Mutex<Option<disowned::Epochs>>,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
+    fence_lock: tokio::sync::Mutex<()>,
 }
 
 /// What this node has heard from the council's leader, or of its absence.
@@ -65,7 +69,9 @@ impl CouncilMembership {
             leader: Mutex::default(),
             slot: Mutex::default(),
             followed: Mutex::default(),
+            disowned: Mutex::default(),
             file_lock: Arc::default(),
+            fence_lock: Default::default(),
         })
     }
 

@@ -172,6 +172,7 @@ impl CouncilMembership {
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
         self.load_followed().await?;
+        self.load_disowned().await?;
         if let Some(state) = replica::read(disk, self.council).await? {
             self.start_replica(state).await;
         }
@@ -182,6 +183,7 @@ impl CouncilMembership {
     pub async fn found(&self, key: &FoundingKey, imports: &BTreeMap<PartId, Label>) {
         let (council, layout, me) = (self.council, self.context.layout, self.context.id());
         self.note_first_council();
+        let predecessors = self.context.directory.with_chain(council, |chain| chain.signers().peers.clone());
         let mut state = CouncilState::new(
             key.found(council, layout.councils(), me),
             key.salt(council),
@@ -194,7 +196,7 @@ impl CouncilMembership {
         }
         self.start_replica(PersistentState::founding(key.generation(), me, state)).await;
         let Some(replica) = self.replica() else { return };
-        replica.note_founded();
+        replica.note_founded(predecessors);
         // The caller may now write down that the run is founded, so the log must be on disk first.
         while !replica.has_written() && !replica.has_stopped() {
             self.world().sleep(Duration::from_millis(5)).await;
@@ -312,6 +314,10 @@ impl CouncilMembership {
         let slot = &mut *self.slot.lock();
         let fence =
             directory.with_leader_certificate(self.council, |certificate| summary_of(&certificate.chain));
+        // What this node has of the council that it has left must be disowned first.
+        if directory.is_giving_way(self.council) {
+            return;
+        }
         // A node that has never served the council has nothing to fence off, unless the council is founded anew.
         if fence != slot.fence && (generation > 0 || was_polled) {
             slot.fence = fence;
@@ -364,12 +370,21 @@ impl CouncilMembership {
         }
     }
 
-    fn write_fence(&self) {
+    pub(super) fn write_fence(self: &Arc<Self>) {
         let Some(certificate) = self.context.directory.leader_certificate(self.council) else { return };
-        let (world, name, council) = (self.world().clone(), self.fence_name(), self.council);
+        let (membership, council) = (self.clone(), self.council);
         self.world().spawn(async move {
-            if let Err(error) = world.disk().replace(&name, FENCE.encode(&certificate).into()).await {
+            // A node that restarts with the first council's chain must know which copies are the second one's.
+            let write = async {
+                let _turn = membership.fence_lock.lock().await;
+                membership.write_disowned().await?;
+                let file = FENCE.encode(&certificate).into();
+                membership.world().disk().replace(&membership.fence_name(), file).await
+            };
+            if let Err(error) = write.await {
                 tracing::info!(council, %error, "can't write down a council's leader certificate");
+                membership.world().sleep(REPLICA_RETRY).await;
+                membership.slot.lock().fence = None;
             }
         });
     }

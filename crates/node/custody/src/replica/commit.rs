@@ -48,7 +48,7 @@ impl Replica {
 
     /// Whether the holders are members and have signed for the saves. `None` if this replica can't tell yet.
     fn check_receipts(&self, by: Owner, batch: &SaveBatch, receipts: &[StorageReceipt]) -> Option<bool> {
-        let ReplicaState { raft, leader_state, .. } = &mut *self.state.lock();
+        let ReplicaState { raft, leader_state, first_members, .. } = &mut *self.state.lock();
         let (leader, (_, state)) = (leader_state.as_mut()?, raft.state()?);
         // An owner could otherwise sign receipts itself, with made-up keys or those of its pure clients.
         let is_member = |&peer: &PeerId| {
@@ -63,6 +63,11 @@ impl Replica {
         let is_owner =
             || batch.saves.iter().any(|save| state.would_accept(by, &batch.holders, save).is_some());
         if !are_members && is_owner() && leader.scheduler.time_as_leader() < MEMBER_UNPOLLED {
+            return None;
+        }
+        // Those that are no longer running never will be noted.
+        let running = batch.holders.iter().copied().filter(|&peer| leader.scheduler.stays(peer));
+        if are_members && first_members.lacks(state, running) {
             return None;
         }
         Some(are_members && leader.receipts.admit(state, by, batch, receipts, self.world().now()))

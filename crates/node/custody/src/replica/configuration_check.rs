@@ -4,7 +4,7 @@
 //! A founder whose disk goes back to the run's first seconds finds itself the only voter, and would elect itself at
 //! once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use hivemesh_ids::PeerId;
 
-use super::Replica;
+use super::{FirstMembers, Replica, ReplicaState};
 use crate::limits::{CALL_TIME, COPIES_MIN};
 use crate::state_machine::CouncilState;
 use crate::wire::AskConfiguration;
@@ -62,9 +62,10 @@ impl Replica {
     }
 
     /// Takes the newest [`Self::shared_configuration`] that this node has had in any life, if it has had one.
-    pub fn compare_with_note(&self, noted: Option<(u32, u64)>) {
+    pub fn compare_with_note(&self, noted: Option<(u32, u64)>, met: FirstMembers) {
         let is_alone = self.has_no_voter_but(self.directory.net.id());
-        let raft = &self.state.lock().raft;
+        let ReplicaState { raft, first_members, .. } = &mut *self.state.lock();
+        *first_members = met;
         let is_outgrown =
             is_alone && !raft.is_sure() && noted > Some((self.generation, raft.revision_at_end()));
         self.outgrown.store(is_outgrown, Ordering::Relaxed);
@@ -87,7 +88,8 @@ impl Replica {
             && !self.knows_its_past.load(Ordering::Relaxed)
     }
 
-    pub fn note_founded(&self) {
+    pub fn note_founded(&self, predecessors: Option<Vec<PeerId>>) {
+        self.state.lock().predecessors = predecessors;
         self.knows_its_past.store(true, Ordering::Relaxed);
         self.state.lock().raft.note_founded();
     }
@@ -115,7 +117,9 @@ impl Replica {
                     continue;
                 }
             }
-            let peers: Vec<_> = directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS).collect();
+            let awaited = self.awaited_members();
+            let peers = directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS);
+            let peers = Vec::from_iter(peers.chain(awaited.all()).collect::<BTreeSet<_>>());
             let answers =
                 join_all(peers.iter().map(|&peer| directory.call(peer, &question, CALL_TIME))).await;
             let own = self.configuration_revision();
@@ -140,7 +144,11 @@ impl Replica {
             let newest = believed.values().copied().max().unwrap_or(0);
             rumours += usize::from(rumoured > 0);
             let has_asked = answers.is_empty() || answers.iter().any(Result::is_ok);
-            if (has_asked || silences >= SILENT_ATTEMPTS_MAX) && !self.is_outgrown() && !self.lacks_note() {
+            let answered = peers.iter().zip(&answers).filter(|(_, answer)| answer.is_ok());
+            let misses_members = !awaited.is_met_by(&answered.map(|(&peer, _)| peer).collect());
+            self.misses_members.store(misses_members, Ordering::Relaxed);
+            let must_wait = misses_members || self.is_outgrown() || self.lacks_note();
+            if (has_asked || silences >= SILENT_ATTEMPTS_MAX) && !must_wait {
                 self.state.lock().raft.note_newest_revision(if rumours <= RUMOURS_HEEDED {
                     newest.max(rumoured)
                 } else {

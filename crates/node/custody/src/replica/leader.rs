@@ -115,7 +115,8 @@ impl Replica {
     /// Creates or drops the leader state as Raft's role changes, reports the `effects` of applied entries, and wakes
     /// those who waited for them.
     pub(super) fn track_leadership(self: &Arc<Self>, state: &mut ReplicaState, mut effects: Vec<Effect>) {
-        let ReplicaState { raft, leader_state, candidacy, last_saves, former_leaders, .. } = state;
+        let ReplicaState { raft, leader_state, candidacy, last_saves, former_leaders, predecessors, .. } =
+            state;
         let term = raft.established_term();
         if let Some(closed) =
             leader_state.take_if(|leader_state| Some(leader_state.leader_certificate.term) != term)
@@ -146,7 +147,8 @@ impl Replica {
             *leader_state = Some(LeaderState {
                 scheduler: Scheduler::new(self.layout, self.council, me, council_state.salt)
                     .having_seen(&unsaved)
-                    .having_missed(former_leaders.missed(configuration, now)),
+                    .having_missed(former_leaders.missed(configuration, now))
+                    .succeeding(predecessors.clone()),
                 leader_certificate,
                 certifying: false,
                 number_wanted: match council_state.authority.chain.signers() {
@@ -217,7 +219,15 @@ impl Replica {
     }
 
     pub(super) fn tick_leader(self: &Arc<Self>, state: &mut ReplicaState) {
-        let ReplicaState { raft, leader_state: Some(leader_state), liars, heard, suspects, .. } = state
+        let ReplicaState {
+            raft,
+            leader_state: Some(leader_state),
+            liars,
+            heard,
+            suspects,
+            first_members,
+            ..
+        } = state
         else {
             return;
         };
@@ -251,7 +261,7 @@ impl Replica {
         if leader_state.ticks.is_multiple_of(ENTRY_TICKS.max(slowdown.into())) {
             self.propose_entry(raft, leader_state);
         }
-        self.reconfigure(raft, leader_state, heard);
+        self.reconfigure(raft, leader_state, heard, first_members);
     }
 
     fn poll_members(

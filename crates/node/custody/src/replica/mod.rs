@@ -39,6 +39,7 @@ mod review;
 mod seconding;
 mod snapshot_check;
 mod snapshots;
+mod sole_voter;
 mod spares;
 mod validation;
 
@@ -71,6 +72,7 @@ use leader::LeaderState;
 pub use neglect::LEADER_WATCHED_EVERY;
 use neglect::Neglect;
 pub use review::OpenReview;
+pub use sole_voter::FirstMembers;
 use validation::Candidacy;
 
 pub struct Replica {
@@ -93,6 +95,8 @@ pub struct Replica {
     outgrown: AtomicBool,
     /// It was founded in this life, or that other disk has been read.
     knows_its_past: AtomicBool,
+    /// It has restarted as the only voter, and too few of the members that it knew have answered.
+    misses_members: AtomicBool,
 }
 
 /// When each replica of the configuration last sent a message, and how far it then trusted its log.
@@ -120,6 +124,9 @@ struct ReplicaState {
     first_leaps: BTreeMap<PeerId, (u32, Instant)>,
     last_saves: LastSaves,
     neglect: Neglect,
+    first_members: FirstMembers,
+    /// The signers of the generation before, if this node has founded this one in this life and knew them.
+    predecessors: Option<Vec<PeerId>>,
 }
 
 impl ReplicaState {
@@ -184,6 +191,8 @@ impl Replica {
             first_leaps: BTreeMap::new(),
             last_saves: LastSaves::default(),
             neglect: Neglect::default(),
+            first_members: FirstMembers::default(),
+            predecessors: None,
         });
         let (has_writes, snapshot_check, stopped, outlived, outgrown, knows_its_past) = Default::default();
         let scope = layout.scope(council, generation);
@@ -202,6 +211,7 @@ impl Replica {
             outlived,
             outgrown,
             knows_its_past,
+            misses_members: AtomicBool::default(),
         });
         replica.with(|_| ());
         let writer = replica.clone();
@@ -262,6 +272,15 @@ impl Replica {
         self.state.lock().raft.replay()
     }
 
+    /// Whether it leads a census that waits for more members.
+    pub fn lacks_company(&self) -> bool {
+        let ReplicaState { raft, leader_state, .. } = &*self.state.lock();
+        leader_state
+            .as_ref()
+            .zip(raft.state())
+            .is_some_and(|(led, (_, state))| led.scheduler.lacks_company(state))
+    }
+
     pub fn status(&self) -> ReplicaStatus {
         let ReplicaState { raft, leader_state, .. } = &*self.state.lock();
         let voters: Vec<(ReplicaId, PeerId)> =
@@ -284,7 +303,7 @@ impl Replica {
 
     /// Explains why the council has no leader. Only a voter can, since nobody sends a learner RequestVote.
     pub fn outage(&self) -> Option<Outage> {
-        if self.is_outgrown() || self.lacks_note() {
+        if self.is_outgrown() || self.lacks_note() || self.misses_members() {
             return None;
         }
         let ReplicaState { raft, heard, .. } = &*self.state.lock();

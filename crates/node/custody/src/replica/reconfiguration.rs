@@ -15,7 +15,7 @@ use hivemesh_trust::{Chain, Endorsement, Signers, SignersCertificate, Statement}
 use rand::Rng as _;
 
 use super::leader::LeaderState;
-use super::{Heard, Replica};
+use super::{FirstMembers, Heard, Replica};
 use crate::consensus::{ConfChange, Configuration, RaftNode, is_met_after};
 use crate::limits::{CALL_TIME, MEMBER_LATE, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
 use crate::scheduler::VoterPlan;
@@ -38,9 +38,10 @@ impl Replica {
         raft: &mut RaftNode<CouncilState>,
         leader_state: &mut LeaderState,
         heard: &Heard,
+        first_members: &FirstMembers,
     ) {
         let roll_call = leader_state.roll_call.take();
-        let Some((configuration, CouncilState { authority, .. })) = raft.state() else { return };
+        let Some((configuration, state @ CouncilState { authority, .. })) = raft.state() else { return };
         if !(leader_state.scheduler.hears_a_majority(configuration) && raft.can_reconfigure()) {
             return;
         }
@@ -54,6 +55,11 @@ impl Replica {
             Some(VoterPlan::ConfChange(conf_change)) => conf_change.clone(),
             _ => ConfChange::default(),
         };
+        // A lone newcomer is promoted only when the founder leaves, and is never noted.
+        let promoted = conf_change.promote.iter().filter_map(|&replica| configuration.peer(replica));
+        if conf_change.promote.len() > 1 && first_members.lacks(state, promoted) {
+            conf_change.promote.clear();
+        }
         let sole = limit_shrinking(&mut conf_change, configuration, authority, leader_state.certifying);
         let staying =
             configuration.replicas().map(|(_, peer, _)| peer).chain(conf_change.add_learners.iter().copied());

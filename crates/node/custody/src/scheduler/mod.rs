@@ -78,6 +78,10 @@ pub struct Scheduler {
     awaited: BTreeMap<PartId, Memory>,
     /// For [`PartTask::unsaved_s`].
     unsaved_s: BTreeMap<PartId, u32>,
+    /// The signers of the generation before, if this leader has just founded its own and knew them.
+    predecessors: Option<Vec<PeerId>>,
+    /// When a census was last [too small](Self::lacks_company). Its wait begins again from then.
+    census_from: Duration,
 }
 
 /// A poll that is due.
@@ -106,6 +110,8 @@ impl Scheduler {
             dispensable: BTreeSet::new(),
             awaited: BTreeMap::new(),
             unsaved_s: BTreeMap::new(),
+            predecessors: None,
+            census_from: Duration::ZERO,
         }
     }
 
@@ -120,6 +126,10 @@ impl Scheduler {
     pub fn having_missed(mut self, missed: BTreeMap<PeerId, Duration>) -> Self {
         self.members.missed = missed;
         self
+    }
+
+    pub fn succeeding(self, predecessors: Option<Vec<PeerId>>) -> Self {
+        Self { predecessors, ..self }
     }
 
     /// Time is counted in ticks and not by the clock, so a leader that was paused or starved doesn't find everybody
@@ -242,6 +252,9 @@ impl Scheduler {
         self.is_barred_from_hosting =
             self.owners.is_settled() && self.owners.has_nothing_for_itself(council_state);
         self.size_up_swarm();
+        if self.lacks_company(council_state) {
+            self.census_from = self.time_as_leader();
+        }
         self.started = self.started
             || council_state.has_started()
             || self.members.gathering(self.layout, self.council, self.councils_each).is_none();
@@ -307,11 +320,25 @@ impl Scheduler {
         self.voter_planner.unpaired
     }
 
+    /// Whether a census has too few members to save what it would find, while enough are missing to be saving by themselves.
+    /// It may well be this node that is cut off, and whatever it went on from would then be out of date.
+    pub fn lacks_company(&self, council_state: &CouncilState) -> bool {
+        let is_missing = |&&peer: &&PeerId| self.members.live(peer).is_none();
+        self.time_as_leader() >= STRANGERS_AWAITED
+            && council_state.records.values().any(|record| record.in_census && !record.is_in_review())
+            && self.live_members().len() < COPIES_MIN
+            && self
+                .predecessors
+                .as_ref()
+                .is_none_or(|peers| peers.iter().filter(is_missing).count() >= COPIES_MIN)
+    }
+
     /// The parts that can go on only after the members have been asked what they hold.
     pub fn parts_to_search(&self, council_state: &CouncilState) -> Vec<(PartId, PartRecord)> {
         let needs_search = |part, record: &PartRecord| !self.owners.is_running(part) && record.needs_search();
         // A new leader first gives running owners, and members with older copies, time to find it.
-        let records = council_state.records.iter().filter(|_| self.time_as_leader() >= CENSUS_WAIT);
+        let records =
+            council_state.records.iter().filter(|_| self.time_as_leader() >= self.census_from + CENSUS_WAIT);
         records
             .filter(|&(&part, record)| needs_search(part, record))
             .map(|(&part, record)| (part, record.clone()))
@@ -334,7 +361,7 @@ impl Scheduler {
                 None => {
                     record.in_census
                         && !record.is_in_review()
-                        && self.time_as_leader() >= CENSUS_WAIT + SEARCH_EVERY
+                        && self.time_as_leader() >= self.census_from + CENSUS_WAIT + SEARCH_EVERY
                 }
             };
             is_out_of_reach

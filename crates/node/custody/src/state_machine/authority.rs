@@ -54,6 +54,10 @@ impl Authority {
         voters.iter().all(may_vote)
     }
 
+    pub fn former_signers(&self) -> impl Iterator<Item = PeerId> {
+        self.former.iter().copied()
+    }
+
     pub fn has_sole_signer(&self) -> bool {
         !self.chain.signers().sole.is_empty()
     }

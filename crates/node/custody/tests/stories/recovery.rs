@@ -357,24 +357,95 @@ fn a_council_that_was_only_cut_off_gives_way_to_its_successor() {
     });
 }
 
+/// It is the organiser's own link that is down, with or without a neighbour's. The old council saves all the while.
+#[test]
+fn an_organiser_that_is_cut_off_and_recovers_the_council_loses_no_save() {
+    for (count, restarts) in [(1, false), (2, false), (1, true)] {
+        run(280, async |bed| {
+            let mut swarm = Swarm::training(bed, 12, 24).await;
+            let side = swarm.up().split_off(12 - count);
+            swarm.isolate(&side);
+            swarm.wait(40).await;
+            swarm.recover(11, &swarm.organiser, 1).await.unwrap();
+            if restarts {
+                swarm.wait(5).await;
+                swarm.kill(&[11]);
+                swarm.restart(11).await;
+            }
+            swarm.wait(150).await;
+            let says_why = swarm.has_trouble(11, "has under three members");
+
+            swarm.bed.heal();
+            let is_new = |swarm: &Swarm, part| swarm.saved(part).is_some_and(|saved| saved.generation == 1);
+            swarm
+                .until("all are saved anew", 180, |swarm| swarm.parts().all(|part| is_new(swarm, part)))
+                .await;
+            swarm.wait(40).await;
+            assert_eq!(swarm.losses(), 0);
+            assert!(says_why && swarm.parts().all(|part| swarm.history(part).accounts_for_every_save()));
+        });
+    }
+}
+
+#[test]
+fn the_last_of_three_members_hosts_again_after_the_order() {
+    run(281, async |bed| {
+        let swarm = Swarm::training(bed, 3, 8).await;
+        swarm.kill(&[0, 1]);
+        swarm.recover(2, &swarm.organiser, 1).await.unwrap();
+        swarm
+            .until("it serves in the new generation", 45, |swarm| {
+                swarm.served().values().filter(|(version, _)| version.generation == 1).count() == 8
+            })
+            .await;
+    });
+}
+
+/// Five voters and this many other members are cut off from the organiser, who gives the order.
+async fn recover_across_a_cut(bed: Testbed, members_too: usize) {
+    let swarm = Swarm::training(bed, 20, 40).await;
+    let mut cut_off = swarm.voters()[..5].to_vec();
+    let mut others = swarm.up().into_iter().filter(|node| !swarm.voters().contains(node));
+    let organiser = others.next().unwrap();
+    cut_off.extend(others.take(members_too));
+    swarm.isolate(&cut_off);
+    swarm.wait(40).await;
+    swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
+    let (machine, archive) = (swarm.machine(cut_off[0]), &swarm.life(cut_off[0]).archive);
+    let before = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
+    swarm.wait(60).await;
+    let after = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
+    let versions = |one: &PartSurvey| one.saved.as_ref().map(|saved| saved.version);
+    let has_risen = before.iter().zip(&after).any(|(before, after)| versions(after) > versions(before));
+    assert!(!has_risen, "the old council has confirmed saves");
+}
+
 /// No message can reach it, and it has a majority and three holders of its own.
 #[test]
 #[should_panic(expected = "the old council has confirmed saves")]
 fn known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered() {
+    run(54, async |bed| recover_across_a_cut(bed, 0).await);
+}
+
+/// It sees only that a quarter of its members have gone.
+#[test]
+#[should_panic(expected = "the old council has confirmed saves")]
+fn known_bug_a_council_that_is_cut_off_with_most_members_confirms_no_save_after_it_is_recovered() {
+    run(54, async |bed| recover_across_a_cut(bed, 10).await);
+}
+
+/// The survivors see just what they would if they were cut off, and the others had recovered the council.
+#[test]
+fn saving_goes_on_when_most_members_die_at_once_but_five_voters_do_not() {
     run(54, async |bed| {
         let swarm = Swarm::training(bed, 20, 40).await;
-        let cut_off = swarm.voters()[..5].to_vec();
-        let organiser = swarm.up().into_iter().find(|node| !swarm.voters().contains(node)).unwrap();
-        swarm.isolate(&cut_off);
+        let survivors = swarm.voters()[..5].to_vec();
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(|node| !survivors.contains(node))));
         swarm.wait(40).await;
-        swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
-        let (machine, archive) = (swarm.machine(cut_off[0]), &swarm.life(cut_off[0]).archive);
-        let before = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
-        swarm.wait(60).await;
-        let after = machine.run(archive.survey()).await.unwrap().unwrap_or_default();
-        let versions = |one: &PartSurvey| one.saved.as_ref().map(|saved| saved.version);
-        let has_risen = before.iter().zip(&after).any(|(before, after)| versions(after) > versions(before));
-        assert!(!has_risen, "the old council has confirmed saves");
+        let before: Vec<_> = swarm.served().into_keys().map(|part| (part, swarm.saved(part))).collect();
+        assert!(!before.is_empty());
+        let are_saved = |swarm: &Swarm| before.iter().all(|&(part, old)| swarm.saved(part) > old);
+        swarm.until("those that run are saved again", 60, are_saved).await;
     });
 }
 

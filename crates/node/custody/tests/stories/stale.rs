@@ -340,7 +340,7 @@ async fn split_by_the_founder(bed: Testbed, restarts_first: usize, newcomers: us
 }
 
 /// The founder's clock is wrong by `offsets_s`: while it is alone, and when it returns.
-async fn split_with(
+pub async fn split_with(
     bed: Testbed,
     restarts_first: usize,
     [members, newcomers]: [usize; 2],
@@ -415,7 +415,7 @@ fn a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_th
 }
 
 /// The two halves meet, and every part must go on from the first one's saves.
-async fn merge_into_the_first(swarm: Swarm) {
+pub async fn merge_into_the_first(swarm: Swarm) {
     let mut true_saves = Vec::new();
     for part in swarm.parts() {
         let saved = swarm.machine(1).run(swarm.life(1).archive.saved(part)).await.unwrap();
@@ -458,6 +458,13 @@ fn the_first_council_stays_although_its_founders_clock_was_a_day_ahead() {
             |&(leader, _): &(usize, _)| (1..8).contains(&leader) && swarm.has_trouble(leader, "split");
         assert!(swarm.leaders().iter().any(is_first), "the first council has given way");
     });
+}
+
+/// Only dates tell which half came first, and the same ones would be heard if the first half's had been the wrong ones.
+#[test]
+#[should_panic(expected = "until one leads")]
+fn known_bug_two_councils_merge_although_the_founders_clock_was_a_day_ahead() {
+    run(225, async |bed| merge_into_the_first(split_with(bed, 1, [7, 7], [86_400.0, 0.0]).await.0).await);
 }
 
 #[test]

@@ -217,8 +217,11 @@ impl<M: StateMachine> RaftNode<M> {
 
     /// The configuration's revision with every entry applied, committed or not.
     pub fn revision_at_end(&self) -> u64 {
-        let logged = self.raw_node.store().persistent_state().replay();
-        logged.map_or(0, |(_, configuration, _)| configuration.revision())
+        self.configuration_at_end().map_or(0, |configuration| configuration.revision())
+    }
+
+    pub fn configuration_at_end(&self) -> Option<Configuration> {
+        Some(self.raw_node.store().persistent_state().replay()?.1)
     }
 
     fn may_campaign(&self, configuration: &Configuration) -> bool {

@@ -1,0 +1,83 @@
+//! What a council's only voter needs of its members. It commits by itself, so no quorum notices if its disk has gone back.
+//!
+//! After a restart it hears from those who would know if the council had grown. And a founder notes its first members in the
+//! organiser's folder before they hold a save or vote, so that it knows whom to ask whatever becomes of its own disk.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use hivemesh_ids::PeerId;
+
+use super::Replica;
+use crate::limits::COPIES_MIN;
+use crate::state_machine::CouncilState;
+
+/// What the organiser's folder has of the members that its founder has met as the only voter.
+#[derive(Clone, Default)]
+pub struct FirstMembers {
+    pub noted: Arc<BTreeSet<PeerId>>,
+    /// False if there is no folder, or it takes no more. Nothing waits for it then.
+    pub is_kept_up: bool,
+}
+
+impl FirstMembers {
+    /// Whether these must wait to be noted, before they hold a save or vote.
+    pub fn lacks(&self, state: &CouncilState, mut peers: impl Iterator<Item = PeerId>) -> bool {
+        self.is_kept_up && is_first(state) && peers.any(|peer| !self.noted.contains(&peer))
+    }
+}
+
+fn is_first(state: &CouncilState) -> bool {
+    state.generation() == 0 && state.authority.chain.has_only_its_founder()
+}
+
+/// Those whom a restarted sole voter must hear from.
+#[derive(Default)]
+pub struct AwaitedMembers {
+    /// They were about to vote. A council grows by two at least, so one may be away.
+    candidates: BTreeSet<PeerId>,
+    /// They belonged to the council before it shrank. Any one will do, since the others may have left for good.
+    former: BTreeSet<PeerId>,
+}
+
+impl AwaitedMembers {
+    pub fn all(&self) -> impl Iterator<Item = PeerId> {
+        self.candidates.union(&self.former).copied()
+    }
+
+    pub fn is_met_by(&self, answered: &BTreeSet<PeerId>) -> bool {
+        self.candidates.difference(answered).count() < COPIES_MIN - 1
+            && (self.former.is_empty() || !self.former.is_disjoint(answered))
+    }
+}
+
+impl Replica {
+    pub fn misses_members(&self) -> bool {
+        self.misses_members.load(Ordering::Relaxed) && !self.state.lock().raft.is_sure()
+    }
+
+    pub(super) fn awaited_members(&self) -> AwaitedMembers {
+        let me = self.directory.net.id();
+        let Some(state) = self.council_state().filter(|_| self.has_no_voter_but(me)) else {
+            return AwaitedMembers::default();
+        };
+        let (configuration, noted) = {
+            let own = self.state.lock();
+            (own.raft.configuration_at_end().unwrap_or_default(), own.first_members.noted.clone())
+        };
+        let learners = configuration.replicas().map(|(_, peer, _)| peer);
+        let candidates = learners.chain(noted.iter().copied().filter(|_| is_first(&state)));
+        // With a note there is no need to ask, and without a save there is nothing to go back on.
+        let holders =
+            state.records.values().flat_map(|record| &record.saved).flat_map(|saved| &saved.holders);
+        let mut former: BTreeSet<_> = holders.copied().filter(|&peer| peer != me).collect();
+        if self.knows_its_past.load(Ordering::Relaxed) {
+            former.clear();
+        } else if !former.is_empty() {
+            former.extend(state.authority.former_signers().filter(|&peer| peer != me));
+        }
+        let is_awaited = |&peer: &PeerId| peer != me && !self.directory.net.is_banned(peer);
+        AwaitedMembers { candidates: candidates.filter(is_awaited).collect(), former }
+    }
+}

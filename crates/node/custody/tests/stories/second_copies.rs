@@ -1,0 +1,82 @@
+//! A second council's copies have higher versions than the first one's saves, and may have more steps. No review and no
+//! census may take them for later saves.
+
+use std::time::Duration;
+
+use hivemesh_ids::Version;
+use hivemesh_testbed::{Testbed, run};
+
+use crate::stale::split_with;
+use crate::swarm::Swarm;
+
+/// The second council has trained for longer than the first, and both are at rest. Also returns the first one's saves.
+async fn overtaken(bed: Testbed) -> (Swarm, Vec<Version>) {
+    let (swarm, half) = split_with(bed, 0, [7, 3], [0.0; 2]).await;
+    (1..8).for_each(|node| swarm.machine(node).pause(false));
+    swarm.wait(300).await;
+    swarm.train(false);
+    (1..8).for_each(|node| swarm.machine(node).resume());
+    swarm.wait(90).await;
+    let mut true_saves = Vec::new();
+    for part in swarm.parts() {
+        let ask = async |node| {
+            let saved = swarm.machine(node).run(swarm.life(node).archive.saved(part)).await.unwrap();
+            saved.unwrap().unwrap().version
+        };
+        let (first, second) = (ask(1).await, ask(half[1]).await);
+        assert!(first.step < second.step);
+        true_saves.push(first);
+    }
+    (swarm, true_saves)
+}
+
+async fn assert_goes_on_from(swarm: &Swarm, saves: Vec<Version>) {
+    swarm.wait(120).await;
+    swarm.settle(180).await;
+    swarm.train(true);
+    swarm.save_all(40).await;
+    for (part, save) in swarm.parts().zip(saves) {
+        let goes_on = swarm.history(part).descends(Some(swarm.served()[&part].0), save);
+        assert!(goes_on, "{part:?} has gone on from the second council's copy");
+    }
+}
+
+/// It comes before the halves can meet, or this long after the second has lost its leader.
+#[test]
+fn a_blackout_while_two_councils_merge_adopts_nothing_of_the_second() {
+    for after_ms in [None, Some(0), Some(1500)] {
+        println!("{after_ms:?} ms");
+        run(270, async |bed| {
+            let (mut swarm, true_saves) = overtaken(bed).await;
+            swarm.bed.heal();
+            if let Some(after_ms) = after_ms {
+                swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+                swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            }
+            swarm.kill(&swarm.up());
+            // One of the first council's voters is slow to start, so its review lasts until the others have joined it.
+            for node in (0..11).filter(|&node| node != 7).chain([7]) {
+                swarm.wait(if node == 7 { 30 } else { 0 }).await;
+                swarm.restart(node).await;
+            }
+            assert_goes_on_from(&swarm, true_saves).await;
+        });
+    }
+}
+
+/// Nothing has been saved since the merge, and every node has restarted.
+#[test]
+fn a_census_after_a_merge_takes_nothing_of_the_second_council() {
+    run(271, async |bed| {
+        let (mut swarm, true_saves) = overtaken(bed).await;
+        swarm.bed.heal();
+        swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+        swarm.settle(180).await;
+        swarm.kill(&swarm.up());
+        for node in 0..11 {
+            swarm.restart(node).await;
+        }
+        swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+        assert_goes_on_from(&swarm, true_saves).await;
+    });
+}

@@ -1,0 +1,287 @@
+//! A council's only voter goes back to an old disk, and no note in the organiser's folder says that the council has grown.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use hivemesh_testbed::{SimDisk, Testbed, run};
+use hivemesh_world::{Disk, World};
+
+use crate::stale::{OldDisks, copy_disks, go_back, last_saves, merge_into_the_first};
+use crate::swarm::{Life, Swarm};
+
+const LAST: usize = 4;
+const WAITS: &str = "so it waits for members that it knew";
+
+async fn the_moment_that(swarm: &Swarm, holds: impl Fn(&Swarm) -> bool) {
+    let began = swarm.bed.now();
+    while !holds(swarm) {
+        assert!((swarm.bed.now() - began).as_secs() < 120);
+        swarm.bed.sleep(Duration::from_millis(10)).await;
+    }
+}
+
+async fn shrunk(bed: Testbed) -> Swarm {
+    shrink(Swarm::training(bed, LAST + 1, 12).await).await
+}
+
+/// Everybody leaves but the last to join.
+async fn shrink(swarm: Swarm) -> Swarm {
+    for node in 0..LAST {
+        swarm.machine(node).run(swarm.life(node).custody.leave()).await;
+        swarm.kill(&[node]);
+        swarm.wait(20).await;
+    }
+    assert_eq!(swarm.voters(), [LAST]);
+    swarm
+}
+
+/// Those have come back, and the swarm has grown and saved. Also returns the last one's disk from before.
+async fn grown_again(mut swarm: Swarm, returning: &[usize]) -> (Swarm, OldDisks) {
+    let old_disk = copy_disks(&swarm, &[LAST]);
+    for &node in returning {
+        swarm.restart(node).await;
+    }
+    (swarm.trained_by(4).await, old_disk)
+}
+
+/// The voter returns with that disk, to three newcomers and `friends`. The rest can't reach them for 140 s.
+async fn return_apart(swarm: &mut Swarm, old_disk: &OldDisks, friends: &[usize]) {
+    swarm.kill(&[old_disk[0].0]);
+    swarm.wait(60).await;
+    let rest = swarm.up();
+    rest.iter().for_each(|&node| swarm.machine(node).pause(false));
+    swarm.isolate(&rest);
+    go_back(swarm, old_disk).await;
+    for &node in friends {
+        swarm.restart(node).await;
+    }
+    swarm.grow(3).await;
+    swarm.isolate(&rest);
+    rest.iter().for_each(|&node| swarm.machine(node).resume());
+    swarm.wait(140).await;
+}
+
+async fn assert_it_waited(swarm: &Swarm, voter: usize) {
+    assert!(swarm.leaders().len() == 1 && swarm.has_trouble(voter, "waits for"));
+    swarm.bed.heal();
+    swarm.wait(30).await;
+    swarm.settle(180).await;
+    swarm.save_all(40).await;
+    assert!(swarm.losses() == 0 && !swarm.has_trouble(voter, "waits for"));
+}
+
+#[test]
+fn a_last_voter_that_is_not_the_founder_starts_no_second_council_from_an_old_disk() {
+    run(272, async |bed| {
+        let (mut swarm, old_disk) = grown_again(shrunk(bed).await, &[0, 1]).await;
+        return_apart(&mut swarm, &old_disk, &[]).await;
+        assert_it_waited(&swarm, LAST).await;
+    });
+}
+
+#[test]
+fn a_last_voter_that_restarts_says_why_it_waits_and_goes_on_with_any_old_member_or_the_order() {
+    for returning in [Some(0), Some(3), None] {
+        run(273, async |bed| {
+            let mut swarm = shrunk(bed).await;
+            let saves = last_saves(&swarm);
+            swarm.kill(&[LAST]);
+            swarm.restart(LAST).await;
+            swarm.grow(3).await;
+            swarm.wait(90).await;
+            assert!(swarm.has_trouble(LAST, WAITS) && swarm.has_trouble(LAST, "hivemesh order recover 0"));
+            match returning {
+                Some(node) => swarm.restart(node).await,
+                None => swarm.recover(LAST, &swarm.organiser, 1).await.unwrap(),
+            }
+            swarm.until("it leads", 60, |swarm| !swarm.leaders().is_empty()).await;
+            // It may lack a part whose last save was made before it had to hold them all.
+            let held = swarm.parts().zip(saves).filter(|&(part, _)| swarm.holders(part).contains(&LAST));
+            let held: Vec<_> = held.collect();
+            let are_saved = |swarm: &Swarm| held.iter().all(|&(part, save)| swarm.saved(part) > save);
+            swarm.until("its parts are saved again", 180, are_saved).await;
+            assert!(!held.is_empty() && swarm.losses() == 0);
+        });
+    }
+}
+
+/// It and that member have and hear just what they would if the swarm had never grown again.
+#[test]
+#[should_panic(expected = "it has started a second council")]
+fn known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council() {
+    run(274, async |bed| {
+        let swarm = split_with_an_outdated_member(bed).await;
+        assert!(swarm.leaders().len() == 1, "it has started a second council");
+    });
+}
+
+async fn split_with_an_outdated_member(bed: Testbed) -> Swarm {
+    let mut swarm = shrunk(bed).await;
+    // The restart makes the council's chain an old one.
+    swarm.kill(&[LAST]);
+    swarm.restart(LAST).await;
+    swarm.restart(3).await;
+    swarm.wait(90).await;
+    swarm.machine(3).run(swarm.life(3).custody.leave()).await;
+    swarm.kill(&[3]);
+    swarm.wait(20).await;
+    let (mut swarm, old_disk) = grown_again(swarm, &[0, 1, 2]).await;
+    swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+    return_apart(&mut swarm, &old_disk, &[3]).await;
+    swarm
+}
+
+#[test]
+fn a_second_council_that_a_last_voter_starts_gives_way_however_old_the_run_is() {
+    run(274, async |bed| {
+        let swarm = split_with_an_outdated_member(bed).await;
+        assert_eq!(swarm.leaders().len(), 2);
+        merge_into_the_first(swarm).await;
+    });
+}
+
+/// Nobody has run a part since before the two councils parted, so the last voter's copies are the first one's saves too.
+#[test]
+fn a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves() {
+    run(278, async |bed| {
+        let swarm = Swarm::training(bed, LAST + 1, 12).await;
+        swarm.rest().await;
+        let mut swarm = shrink(swarm).await;
+        swarm.config.parts_max = Some(0);
+        swarm.kill(&[LAST]);
+        let old_disk = copy_disks(&swarm, &[LAST]);
+        for node in [LAST, 0, 1, 2] {
+            swarm.restart(node).await;
+        }
+        swarm.grow(4).await;
+        swarm.wait(150).await;
+        let held = Vec::from_iter(swarm.parts().filter(|&part| swarm.holders(part).contains(&LAST)));
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+        return_apart(&mut swarm, &old_disk, &[3]).await;
+        assert!(swarm.leaders().len() == 2 && !held.is_empty());
+        swarm.bed.heal();
+        swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+        swarm.wait(120).await;
+
+        swarm.kill(&swarm.up());
+        swarm.config.parts_max = None;
+        swarm.restart(LAST).await;
+        swarm.grow(3).await;
+        swarm.recover(LAST, &swarm.organiser, 1).await.unwrap();
+        let are_served = |swarm: &Swarm| held.iter().all(|part| swarm.served().contains_key(part));
+        swarm.until("they are served", 120, are_served).await;
+    });
+}
+
+/// Its log has the learners, and no note lasts.
+#[test]
+fn a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners() {
+    run(275, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
+        swarm.grow(8).await;
+        let has_replica = |swarm: &Swarm, node: usize| !swarm.life(node).custody.status().replicas.is_empty();
+        the_moment_that(&swarm, |swarm| (1..8).filter(|&node| has_replica(swarm, node)).count() >= 2).await;
+        let old_disk = copy_disks(&swarm, &[0]);
+        assert_eq!(swarm.voters(), [0]);
+        let mut swarm = swarm.trained_by(0).await;
+        return_apart(&mut swarm, &old_disk, &[]).await;
+        assert_it_waited(&swarm, 0).await;
+    });
+}
+
+/// Each sync takes 15 s.
+struct SlowDrive(SimDisk, World);
+
+#[async_trait]
+impl Disk for SlowDrive {
+    async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
+        Disk::read(&self.0, name).await
+    }
+
+    async fn write(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.0.write(name, bytes).await
+    }
+
+    async fn append(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.0.append(name, bytes).await
+    }
+
+    async fn sync(&self, name: &str) -> io::Result<()> {
+        self.1.sleep(Duration::from_secs(15)).await;
+        self.0.sync(name).await
+    }
+
+    async fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.0.rename(from, to).await
+    }
+
+    async fn remove(&self, name: &str) -> io::Result<()> {
+        self.0.remove(name).await
+    }
+
+    async fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
+        self.0.list(prefix).await
+    }
+}
+
+/// The organiser's folder is on a slow drive. Eight join the founder and its first member, and it dies as soon as `is_time`.
+/// Also returns its first disk.
+async fn with_a_slow_folder(bed: Testbed, is_time: impl Fn(&Swarm) -> bool) -> (Swarm, OldDisks) {
+    let (mut swarm, folder) = (Swarm::new(bed, 16), SimDisk::apart());
+    swarm.organiser_folder = None;
+    swarm.grow(1).await;
+    let Life { custody, net, .. } = swarm.life(0);
+    let drive = Arc::new(SlowDrive(folder.clone(), net.world().clone()));
+    swarm.machine(0).run(async { custody.keep_growth_note(drive) }).await;
+    swarm.organiser_folder = Some(folder);
+    swarm.serve_all(10).await;
+    let first_disk = copy_disks(&swarm, &[0]);
+    swarm.grow(1).await;
+    swarm.settle(60).await;
+    swarm.train(true);
+    swarm.wait(2).await;
+    swarm.grow(8).await;
+    the_moment_that(&swarm, is_time).await;
+    swarm.kill(&[0]);
+    (swarm, first_disk)
+}
+
+#[test]
+fn a_founder_that_dies_just_as_its_council_grows_starts_no_second_one_from_its_first_disk() {
+    run(276, async |bed| {
+        let knows = |swarm: &Swarm, node: usize| {
+            swarm.life(node).custody.status().replicas.iter().any(|one| one.votes && one.voters.len() >= 4)
+        };
+        let has_grown =
+            |swarm: &Swarm| knows(swarm, 0) && swarm.voters().into_iter().all(|node| knows(swarm, node));
+        let (mut swarm, first_disk) = with_a_slow_folder(bed, has_grown).await;
+        swarm.settle(180).await;
+        swarm.save_all(40).await;
+        return_apart(&mut swarm, &first_disk, &[]).await;
+        assert_it_waited(&swarm, 0).await;
+    });
+}
+
+#[test]
+fn a_founder_confirms_no_save_on_members_that_its_note_lacks() {
+    for stays in [2, 5, 9] {
+        run(277, async |bed| {
+            let has_saved = |swarm: &Swarm| last_saves(swarm).iter().any(Option::is_some);
+            let (mut swarm, _) = with_a_slow_folder(bed, has_saved).await;
+            assert!(swarm.organiser_folder.iter().all(|folder| !folder.names("met-").is_empty()));
+            let (away, saves) = (Vec::from_iter((1..10).filter(|&node| node != stays)), last_saves(&swarm));
+            swarm.kill(&away);
+            swarm.machine(0).disk().wipe();
+            swarm.restart(0).await;
+            swarm.wait(150).await;
+            for (part, save) in swarm.parts().zip(saves).filter_map(|(part, save)| Some((part, save?))) {
+                let served = swarm.served().get(&part).map(|&(version, _)| version);
+                assert!(served.is_none() || swarm.history(part).descends(served, save), "{part:?}");
+            }
+        });
+    }
+}

@@ -1,0 +1,18 @@
+# A review or a census took a second council's copies for later saves
+
+**How it showed.** We had suspected it by reading. In a story, a [second council](bug-second-council.md) had trained for longer than the first when a blackout
+came. Its members then joined the first council during its review, and parts went on from their copies and not from the confirmed saves. So did
+`order recover` after a merge that was complete, if nothing had been saved since.
+
+**Cause.** Those copies are genuine, of the same generation and of higher versions. A review doubted them only if they had fewer steps, and a census never did.
+
+**Fix.** Only those who were in the second council can tell. A member that leaves one writes down the epochs that it had there, before it writes down the new chain
+(`membership/disowned.rs`). It keeps and reports those copies as before, but shows them to no review or search. If an audit shows that the first council has a save of
+such an epoch, that is from before the two parted, and the member shows it again.
+
+We weighed a rule for the leader, that a copy from after a leap needs two members on record whatever its steps. It would pass over true saves on newcomers, and does nothing for a census.
+
+**Tests.** `a_blackout_while_two_councils_merge_adopts_nothing_of_the_second` and `a_census_after_a_merge_takes_nothing_of_the_second_council` failed before, and pass on
+seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` fails without the rule for audits.
+
+**Cost.** One more small file, on members that have left a second council. `order recover` still takes the highest versions from members that have not left it, as `status` says during a split.

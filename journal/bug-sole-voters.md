@@ -1,0 +1,21 @@
+# A council's only voter could start a second one, where no note stopped it
+
+The [note in the organiser's folder](bug-second-council.md) left gaps, which we knew of by reading. Stories in `stories/sole_voters.rs` showed each of them:
+parts began from older saves or from the initial weights. A sole voter commits by itself, so no quorum notices that its disk has gone back.
+
+| how it showed | fix (`replica/sole_voter.rs`) | test, which failed before |
+| --- | --- | --- |
+| A swarm shrank to a member that isn't the founder, and grew again. That member went back to its disk from between. | A sole voter that has saves and no organiser's folder waits until one of its former signers or holders answers. | `a_last_voter_that_is_not_the_founder_starts_no_second_council_from_an_old_disk` |
+| A voter went back to just before it promoted its learners. | All but one of the learners in its log must answer. | `a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners` |
+| The founder died before the note of growth was written. | The list of its first members is written first, and nobody else is promoted. All but one of them must answer. | `a_founder_that_dies_just_as_its_council_grows_starts_no_second_one_from_its_first_disk` |
+| On a slow drive, the first saves came before that list. | A save waits until its holders are on it. | `a_founder_confirms_no_save_on_members_that_its_note_lacks` |
+| A second council that began late in a run never gave way, since its age was counted from the founding. | Its age counts from where the two parted (`fork.rs`). | `a_second_council_that_a_last_voter_starts_gives_way_however_old_the_run_is` |
+
+In the fourth we saw the list missing, but no save lost for it on 13 seeds, since the chain named the holders by then.
+
+**Cost.** A swarm's last member that restarts without the organiser's folder hosts nothing until an old member returns, or until `order recover`. So does a founder that restarts
+in the second before its council grows, if two of its first members never return. `status` says so. A run's first saves and voters wait for one write to the organiser's folder, unless that fails.
+
+**What is left.** An old member that missed the growth says just what it would if there had been none. To wait for more of them would stop every swarm whose members have left for good, and would
+still miss one that grew on newcomers alone. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` shows it, and that second council does give way.
+The same holds if the organiser's folder lacks its note of a later growth, because it couldn't be written or the node died first.
