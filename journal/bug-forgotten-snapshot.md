@@ -35,7 +35,7 @@ So that this skips no day's or week's snapshot, the first full one after a skipp
 
 **Tests.** These failed before: `a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_away`, which first showed it,
 `an_id_that_every_disk_has_forgotten_is_not_taken_again` and `a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_the_same_weights`.
-`a_snapshot_is_kept_for_as_long_as_one_that_fell_due_in_a_blackout_would_have_been` has the stand-in.
+`a_snapshot_is_kept_for_as_long_as_one_that_fell_due_in_a_blackout_would_have_been` has the stand-in, and `a_snapshot_is_ordered_again_when_a_blackout_interrupts_it` the order.
 
 **Cost.** A snapshot that a blackout interrupts keeps its holes, and one that falls due in a blackout is skipped. If only some of a run's councils had the
 blackout, a daily or weekly one then has no complete stand-in. The council's state, its commands and the list of snapshots have new variants and fields.

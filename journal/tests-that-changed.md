@@ -165,10 +165,11 @@ They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wr
 | the strict check's `thinning` and `capped` | Their old settings were ones that a node refuses. 900 s outlasts the drill as 3,600 did, and a refused limit now ends the story. |
 | the golden files of `ledger.v2` and of calls 34 and 48 | They were recorded again. None is frozen or was ever released. |
 
-## When reviews began to wait for any holder
+## When reviews began to close snapshots and to wait for any holder
 
 | test | change |
 | --- | --- |
 | `a_review_waits_for_no_holder_that_a_learner_makes_up` | It wasn't wrong. It is now an expected failure, as [the price](bug-one-members-memory.md) of passing over no true save. |
 | `one_members_memory_holds_a_part_up_only_if_it_could_know_and_names_a_member_that_is_away` | For the same reason it expects a wait for an unknown holder too, and none when every holder has answered. |
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | Its first case passes, in a test of its own. Its second is still an expected failure, under a name that says so. |
+| The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | They wanted the snapshot complete even if a part's copies had all gone with the old disks, which only other weights could bring about. They now want that part left out, and compare every other part's bytes, in the same time. |

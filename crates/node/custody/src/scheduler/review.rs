@@ -181,7 +181,9 @@ impl Review {
                 continue;
             }
             let Ok(vouchers) = <[Voucher; 2]>::try_from(evidence.vouchers.clone()) else {
-                let has_a_share = |one: &PeerId| named().any(|peer| peer == one) || self.holds(part, one);
+                let has_a_share = |one: &PeerId| {
+                    named().any(|peer| peer == one) || self.knows_a_later_one((part, record), one)
+                };
                 match self.memory(evidence, has_a_share) {
                     Some(memory) if !record.given_up => return Verdict::Await(memory),
                     _ => continue,
@@ -238,10 +240,13 @@ impl Review {
             && label.version.epoch < record.epoch
     }
 
-    /// Whether the member has told of a checkpoint of the part for which two have signed.
-    fn holds(&self, part: PartId, member: &PeerId) -> bool {
-        let mut all = self.evidence.get(&part).into_iter().flat_map(BTreeMap::values);
-        all.any(|evidence| evidence.vouchers.len() == 2 && evidence.witnesses.contains(member))
+    /// Whether the member has told of a later checkpoint of the part, for which two have signed.
+    fn knows_a_later_one(&self, (part, record): (PartId, &PartRecord), member: &PeerId) -> bool {
+        self.evidence.get(&part).into_iter().flatten().any(|(&label, evidence)| {
+            record.may_be_followed_by(label)
+                && evidence.vouchers.len() == 2
+                && evidence.witnesses.contains(member)
+        })
     }
 
     /// One member's word for a save, if it could know of one. The holders may be made up, but members that are newer

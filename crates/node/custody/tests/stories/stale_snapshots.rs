@@ -1,6 +1,8 @@
 //! Every voter goes back to before a snapshot was taken, or a rollback made.
 
-use hivemesh_custody::{SnapshotList, Tier};
+use std::collections::BTreeMap;
+
+use hivemesh_custody::{PartState, SnapshotId, SnapshotList, Tier};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 
@@ -12,6 +14,31 @@ fn forget_the_voters_saves(swarm: &Swarm, voters: &[usize]) {
     let survives = |part| swarm.holders(part).iter().any(|holder| !voters.contains(holder));
     let saves: Vec<_> = swarm.parts().map(|part| swarm.saved(part).filter(|_| survives(part))).collect();
     forget_all_since(swarm, &saves);
+}
+
+/// The parts of which some disk has a copy.
+fn surviving_parts(swarm: &Swarm, id: SnapshotId) -> Vec<PartId> {
+    swarm.parts().filter(|&part| !swarm.snapshot_holders(id, part).is_empty()).collect()
+}
+
+/// Within 150 s each surviving part is on five peers, with the weights that it had. The others stay out.
+async fn assert_gives_the_same(
+    swarm: &Swarm,
+    (id, before): (SnapshotId, &BTreeMap<PartId, PartState>),
+    surviving: &[PartId],
+) {
+    let (began, lost) = (swarm.bed.now(), (before.len() - surviving.len()) as u32);
+    while !swarm.snapshots().await.get(id).is_some_and(|one| one.missing <= lost && one.copies >= 5) {
+        assert!((swarm.bed.now() - began).as_secs() < 150, "{:?}", swarm.snapshots().await.get(id));
+        swarm.wait(1).await;
+    }
+    let node = *swarm.up().last().unwrap();
+    let (machine, archive) = (swarm.machine(node), &swarm.life(node).archive);
+    let reader = machine.run(archive.open_snapshot(id)).await.unwrap().unwrap();
+    for (&part, state) in before {
+        let fetched = machine.run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
+        assert!(fetched.as_ref() == surviving.contains(&part).then_some(state), "the id gives other weights");
+    }
 }
 
 #[test]
@@ -35,21 +62,15 @@ fn a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weight
             }
             swarm.fill_snapshot(id, 40).await;
             let before = swarm.read_snapshot(id).await;
-            let is_outside =
-                |part| swarm.snapshot_holders(id, part).iter().any(|node| !voters.contains(node));
-            let surviving: Vec<_> = swarm.parts().filter(|&part| is_outside(part)).collect();
             swarm.save_all(40).await;
             forget_the_voters_saves(&swarm, &voters);
             go_back(&mut swarm, &disks).await;
+            let surviving = surviving_parts(&swarm, id);
 
             swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
             assert!(swarm.snapshots().await.get(id).is_some(), "it is not listed");
-            swarm.fill_snapshot(id, 150).await;
-            let after = swarm.read_snapshot(id).await;
             assert!(surviving.len() > 20);
-            for part in surviving {
-                assert_eq!(before[&part].version, after[&part].version, "{part:?}");
-            }
+            assert_gives_the_same(&swarm, (id, &before), &surviving).await;
         });
     }
 }
@@ -93,14 +114,14 @@ fn half_forget_a_snapshot(is_holder_away: bool) {
             swarm.kill(&[holder]);
         }
         go_back(&mut swarm, &disks).await;
+        let surviving = surviving_parts(&swarm, id);
+        assert!(surviving.len() > 20 && surviving.contains(&part));
         if is_holder_away {
             swarm.wait(150).await;
             swarm.restart(holder).await;
         }
         swarm.until("there is a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
-        swarm.fill_snapshot(id, 150).await;
-        let after = swarm.read_snapshot(id).await;
-        assert_eq!(after[&part].version, before[&part].version, "the id gives other weights");
+        assert_gives_the_same(&swarm, (id, &before), &surviving).await;
     });
 }
 
