@@ -1,6 +1,7 @@
 //! A leader lets its council's snapshots go untaken, or says that they are in another state than they are.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hivemesh_testbed::{Testbed, run};
 
@@ -15,19 +16,52 @@ use crate::snapshots::wire::{AskContents, Contents, List, Proposal, Second};
 use crate::wire::{AskHeld, Held};
 use crate::{SnapshotId, Tier};
 
-/// Full disks look just the same to the other replicas.
 #[test]
-#[should_panic(expected = "the snapshot has holes")]
-fn known_bug_a_snapshot_is_taken_although_its_leader_neglects_it() {
+fn a_snapshot_is_taken_although_its_leader_neglects_it() {
+    [false, true].into_iter().for_each(neglect_a_snapshot);
+}
+
+fn neglect_a_snapshot(has_begun: bool) {
     run(451, async |bed| {
         let mut swarm = Swarm::invited(bed, 12, 12).await;
         swarm.rest().await;
         let replica = swarm.life(swarm.voters()[0]).custody.member().memberships[0].replica().unwrap();
-        let _neglect = replica.change_no_snapshots();
         let id = order_snapshot(&mut swarm).await;
-        swarm.wait(600).await;
+        while has_begun && replica.contents().unwrap().is_full.is_empty() {
+            swarm.bed.sleep(Duration::from_millis(10)).await;
+        }
+        let _neglect = replica.change_no_snapshots();
+        swarm.wait(60).await;
+        assert_eq!(list(&swarm).await.get(id).map(|one| one.is_complete()), has_begun.then_some(false));
+        swarm.wait(540).await;
         assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete()), "the snapshot has holes");
+        assert!(swarm.up().into_iter().all(|node| swarm.life(node).net.world().take_suspicions().is_empty()));
     });
+}
+
+#[test]
+fn an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_away() {
+    for is_full in [true, false] {
+        run(455, async |bed| {
+            let mut swarm = Swarm::invited(bed, 18, 18).await;
+            swarm.rest().await;
+            let voters = swarm.voters();
+            if is_full {
+                swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(Some(0)));
+            } else {
+                let seats = |holders: &Vec<usize>| holders.iter().filter(|one| voters.contains(one)).count();
+                let all = swarm.parts().take(16).map(|part| swarm.holders(part));
+                swarm.kill(&all.filter(|holders| !holders.contains(&voters[0])).min_by_key(seats).unwrap());
+            }
+            swarm.wait(30).await;
+            let (leader, id) = (swarm.voters()[0], order_snapshot(&mut swarm).await);
+            for _ in 0..8 {
+                swarm.wait(30).await;
+                assert_eq!(swarm.voters()[0], leader);
+            }
+            assert!(!list(&swarm).await.get(id).unwrap().is_complete());
+        });
+    }
 }
 
 /// A run of two councils, whose newest snapshot is complete and expires in 80 s.

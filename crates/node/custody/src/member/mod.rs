@@ -17,7 +17,7 @@ mod successors;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
 use hivemesh_world::World;
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub use leave::LeftBehind;
 use self::starvation::Starvation;
 use crate::context::Context;
 use crate::holder::CopyHolder;
-use crate::limits::MEMBER_TICK;
+use crate::limits::{CHECKPOINT_SLACK_BYTES, MEMBER_TICK};
 use crate::membership::{CouncilMembership, Memberships};
 use crate::owner::PartOwner;
 use crate::replica::{LEADER_WATCHED_EVERY, Replica};
@@ -145,7 +145,14 @@ impl Member {
             self.world().sleep(LEADER_WATCHED_EVERY).await;
             let watch = async |replica: Arc<Replica>| {
                 let free_bytes = self.free_bytes(replica.council);
-                replica.watch_leader(free_bytes).await
+                let (context, bytes) = (&self.context, self.context.config.checkpoint_bytes);
+                let has_room = !self.preferences.lock().is_leaving
+                    && context
+                        .store
+                        .has_room_for_snapshot((bytes.0.max(bytes.1) + CHECKPOINT_SLACK_BYTES) as u64);
+                let rules = (&context.config.retention, *context.orders.lock());
+                let snapshots = async { if has_room { replica.watch_snapshots(rules).await } else { None } };
+                join(replica.watch_leader(free_bytes), snapshots).await
             };
             join_all(self.memberships.iter().filter_map(|membership| membership.replica()).map(watch)).await;
         }

@@ -41,6 +41,7 @@ mod snapshot_check;
 mod snapshots;
 mod sole_voter;
 mod spares;
+mod untaken;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

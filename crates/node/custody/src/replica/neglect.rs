@@ -13,6 +13,7 @@ use rand::seq::IteratorRandom as _;
 
 use super::{Replica, ReplicaState};
 use crate::limits::{CALL_TIME, LEADER_MISSED, MEMBERS_MAX, TICK};
+use crate::snapshots::SnapshotId;
 use crate::state_machine::{CouncilState, PartRecord};
 use crate::wire::{AskGiven, Unseat};
 
@@ -36,6 +37,8 @@ pub struct Neglect {
     /// A part that nobody ran at so many looks in a row.
     unrun: Option<(PartId, u32)>,
     complaints: BTreeMap<PartId, Complaints>,
+    /// A snapshot that this leader had [left untaken](super::untaken) at so many looks.
+    pub(super) untaken: Option<(PeerId, SnapshotId, u32)>,
 }
 
 struct Complaints {
@@ -111,11 +114,11 @@ impl Replica {
             neglect.unrun = unrun.map(|part| (part, looks(part).saturating_add(1)));
             neglect.unrun.filter(|&(_, looks)| looks >= LOOKS_MIN).map(|(part, _)| part)
         };
-        self.unseat(leader, unrun.or(ignored)?).await
+        self.unseat(leader, &format!("part {}", unrun.or(ignored)?.0)).await
     }
 
     /// The leader, if this replica is a voter that has just heard from one.
-    fn followed(&self, state: &ReplicaState) -> Option<PeerId> {
+    pub(super) fn followed(&self, state: &ReplicaState) -> Option<PeerId> {
         let (configuration, _) = state.raft.state().filter(|_| state.raft.is_sure())?;
         let (term, leader) = state.leader?;
         let &(heard, _) = state.heard.get(&configuration.replica_of(leader)?)?;
@@ -149,10 +152,10 @@ impl Replica {
         Some(Look { leader, suspected, ignored })
     }
 
-    async fn unseat(self: &Arc<Self>, leader: PeerId, part: PartId) -> Option<()> {
+    pub(super) async fn unseat(self: &Arc<Self>, leader: PeerId, neglected: &str) -> Option<()> {
         let me = self.directory.net.id();
         self.hear_unseat(me, leader)?;
-        tracing::warn!(council = self.council, %leader, part = part.0, "a leader neglects a part, so another is elected");
+        tracing::warn!(council = self.council, %leader, neglected, "a leader neglects its work, so another is elected");
         let voters = Vec::from_iter(self.state.lock().raft.state()?.0.voters().map(|(_, peer)| peer));
         let notice = Unseat { council: self.council, generation: self.generation, leader };
         let others = voters.into_iter().filter(|voter| ![me, leader].contains(voter));

@@ -184,6 +184,37 @@ fn a_census_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard() {
     run(217, async |bed| census_with_an_older_copy(bed, true).await);
 }
 
+/// The other side of a false memory: a census that wanted a second witness would go on from the older copy.
+#[test]
+fn a_census_waits_for_a_save_that_only_one_voter_remembers() {
+    run(218, async |bed| {
+        let mut swarm = Swarm::training(bed, 30, 32).await;
+        swarm.wait(60).await;
+        let has_replica = |swarm: &Swarm, node| !swarm.life(node).custody.status().replicas.is_empty();
+        let (part, holders) = resting_part(&swarm).await;
+        let stale = holders.into_iter().find(|&holder| !has_replica(&swarm, holder)).unwrap();
+        let old_disk = swarm.machine(stale).disk().snapshot();
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let (saved, holders) = (swarm.saved(part), swarm.holders(part));
+        let witness = swarm.voters().into_iter().rfind(|voter| !holders.contains(voter)).unwrap();
+        let goes = |&node: &usize| {
+            node != witness && (node == stale || holders.contains(&node) || has_replica(&swarm, node))
+        };
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(goes)));
+        swarm.machine(stale).disk().restore(&old_disk);
+        swarm.restart(stale).await;
+        swarm.recover(witness, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(120).await;
+        assert!(!swarm.served().contains_key(&part), "the part has gone on from an older copy");
+
+        swarm.restart(holders.into_iter().find(|&holder| holder != stale).unwrap()).await;
+        swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+        assert_eq!(swarm.history(part).restored(), saved);
+    });
+}
+
 /// Nothing that is running can tell this from the only surviving holder of the last save, which a census must believe.
 #[test]
 #[should_panic(expected = "the part has gone on from an older copy")]
