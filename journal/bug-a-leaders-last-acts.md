@@ -44,7 +44,9 @@ that only moves the step to when the next one leaves: the last member of a swarm
 lengthen the chain, so when leaders kept dying, the sixteenth was not replaced in 90 s. A signer now also allows growth if one of those who were
 dropped since that certificate doesn't answer it in 4 s, which no leader can bring about. It costs those calls and that wait, and on a slow link a live
 one may be taken for gone. The tests are `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession`, which failed before, and
-`a_leader_cannot_have_a_newcomer_lengthen_a_long_chain_while_the_former_signers_run`.
+`a_leader_cannot_have_a_newcomer_lengthen_a_long_chain_while_the_former_signers_run`. By a second reading, a dead signer excuses two certificates, since it is
+in the last but one twice, and in an open run a leader can have its own keys vanish. So a chain can outgrow a call in less than ten days,
+and [`order recover` mends that](bug-neglected-snapshots.md#a-chain-that-is-too-long).
 
 We had the member that leaves a swarm of three refuse to let anybody sign alone. The leader then didn't, but the leaver stayed a voter, took 60 s to go,
 and one restart of either of the other two stopped the council until `order recover`. So we undid it, and

@@ -34,8 +34,8 @@ the true copies, the Raft snapshot and the lone copy were seen to fail with thei
 copy is about 100 bytes longer, and more with a personal invite's certificate. One that 1.0.0-rc.1 made has no signature, so after a
 recovery it needs a second holder.
 
-**What is left.** A leader can [leave parts out](bug-neglected-snapshots.md) of the snapshots that fall due while it leads, and ruin its own share of
-the parts in them. The node on which the organiser recovers is believed.
+**What is left.** A leader can ruin its own share of the parts in the snapshots that fall due while it leads. One that
+[leaves parts out](bug-neglected-snapshots.md) is replaced. The node on which the organiser recovers is believed.
 
 **Tried against it.** A leader could come to sign alone, and could give an ordered snapshot a false date.
 [Both are mended](bug-a-leaders-last-acts.md).

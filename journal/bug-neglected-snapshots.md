@@ -17,7 +17,14 @@ which goes on to remove the leader and roll back, `no_replica_seconds_the_end_of
 **Cost.** For an expiry, a second replica makes about four calls to each other council. `snapshots` calls up to about 256 holders for each complete snapshot, three at a time.
 In a swarm with more members that is still a sample.
 
-**What is left.** The holes themselves: `known_bug_a_snapshot_is_taken_although_its_leader_neglects_it`. They are never hidden, since a second replica confirms the count of parts.
+## The holes themselves
+
+Full disks look just like such a leader, so it can't be accused. But it can be [replaced](bug-neglected-parts.md). A voter that has room for a copy stands for election when
+a snapshot has been due for three minutes and not begun, or has lacked a part for that long whose holders answer (`replica/untaken.rs`). That leaves the next leader time to finish.
+
+`a_snapshot_is_taken_although_its_leader_neglects_it` failed before, and `an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_away` guards the other side.
+An honest leader that needs over three minutes may cost an election, two an hour at most. By reading, a liar can still spoil a snapshot by declaring a doubt just as it is taken, or
+put off the run's last one, and nobody watches whether it makes more copies. `snapshots` shows each of those, and the last complete one stays.
 
 ## A chain that is too long
 

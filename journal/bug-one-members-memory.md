@@ -68,3 +68,7 @@ but bears nothing out. Test: `a_false_memory_gains_no_witnesses_by_being_waited_
 A liar that names absent holders says just what an honest voter would that alone had the last commit. Only a second member's signature could tell
 them apart, and neither a Raft snapshot nor an audit carries one. To ignore memories that lack it would lose saves with honest members only.
 So the part waits: `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census`.
+
+We tried wanting a second witness, in both. The census then ignored the liar, but in `a_census_waits_for_a_save_that_only_one_voter_remembers` a part went on from an older copy. So
+did one in the review of `a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers`. We undid it. To keep each owner's signature in the council's state would tell
+most lies apart, but not an owner's own, nor a memory from an audit or from an older folder, which a liar could always claim to have.

@@ -173,3 +173,4 @@ They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wr
 | `one_members_memory_holds_a_part_up_only_if_it_could_know_and_names_a_member_that_is_away` | For the same reason it expects a wait for an unknown holder too, and none when every holder has answered. |
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | Its first case passes, in a test of its own. Its second is still an expected failure, under a name that says so. |
 | The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | They wanted the snapshot complete even if a part's copies had all gone with the old disks, which only other weights could bring about. They now want that part left out, and compare every other part's bytes, in the same time. |
+| `a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again` | It failed on two of eight other seeds, before these changes too. In each, every copy of the failing part's last save had gone with the voters' disks. The check of descent now leaves out such a part, and no other. |

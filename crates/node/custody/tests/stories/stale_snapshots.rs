@@ -242,6 +242,8 @@ fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() 
         swarm.until("every part has gone back", 40, has_gone_back).await;
         swarm.save_all(40).await;
         forget_the_voters_saves(&swarm, &voters);
+        // A part of which no disk shows the rollback is back at its recorded save, and is rolled back again.
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = history.saved.is_none());
         go_back(&mut swarm, &disks).await;
         swarm.settle(150).await;
         swarm.save_all(40).await;
