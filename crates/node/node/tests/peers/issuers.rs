@@ -25,3 +25,35 @@ fn the_issuer_of_a_member_that_stayed_for_a_moment_is_remembered() {
         assert_eq!(issuers.iter().filter(|issuer| !found.contains_key(issuer)).count(), 0, "forgotten");
     });
 }
+
+/// Members that know nobody, as few of a large swarm know any given one.
+#[test]
+fn the_issuer_of_every_holder_is_found_however_many_there_are() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct ListIssuers;
+
+    impl Rpc for ListIssuers {
+        type Reply = Vec<PeerId>;
+        const METHOD: u8 = 212;
+        const CLASS: hivemesh_net::Class = hivemesh_net::Class::Control;
+        const PURPOSE: hivemesh_net::Purpose = hivemesh_net::Purpose::Dht;
+        const BYTES_MAX: usize = 8;
+        const REPLY_BYTES_MAX: usize = 8;
+    }
+
+    run(seed(), async |bed| {
+        let swarm = Swarm::of(&bed, 3, 16).await;
+        let (machine, guest) = swarm.guest().await;
+        let holder = |_| {
+            let invite = swarm.personal_invite();
+            let (_, net, _) = swarm.endpoint(&invite, false);
+            net.serve::<ListIssuers, _, _>(|_, _| std::future::ready(Vec::new()));
+            assert!(guest.net.learn(net.contact()));
+            (net, invite.personal().unwrap().certificate().issuer())
+        };
+        let holders = Vec::from_iter((0..600).map(holder));
+        let ids = holders.iter().map(|(net, _)| net.id()).collect();
+        let found = machine.run(guest.members_by_issuer(ids)).await.unwrap();
+        assert_eq!(holders.iter().filter(|(_, issuer)| !found.contains_key(issuer)).count(), 0, "missed");
+    });
+}

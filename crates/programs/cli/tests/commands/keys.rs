@@ -304,3 +304,100 @@ fn an_invite_that_is_printed_after_the_founder_has_left_leads_to_the_members_tha
     founder.process.wait().unwrap();
     has_peers(&workspace.join("late", &format!("{} --port 0", invite())), 1);
 }
+
+/// The new key's file, as it is while `replace-key` runs. `None` if this thread slept through it.
+fn replace_and_catch_next_key(workspace: &Workspace) -> Option<Vec<u8>> {
+    let (mut replace, mut next) = (workspace.command("order --key run replace-key").spawn().unwrap(), None);
+    while next.is_none() && replace.try_wait().unwrap().is_none() {
+        next = fs::read(workspace.path("run/next-organiser.key")).ok();
+    }
+    assert!(replace.wait().unwrap().success());
+    next
+}
+
+/// The folders are put back to how they would be had the command been killed when it had told one member, who then went off.
+#[test]
+fn an_order_stands_though_a_member_returns_with_a_replacement_that_was_cut_off() {
+    let has_tried = || {
+        let workspace = Workspace::new();
+        let mut nodes = backed_up_run(&workspace);
+        let old = fs::read(workspace.path("run/organiser.key")).unwrap();
+        let Some(next) = replace_and_catch_next_key(&workspace) else { return false };
+        let orders_of = |name: &str| workspace.path(name).join("store/orders");
+        until("the member has written the orders", || orders_of("v2").exists());
+        nodes.clear();
+        fs::write(workspace.path("run/organiser.key"), old).unwrap();
+        fs::write(workspace.path("run/next-organiser.key"), next).unwrap();
+        for (name, flags) in [("founder", "--key run"), ("v0", ""), ("v1", "")] {
+            let _ = fs::remove_file(orders_of(name));
+            nodes.push(workspace.join(name, flags));
+        }
+        nodes.iter().for_each(|node| has_peers(node, 2));
+        workspace.run("order --key run rate 2");
+        nodes.push(workspace.join("v2", ""));
+        until("they agree", || {
+            let orders = Vec::from_iter(nodes.iter().map(|node| fs::read(orders_of(&node.name)).ok()));
+            orders.iter().all(|one| *one == orders[0])
+        });
+        workspace.refuses("order --key backup rate 0", "has been replaced");
+        assert_eq!(nodes[0].json("status")["node"]["rate_scale"], 2.0, "the order was lost");
+        true
+    };
+    while !has_tried() {}
+}
+
+#[test]
+fn an_order_that_is_given_during_a_replacement_stands_or_is_refused() {
+    let workspace = Workspace::new();
+    let nodes = backed_up_run(&workspace);
+    // This holds the replacement up after it has read the standing orders.
+    let hold = File::create(workspace.path("run/organiser.lock")).unwrap();
+    hold.lock().unwrap();
+    let mut replace = workspace.command("order --key run replace-key").spawn().unwrap();
+    until("it has begun", || workspace.path("run/replacing.lock").exists());
+    std::thread::sleep(Duration::from_secs(3));
+    let is_given = workspace.output("order --key run rate 2").status.success();
+    drop(hold);
+    if !replace.wait().unwrap().success() {
+        workspace.run("order --key run replace-key");
+    }
+    workspace.run("order --key run pause");
+    nodes[0].until("it obeys the new key", |status| status["node"]["run_paused"] == true);
+    assert_eq!(nodes[0].json("status")["node"]["rate_scale"] == 2.0, is_given, "the order was lost");
+}
+
+#[test]
+fn a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let founder = workspace.join("founder", "--key run --found");
+    let join = |name| workspace.join(name, &format!("{} --port 0", workspace.run("invite --key run")));
+    let _early = ["a", "b"].map(join);
+    copy_keys(&workspace, "backup");
+    let late = join("late");
+    has_peers(&founder, 3);
+    drop(late);
+    let key: Value = serde_json::from_slice(&fs::read(workspace.path("run/organiser.key")).unwrap()).unwrap();
+    let issuer = key["issuers"].as_array().unwrap().last().unwrap()[0].as_str().unwrap();
+    workspace.run(&format!("order --key run ban {issuer}"));
+    workspace.refuses("order --key backup replace-key --lift-bans", issuer);
+    workspace.run("order --key backup replace-key");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "the invite was in the list of processes")]
+fn known_bug_an_invite_that_is_given_as_an_argument_is_never_public() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let invite = workspace.run("invite --key run");
+    for _ in 0..200 {
+        let mut command = workspace.command(&format!("join {invite} --version")).spawn().unwrap();
+        let mut was_public = false;
+        while command.try_wait().unwrap().is_none() {
+            let arguments = fs::read_to_string(format!("/proc/{}/cmdline", command.id()));
+            was_public |= arguments.is_ok_and(|arguments| arguments.contains(invite.trim()));
+        }
+        assert!(!was_public, "the invite was in the list of processes");
+    }
+}
