@@ -111,9 +111,13 @@ impl Availability {
         self.peers.iter().filter(|(_, peer)| peer.is_replica).map(|(&peer, _)| peer)
     }
 
-    /// Whether the peer is one of those, and would make one more copy of the piece.
+    /// Whether the peer stays, and may make one more copy of the piece. The one that it seems to share a computer with
+    /// may be lying.
     pub fn lacks(&self, peer: PeerId, piece: usize) -> bool {
-        self.peers.get(&peer).is_some_and(|peer| peer.is_replica && !peer.bitfield.holds(piece))
+        self.peers.get(&peer).is_some_and(|Sampled { bitfield, .. }| {
+            let is_apart = self.counts_own_machine || bitfield.machine != self.machine;
+            bitfield.stays() && is_apart && !bitfield.holds(piece)
+        })
     }
 
     /// The number of those that stay, but share a computer with another.

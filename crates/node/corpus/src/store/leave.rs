@@ -46,6 +46,7 @@ impl StoreInner {
 
     pub(super) async fn hand_over(&self, waits_for_all: bool) -> bool {
         self.is_leaving.store(true, Ordering::Relaxed);
+        self.proofs.lock().forget_pieces();
         let world = self.net.world();
         let (mut fewest, mut since, mut least) = (usize::MAX, world.now(), Duration::ZERO);
         loop {

@@ -4,6 +4,7 @@
 //! pieces that too few others hold, so that they outlive the organiser. Read-ahead keeps a week's supply of
 //! the mirrored ones. The feeder brings random chunks into memory as fast as the trainer uses them.
 
+mod audit;
 mod feeder;
 mod leave;
 mod neighbours;
@@ -13,7 +14,7 @@ mod read_ahead;
 mod replicate;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,7 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{Either, join5, select};
+use futures::future::{Either, join, join5, select};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Net, Turns};
@@ -126,8 +127,10 @@ struct Corpus {
     seeding: Mutex<Seeding>,
     /// Pieces that replication is fetching, and from whom. Room is set aside for them.
     in_flight: Mutex<BTreeMap<usize, PeerId>>,
-    /// Pieces that a peer has asked this node to keep, and which peer.
-    agreed: Mutex<BTreeMap<usize, PeerId>>,
+    /// Peers that have asked this node to keep a piece, and which piece.
+    agreed: Mutex<BTreeMap<PeerId, usize>>,
+    /// Pieces of this node's that too few of those who claim them have shown, when asked.
+    disputed: Mutex<BTreeSet<usize>>,
 }
 
 impl CorpusStore {
@@ -302,7 +305,7 @@ impl StoreInner {
             self.replicate_forever(corpus),
             self.fill_ahead(manifest),
             self.feed(corpus),
-            self.challenge_forever(corpus),
+            join(self.challenge_forever(corpus), self.audit_forever(corpus)),
         )
         .await
         .0
@@ -350,7 +353,7 @@ impl StoreInner {
             manifest.inspect_err(|why| tracing::error!("can't use the corpus {digest}: {why}")).ok()?;
         let availability =
             Mutex::new(Availability::seen_from(*self.machine.lock(), self.originals.is_some()));
-        let (losses, replication, seeding, in_flight, agreed) = Default::default();
+        let (losses, replication, seeding, in_flight, agreed, disputed) = Default::default();
         Some(Arc::new(Corpus {
             manifest,
             digest,
@@ -361,6 +364,7 @@ impl StoreInner {
             seeding,
             in_flight,
             agreed,
+            disputed,
         }))
     }
 
@@ -398,6 +402,7 @@ impl StoreInner {
         let bytes = transfer::from_peer(&self.net, holder, digest).await;
         if bytes.is_none() {
             corpus.availability.lock().forget(holder);
+            self.proofs.lock().note_failure(holder, self.net.world().now());
         }
         bytes
     }

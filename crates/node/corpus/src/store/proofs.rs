@@ -1,7 +1,7 @@
 //! A peer's word that it holds a piece is enough to fetch from it, but not to let any other copy go. Before that, it
 //! must hash the piece with a number that it couldn't have foreseen.
 //!
-//! It shows each piece once. Nothing can stop a peer from deleting it afterwards, which is why there are several copies.
+//! Nothing can stop a peer from deleting the piece afterwards, which is why there are several copies, and spot checks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -43,8 +43,28 @@ impl Proofs {
         self.0.get(&peer).is_some_and(|shown| shown.pieces.contains(&piece))
     }
 
-    fn failed(&self, peer: PeerId) -> Option<Instant> {
+    /// When it last failed to show or to send a piece.
+    pub fn failed(&self, peer: PeerId) -> Option<Instant> {
         self.0.get(&peer)?.failed
+    }
+
+    pub fn note_failure(&mut self, peer: PeerId, now: Instant) {
+        let shown = self.of(peer, now);
+        (shown.failed, shown.seen) = (Some(now), now);
+    }
+
+    /// Its holders must show it again.
+    pub fn forget_piece(&mut self, piece: Digest) {
+        self.0.values_mut().for_each(|shown| _ = shown.pieces.remove(&piece));
+    }
+
+    /// Every piece must be shown again.
+    pub fn forget_pieces(&mut self) {
+        self.0.values_mut().for_each(|shown| shown.pieces.clear());
+    }
+
+    fn of(&mut self, peer: PeerId, now: Instant) -> &mut Shown {
+        self.0.entry(peer).or_insert(Shown { pieces: BTreeSet::new(), failed: None, seen: now })
     }
 }
 
@@ -93,9 +113,8 @@ impl StoreInner {
         let questions = Vec::from_iter(pieces.chunks(PROOFS_AT_ONCE).map(Vec::from));
         let mut answers = futures::stream::iter(questions).map(ask).buffer_unordered(CALLS_AT_ONCE);
         while let Some((asked, shown)) = answers.next().await {
-            let (proofs, now) = (&mut self.proofs.lock().0, world.now());
-            let entry =
-                proofs.entry(peer).or_insert(Shown { pieces: BTreeSet::new(), failed: None, seen: now });
+            let (mut proofs, now) = (self.proofs.lock(), world.now());
+            let entry = proofs.of(peer, now);
             entry.failed = (shown.len() < asked).then_some(now).or(entry.failed);
             entry.pieces.extend(&shown);
             if shown.is_empty() {
@@ -108,12 +127,11 @@ impl StoreInner {
         self.proofs.lock().failed(peer).is_some_and(|when| self.net.world().since(when) < DOUBT_FOR)
     }
 
-    /// Has the piece's nearer holders show it until so many have, and returns whether they did.
+    /// Has the piece's nearer holders show it now until so many have, and returns whether they did.
     pub(super) async fn is_shown_nearer(&self, corpus: &Corpus, piece: usize, wanted: usize) -> bool {
-        let (digest, now) = (corpus.manifest.pieces[piece], self.net.world().now());
-        self.proofs.lock().0.retain(|_, shown| now < shown.seen + FORGET_AFTER);
-        let (mut shown, mut others): (Vec<_>, Vec<_>) =
-            self.nearer_holders(corpus, piece).into_iter().partition(|&one| self.is_shown(one, digest));
+        let digest = corpus.manifest.pieces[piece];
+        self.proofs.lock().forget_piece(digest);
+        let (mut shown, mut others) = (Vec::new(), self.nearer_holders(corpus, piece));
         while shown.len() < wanted && !others.is_empty() {
             let asked = others.split_off(others.len().saturating_sub(wanted - shown.len()));
             join_all(asked.iter().map(|&holder| self.challenge(holder, vec![digest]))).await;
@@ -131,13 +149,16 @@ impl StoreInner {
                 .for_each_concurrent(CALLS_AT_ONCE, |one| one)
                 .await;
             self.net.world().sleep(IDLE_PAUSE).await;
-            let (sampled, now) =
-                (BTreeSet::from_iter(corpus.availability.lock().peers()), self.net.world().now());
-            self.proofs.lock().0.retain(|peer, shown| {
-                shown.seen = if sampled.contains(peer) { now } else { shown.seen };
-                now < shown.seen + FORGET_AFTER
-            });
         }
+    }
+
+    pub(super) fn forget_absent_provers(&self, corpus: &Corpus) {
+        let (sampled, now) =
+            (BTreeSet::from_iter(corpus.availability.lock().peers()), self.net.world().now());
+        self.proofs.lock().0.retain(|peer, shown| {
+            shown.seen = if sampled.contains(peer) { now } else { shown.seen };
+            now < shown.seen + FORGET_AFTER
+        });
     }
 
     /// Who is to show which pieces next. Those who have failed are asked last.
@@ -158,7 +179,7 @@ impl StoreInner {
 }
 
 impl Corpus {
-    fn claims(&self, piece: Option<usize>) -> (Digest, Vec<PeerId>) {
+    pub(super) fn claims(&self, piece: Option<usize>) -> (Digest, Vec<PeerId>) {
         let availability = self.availability.lock();
         match piece {
             Some(piece) => (self.manifest.pieces[piece], availability.replicas(piece).collect()),

@@ -8,7 +8,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use serde::{Deserialize, Serialize};
 
 use super::neighbours::LookedUp;
-use super::overflow::ShortSince;
+use super::overflow::Shortages;
 use super::replicate::NEAREST_HOLDERS;
 use super::{Corpus, StoreInner};
 use crate::availability::Bitfield;
@@ -40,7 +40,7 @@ pub struct Replication {
 
 impl StoreInner {
     pub(super) async fn survey_forever(&self, corpus: &Corpus) -> Infallible {
-        let (mut looked_up, mut short_since) = (LookedUp::default(), ShortSince::default());
+        let (mut looked_up, mut shortages) = (LookedUp::default(), Shortages::default());
         loop {
             self.survey(corpus).await;
             // This node may know too few members to have met a piece's keepers.
@@ -51,9 +51,8 @@ impl StoreInner {
             } else {
                 corpus.losses.lock().need_no_looks();
             }
-            let is_searching = self.originals.is_some() && !self.is_swarm_small() && !self.is_seeding(corpus);
-            if is_searching || self.originals.is_none() && self.keeps_only_near(corpus) {
-                self.place_a_rare_piece(corpus, &mut short_since).await;
+            if !self.is_seeding(corpus) {
+                self.place_a_rare_piece(corpus, &mut shortages).await;
             }
             // A node that keeps only the pieces near to it can't judge the others.
             let members = if self.keeps_only_near(corpus) { self.dht.members() } else { Vec::new() };
@@ -73,7 +72,8 @@ impl StoreInner {
             // While this node copies, the survey is how it learns what others have just taken.
             let is_copying = !corpus.in_flight.lock().is_empty();
             let is_proving = self.replication(corpus).is_some_and(|count| count.copies_missing > 0);
-            let pause = if is_copying || is_proving || pieces().any(is_rare) {
+            let is_disputing = shortages.keys().any(|piece| corpus.disputed.lock().contains(piece));
+            let pause = if is_copying || is_proving || is_disputing || pieces().any(is_rare) {
                 SURVEY_EVERY_URGENT
             } else {
                 SURVEY_EVERY
