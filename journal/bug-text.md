@@ -42,5 +42,6 @@ later. We didn't trace that. It may be that all 16 keepers were full of pieces o
 minutes for each piece that the node holds. A cache of a thousand pieces takes up to three hours to go through. A volunteer then also asks 12 peers in a survey, where it asked 4, and warns only
 of lost pieces that are near to it.
 
-**What no rule can mend.** Text of which the first copies have not gone out dies with the machines that have it.
+**What no rule can mend.** Text of which the first copies have not gone out dies with the machines that have it. That breaks no promise: nobody is
+told that it is safe (`every_piece_is_synced_on_four_other_disks_at_the_moment_that_the_organiser_may_leave`), and the same files make the same pieces again.
 [Three more bugs](bug-text-copies.md) were mended later: the piece at three copies, a holder that lies, and lost text that is added again.

@@ -9,7 +9,10 @@ use super::{Corpus, StoreInner};
 use crate::limits::{COPIES_WANTED, SURVEY_EVERY_URGENT};
 
 /// In one turn of so many, a random piece must be shown again, since its holders may have deleted it.
-const TURNS_PER_SPOT_CHECK: u64 = 5;
+const TURNS_PER_SPOT_CHECK: u64 = 15;
+/// The same where the sample keeps changing. There would be no end of holders that have yet to show a piece, so those
+/// checks are the only ones.
+const TURNS_PER_SOLE_CHECK: u64 = 5;
 
 impl StoreInner {
     /// One piece at a time, which costs each side a few reads of it. The organiser challenges all holders anyway.
@@ -20,9 +23,13 @@ impl StoreInner {
             if self.originals.is_some() || self.is_leaving() {
                 continue;
             }
-            let is_spot_check = turn.is_multiple_of(TURNS_PER_SPOT_CHECK);
-            // Where the sample keeps changing, there would be no end of holders that have yet to show a piece.
-            if !is_spot_check && !self.is_swarm_small() && !self.keeps_only_near(corpus) {
+            let is_sample_steady = self.is_swarm_small() || self.keeps_only_near(corpus);
+            let is_spot_check = turn.is_multiple_of(if is_sample_steady {
+                TURNS_PER_SPOT_CHECK
+            } else {
+                TURNS_PER_SOLE_CHECK
+            });
+            if !is_spot_check && !is_sample_steady {
                 continue;
             }
             let is_due = |&piece: &usize| {

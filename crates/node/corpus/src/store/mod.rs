@@ -1,8 +1,8 @@
 //! One node's share of the corpus.
 //!
-//! Four tasks run side by side. The survey learns what other peers hold. Replication copies the replicated
-//! pieces that too few others hold, so that they outlive the organiser. Read-ahead keeps a week's supply of
-//! the mirrored ones. The feeder brings random chunks into memory as fast as the trainer uses them.
+//! Five tasks run side by side. The survey learns what other peers hold, and the audit checks it. Replication copies
+//! the replicated pieces that too few others hold, so that they outlive the organiser. Read-ahead keeps a week's supply
+//! of the mirrored ones. The feeder brings random chunks into memory as fast as the trainer uses them.
 
 mod audit;
 mod feeder;

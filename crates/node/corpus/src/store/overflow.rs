@@ -72,14 +72,17 @@ impl StoreInner {
     /// Returns the members that may be asked to keep the piece. Earlier such copies are among them, so all are counted
     /// before another is made.
     async fn count_copies(&self, corpus: &Corpus, piece: usize) -> Vec<PeerId> {
-        if self.is_swarm_small() || self.originals.is_none() && !self.keeps_only_near(corpus) {
+        let has_keepers = self.keeps_only_near(corpus) || self.originals.is_some() && !self.is_swarm_small();
+        if has_keepers {
+            self.offer_to_keepers(corpus, vec![piece], 1).await;
+        } else if !corpus.disputed.lock().contains(&piece) {
+            // The sample will do, unless liars may have filled it.
             return corpus.availability.lock().peers().collect();
         }
-        self.offer_to_keepers(corpus, vec![piece], 1).await;
         let (digest, claims) = corpus.claims(Some(piece));
         let doubted = claims.into_iter().filter(|&one| self.is_doubted(one)).count();
         let members = self.nearest_members(digest.place(), MEMBERS_ASKED_MAX + doubted);
-        for some in members.chunks(KEEPERS).skip(1) {
+        for some in members.chunks(KEEPERS).skip(has_keepers.into()) {
             if self.copies_missing(corpus, piece) > 0 {
                 self.ask(corpus, some.iter().copied()).await;
             }
