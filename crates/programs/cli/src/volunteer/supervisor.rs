@@ -313,6 +313,9 @@ impl Volunteer {
             change,
             mirror::take_fetched_bytes(),
         );
+        if let Some(cap_bytes) = limits.monthly_bytes() {
+            state.usage.keep_room_to_hand_over(cap_bytes);
+        }
         if state.memory.check_usage(Instant::now(), memory::used_bytes(), limits.memory_bytes()) {
             memory::give_back();
         }

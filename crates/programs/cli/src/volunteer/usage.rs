@@ -169,6 +169,10 @@ impl UsageTracker {
         self.trouble.clone().into_iter().chain(lost).collect()
     }
 
+    pub fn keep_room_to_hand_over(&mut self, cap_bytes: u64) {
+        self.file.traffic.keep_room_to_hand_over(cap_bytes, self.file.totals.bytes_per_s);
+    }
+
     pub fn traffic(&self) -> &Traffic {
         &self.file.traffic
     }

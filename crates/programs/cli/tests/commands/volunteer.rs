@@ -117,6 +117,21 @@ fn a_node_hands_over_and_waits_outside_its_hours() {
 }
 
 #[test]
+fn a_node_that_has_used_its_days_share_hands_over() {
+    use chrono::Datelike;
+
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(4);
+    let bytes = |status: &Value| status["totals"]["month_bytes"].as_f64().unwrap();
+    nodes[4].until("it hosts, and has moved some bytes", |status| parts(status) > 0 && bytes(status) > 2e6);
+    // A month has at least 28 shares, and this one begins today.
+    let (cap_gb, day) = (20e-9 * bytes(&nodes[4].json("status")), chrono::Utc::now().day());
+    nodes[4].json(&format!("limits --monthly-gb {cap_gb} --billing-day {day}"));
+    nodes[4].until("it rests", |status| status["state"] == "resting");
+    assert_eq!(nodes[4].json("status")["folder_needed"], false, "{}", nodes[4].log());
+}
+
+#[test]
 fn the_last_members_are_told_by_pause_and_by_leave_to_keep_their_folders() {
     let workspace = Workspace::new();
     let nodes = workspace.swarm(2);
