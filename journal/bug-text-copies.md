@@ -29,6 +29,9 @@ been asked three times, which alone was not enough, and 24 surveys have missed i
 the organiser's folder lacks, and its running node finds them. `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again` failed before.
 The founding text isn't made again in this way, since `init` cut its end off first.
 
+**Other text was refused as a repeat** too, if its file's name and its length were an earlier source's. The command now compares the tokens' hashes.
+`other_text_of_the_same_name_and_length_is_no_repeat` failed before.
+
 **A leaver gave up too soon.** `holders_that_leave_together_wait_until_newcomers_have_the_text` then failed. When one leaver had gone, another
 heard from only two peers in one round, and said at once to keep its folder. It now waits 20 s if it has seen a peer that could make a copy.
 
@@ -40,18 +43,15 @@ held, it dropped four of its seven chunks. The nearer holders must now show the 
 there for a minute. `a_volunteer_gives_up_no_piece_for_holders_that_lie` failed before. It costs up to four small calls for each piece
 that is given up, and at most one wasted download for each liar and minute.
 
-A volunteer that lacks a piece has nothing to check a claim against, short of fetching the piece from each who claims it. So liars still make a
-piece look safe enough not to be copied, unless the volunteer is among the eight nearest to it and has room. One liar can keep a piece at three
-copies, and many can keep it from any. The organiser isn't told that it may leave then, but a loss after it has left goes unrepaired.
-That is `known_bug_volunteers_copy_the_pieces_that_only_liars_claim`. The remedy would be for holders to challenge each other regularly
-and plead for copies, and we have not tried it.
+Liars could still keep a piece from being copied. [That was mended later](bug-false-claims-of-text.md).
 
 The longer wait had also made true warnings late: `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` failed with two of six other
 seeds, with no warning 300 s after a loss. A survey takes 10 s while a piece's keepers are newly dead, and thirty were needed. The wait is for
 first copies, so a piece that the node has seen on a volunteer's disk now waits 8 surveys where the others wait 24.
 
 No rule can avoid every false warning of lost text: a node can't tell a holder that it has yet to meet from one that is gone. The warning
-says only that no member in touch has the piece, and ends when one does.
+says only that no member in touch has the piece, and ends when one does
+(`a_member_says_so_when_text_is_lost_and_stops_when_it_is_back`). So it is true even then, nothing is deleted for it, and we don't count it as a bug.
 
 `add-data` of the founding text adds it a second time. But `init` with the same files made the same pieces byte for byte, so
 [those can be copied back](../docs/data.md).

@@ -170,6 +170,15 @@ impl Manifest {
         pieces(one) == pieces(other)
     }
 
+    /// The same, though one may be mirrored where the other is replicated.
+    pub fn has_same_tokens(&self, one: &Source, other: &Source) -> bool {
+        let index = |volume: &Volume| match &volume.chunks {
+            Chunks::Replicated(range) => Digest::of(&INDEX.encode(&self.pieces[range.clone()].to_vec())),
+            Chunks::Mirrored(index) => *index,
+        };
+        one.volumes.iter().map(index).eq(other.volumes.iter().map(index))
+    }
+
     /// The share of training sequences that come from a source.
     pub fn share(&self, source: usize) -> f64 {
         self.sources[source].weight / self.sources.iter().map(|source| source.weight).sum::<f64>()

@@ -50,8 +50,9 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         staging: &staging,
     })?;
     let (old, new) = built.manifest.sources.split_at(current.manifest.sources.len());
-    let is_repeat =
-        |new: &&Source| old.iter().any(|old| (&old.name, old.tokens()) == (&new.name, new.tokens()));
+    let is_repeat = |new: &&Source| {
+        old.iter().any(|old| old.name == new.name && built.manifest.has_same_tokens(old, new))
+    };
     if let Some(repeat) = new.iter().find(is_repeat) {
         // The run may have lost that text's pieces. The same text makes the same ones, so no order is needed.
         let is_known = |new| old.iter().any(|old| built.manifest.is_same_text(old, new));

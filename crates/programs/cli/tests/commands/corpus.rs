@@ -264,6 +264,17 @@ fn added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again() {
 }
 
 #[test]
+fn other_text_of_the_same_name_and_length_is_no_repeat() {
+    let workspace = Workspace::new();
+    let _founder = workspace.swarm(0);
+    for words in ["a few more words. ", "some other words. "] {
+        fs::write(workspace.path("more"), words.repeat(2000)).unwrap();
+        workspace.run("order --key run add-data more --dir founder");
+    }
+    workspace.refuses("order --key run add-data more --dir founder", "already trains");
+}
+
+#[test]
 fn nodes_on_the_organisers_own_machine_do_not_make_it_safe_to_leave_a_run_that_others_can_join() {
     let workspace = Workspace::new();
     let port = free_port();
