@@ -16,3 +16,7 @@ which failed before, and `a_snapshots_copy_is_found_on_a_member_that_was_let_go_
 
 **Cost.** A leader polls its former members until their last copies expire. Anyone can claim to have copies, so 1,024
 false members can still fill the second half of the list, in a run with an open invite. One member's pure clients are not enrolled.
+
+Those keep out only a holder that the record doesn't name, such as one of a snapshot or an older save
+(`known_bug_a_holder_is_enrolled_however_many_false_keys_claim_copies`). We see no fix, and built none. A bounded list must choose among claims that it can't tell apart. Turns or
+a lottery go by keys, which cost nothing in an open run, and a proof of a copy is no bar, since any member can fetch one. Personal invites, the default, prevent it.

@@ -13,7 +13,8 @@ system can't say, `open` uses that address. On Linux it doesn't, since a browser
 reproductions on real processes failed before and pass now.
 
 **Cost.** On Windows and macOS a bookmark of the page no longer works; that path was not run there. The invite is still
-public for the instant before the program starts again.
+public for the instant before the program starts again. No program can mend that: the system lists its arguments before it runs, and
+to refuse such an invite would not take it back. That is `known_bug_an_invite_that_is_given_as_an_argument_is_never_public`. `HIVEMESH_INVITE` and the page avoid it.
 
 ## Personal invites are the default
 

@@ -174,3 +174,20 @@ They changed tests and judges too, between a1f9dc96 and 674aed3b. Someone who wr
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | Its first case passes, in a test of its own. Its second is still an expected failure, under a name that says so. |
 | The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | They wanted the snapshot complete even if a part's copies had all gone with the old disks, which only other weights could bring about. They now want that part left out, and compare every other part's bytes, in the same time. |
 | `a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again` | It failed on two of eight other seeds, before these changes too. In each, every copy of the failing part's last save had gone with the voters' disks. The check of descent now leaves out such a part, and no other. |
+
+## Those remedies, read by someone else
+
+Someone who wrote neither the tests nor the remedies of 0f8c2a16 compared each with the test as it first was.
+
+| test | as strict as the original? |
+| --- | --- |
+| `a_council_with_a_long_chain_replaces_voters_that_die_in_quick_succession` | Yes. It is the original, line for line. |
+| `a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter` | No. Its `settle(180)` came after a new wait of 120 s, so the swarm had 300 s where it had 180. It is now `settle(60)`. It still allows `order recover` in two cases of three, if a node asks for it, which is the known issue of small councils. It asks more in that each save is served on. |
+| the ordered snapshot on full disks | Not then: the original's wait of 100 s ran only as an expected failure, which its own seed could have met too. Since that bug was mended it passes with that seed and 19 more, which is stricter. |
+| `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` | Nearly. A piece that came back through a copy on its way had its bytes compared in the original, and now only its files counted. It is now compared too. Excusing a second piece that lost every copy is right. |
+| the late trainer's count | No, and it can't be while that fails. The expected failure has the original's rows and counts, and no other assertion has its words. |
+| the rule for stalls | It fails exactly what it did before that commit, so it still grants the minute that the original didn't. What it excuses is now printed, and is added after the simulator has looked at its allowances, so it hides nothing else. |
+| `known_bug_honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end` | It was new. It first asserts that its case has come, and only the last assertion has the expected words. |
+
+**Changed since, and yet to be read by someone else.** `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` checked that its piece was gone by cutting the power, which
+brings back files that were deleted earlier. It failed so, with no copy before the cut, one after it, and seven nodes warning. It now counts that very piece's files without a cut. Its seed and its 300 s are the same.

@@ -287,3 +287,16 @@ impl MemberTable {
         .collect()
     }
 }
+
+/// In an open run. Nothing tells a false key's claim to a copy that the record doesn't name from a true one.
+#[test]
+#[should_panic(expected = "false keys keep a holder off the list")]
+fn known_bug_a_holder_is_enrolled_however_many_false_keys_claim_copies() {
+    let (mut members, key) =
+        (MemberTable::default(), |n: usize| PeerId(blake3::hash(&n.to_le_bytes()).into()));
+    (0..2 * MEMBERS_MAX).for_each(|n| assert!(members.enrol_if_room(key(n), true)));
+    let (named, unnamed) = (key(usize::MAX), key(usize::MAX - 1));
+    members.keep(&[named].into());
+    assert!(members.enrol_if_room(named, true));
+    assert!(members.enrol_if_room(unnamed, true), "false keys keep a holder off the list");
+}

@@ -146,7 +146,7 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
             for (part, save) in swarm.parts().zip(saves).filter_map(|(part, save)| Some((part, save?))) {
                 assert!(swarm.history(part).descends(Some(swarm.served()[&part].0), save), "{part:?}");
             }
-            swarm.settle(180).await;
+            swarm.settle(60).await;
             swarm.save_all(40).await;
             assert_eq!(swarm.losses(), 0);
             needs_order
