@@ -163,6 +163,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 
 - [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
 - [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
+- [False claims kept a piece of the text from being copied](bug-false-claims-of-text.md)
 - [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
 - [A crash in the background](bug-background-crash.md): the node stayed down.
 - [A half-written file](bug-half-written.md): it warned for good.
@@ -183,6 +184,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [`replace-key` from a backup destroyed the key and left the thief in charge](bug-replace-key.md)
 - [The issuer of a member that stayed only a moment was forgotten](bug-brief-members-issuer.md)
 - [An order was refused just after `replace-key` was killed](bug-half-spread-replacement.md)
+- [A node near its monthly cap stopped without handing over](bug-handover-at-a-cap.md)
 - [Orders that were reported as given were lost](bug-lost-orders.md)
 - [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)
 - [`RemoteMoE` returned a wrong gradient, and other faults of the Python client](bug-python-gradients.md)

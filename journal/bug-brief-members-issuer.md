@@ -14,4 +14,9 @@ That alone failed: a silent member whose invite had just been voided was noted a
 **The test.** `the_issuer_of_a_member_that_stayed_for_a_moment_is_remembered` forgot seven issuers of ten without the fix.
 The first test then passed 48 of 48 runs on those cores.
 
-**The cost.** None that we know of. Nobody else has tried to break this fix yet.
+**The cost.** None that we know of.
+
+**Tried against it.** Members left banned issuers out of their answer. So if a thief had banned an issuer that the backup lacked, and its members
+were off, `replace-key --lift-bans` voided it unasked. The command now leaves those out only if it keeps the bans.
+`a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned` failed before. By reading, a thief can also push
+absent issuers out of a member's list with 256 of its own, at each member that it meets.

@@ -6,8 +6,21 @@ The next order said that the key had been replaced, though the folder had the ne
 **The cause,** by reading. The killed command had reached only some members. The order first asked whether the new key had
 been taken, and found that it had not. It then went on with the old key, and met the replacement.
 
-**The fix.** An order that is refused for its key, while the folder has a next key, looks again and is repeated, up to three times.
+**The first fix** repeated an order that was refused for its key.
 
-**The test** is that one. It doesn't force the race, so it fails only rarely without the fix.
+**Tried against it.** Two orders were reported as given, and then lost.
 
-**The cost.** Such an order may ask for the passphrase again. Nobody else has tried to break this fix yet.
+- The killed command had told one member, who then went off. The others confirmed an order of the old key, and the member brought back the
+  replacement, which voided it.
+- An order came while `replace-key` was running, after that had read the standing orders.
+
+**The fix.** The new key's file holds the signed replacement. An order that finds that file passes the replacement on, waits until
+several members have it, and then uses the new key. If it can't, it says to run `replace-key` again. It never goes on with the old key, so the
+first race and its fix are gone. Orders share a lock in the folder, which `replace-key` takes for itself.
+
+**The tests.** `an_order_stands_though_a_member_returns_with_a_replacement_that_was_cut_off` and
+`an_order_that_is_given_during_a_replacement_stands_or_is_refused` force their races, and both failed with only the first fix.
+
+**The cost.** `next-organiser.key` has a new version. A replacement that was cut off takes effect even if no member had heard of it, and
+with the standing orders of that time. The order that finishes it may ask for both passphrases. `replace-key` is refused while another order runs
+from the same folder. An order from another copy of the old key is still voided if it comes during a replacement, as a thief's must be.

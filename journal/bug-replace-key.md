@@ -17,7 +17,7 @@ cut off, and a repeat takes a higher number. The recovery key is not sealed, and
 `a_replacement_that_is_killed_leaves_a_key_that_works_and_can_be_repeated` and `a_new_key_undoes_a_thiefs_text_and_bans`.
 All five reproductions on real processes failed before and pass now.
 
-**Left.** An issuer that none of the 256 sampled members has met is not found. A recovery key that 1.0.0-rc.1 sealed needs
+**Left.** A recovery key that 1.0.0-rc.1 sealed needs
 its passphrase.
 
 **Cost.** Shutting out a thief's members takes `--void-unknown`. Whoever reads `recovery.key` needs no passphrase.
@@ -28,3 +28,9 @@ issuer, and `--void-unknown` then dropped the text unasked. Both questions now c
 unasked too. Each member of a run with personal invites now keeps the last 256 issuers that it has met in a file, and the command asks
 for those. `a_backup_asks_before_it_voids_the_invites_of_members_that_are_off` failed before. A member can make issuers
 up, which costs the organiser a `--void-unknown`.
+
+**An issuer that no sampled member had met** was voided unasked, since the command asked 256 members. It now asks every owner and holder
+that the councils name, and for up to five minutes whomever those name in turn: each answer has 16 more members.
+`the_issuer_of_every_member_is_found_however_many_there_are` has 600, and its first form missed 345 of them before. By our estimate it costs
+a few minutes and 40 MB among 4,000, which was not run. No member can know of invites that nobody has used. If they are voided by mistake,
+another `replace-key --keep-issuer ID` makes them good again.

@@ -9,6 +9,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{Class, Net, Purpose, Rpc};
 use hivemesh_run::OrderSet;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::order_gossip::OrderGossip;
@@ -16,29 +17,38 @@ use crate::state_file::StateFile;
 
 /// Members meet different peers, so between them they remember far more.
 const ISSUERS_MAX: usize = 256;
+/// If each member names so many of its peers at random, all but a few newcomers are named by somebody.
+pub(crate) const MEMBERS_NAMED: usize = 16;
 const NOTE_EVERY: Duration = Duration::from_secs(2);
 
 /// Each with the organiser's key that certified it, or with itself if only an order admits it. The last to be found is last.
 const FILE: StateFile<Vec<(PeerId, PeerId)>> = StateFile::new("issuers", 1);
 
-/// The reply leaves out those that are void or banned already.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ListIssuers;
 
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Met {
+    /// Without those that are void already. The banned are among them, since a thief may have banned them.
+    pub issuers: Vec<PeerId>,
+    /// Some others to ask.
+    pub members: Vec<PeerId>,
+}
+
 impl Rpc for ListIssuers {
-    type Reply = Vec<PeerId>;
+    type Reply = Met;
     const METHOD: u8 = 212;
     const CLASS: Class = Class::Control;
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 8;
-    const REPLY_BYTES_MAX: usize = 8 + 32 * ISSUERS_MAX;
+    const REPLY_BYTES_MAX: usize = 8 + 32 * (ISSUERS_MAX + MEMBERS_NAMED);
 }
 
 pub(crate) async fn remember(net: Net, dht: Dht, orders: Arc<OrderGossip>) {
     let world = net.world();
     let met = Arc::new(Mutex::new(FILE.read(world).await.unwrap_or_default()));
     let present = {
-        let net = net.clone();
+        let (net, dht) = (net.clone(), dht.clone());
         move || {
             // The silent count too, since a member may come and go between two notes.
             let members = dht.peers().into_iter().chain(dht.met());
@@ -49,15 +59,15 @@ pub(crate) async fn remember(net: Net, dht: Dht, orders: Arc<OrderGossip>) {
             Vec::from_iter(members.filter_map(invitation))
         }
     };
-    let (listed, newest) = (met.clone(), present.clone());
+    let (listed, newest, asked) = (met.clone(), present.clone(), world.clone());
     net.serve::<ListIssuers, _, _>(move |_, ListIssuers| {
         let policy = orders.read(OrderSet::membership);
         let mut issuers = listed.lock().clone();
         note(&mut issuers, &newest());
         issuers
             .retain(|(issuer, key)| policy.organiser_keys.contains(key) || policy.admitted.contains(issuer));
-        let issuers = issuers.into_iter().map(|(issuer, _)| issuer);
-        std::future::ready(issuers.filter(|issuer| !policy.banned.contains_key(issuer)).collect())
+        let members = dht.peers().into_iter().choose_multiple(&mut asked.rng(), MEMBERS_NAMED);
+        std::future::ready(Met { issuers: issuers.into_iter().map(|(issuer, _)| issuer).collect(), members })
     });
     loop {
         let news = note(&mut met.lock(), &present());

@@ -1,6 +1,6 @@
 //! Giving the organiser's orders. The member who lets a guest in may be stale or cut off, so its word is never enough.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -9,9 +9,8 @@ use futures::future::{join_all, select};
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
 use hivemesh_run::{ORDERS_MAX, Order, Organiser, Replacement, SignedOrder};
-use rand::seq::SliceRandom;
 
-use crate::issuers::ListIssuers;
+use crate::issuers::{ListIssuers, MEMBERS_NAMED, Met};
 use crate::order_gossip::{GOSSIP_FANOUT, MET_MAX, WITNESSES};
 use crate::{ASK_TIMEOUT, Guest};
 
@@ -21,8 +20,8 @@ const SEARCH_TIME: Duration = Duration::from_secs(3);
 const ASKED_EVERY: Duration = Duration::from_millis(300);
 /// How often an order is signed, each time after finding one with a later stamp.
 const STAMPS_MAX: usize = 3;
-/// So many are asked who invited them. That finds all but 1 in 170 of the issuers that have 2% of a large swarm.
-const MEMBERS_SAMPLED: usize = 256;
+/// Members that only others have named are asked for no longer than this, since a thief's can name any number.
+const NAMED_MEMBERS_TIME: Duration = Duration::from_secs(300);
 const MEMBERS_ASKED_AT_ONCE: usize = 64;
 /// So many of those whom a new key shuts out are told of it. Each gets all the orders.
 const OUTCASTS_TOLD_MAX: usize = 48;
@@ -126,48 +125,76 @@ impl Guest {
         self.orders.ignore_bans();
     }
 
-    /// The members that answer, by their issuers. In a large swarm it is a sample, of `others` and this guest's peers.
-    /// An issuer that they only remember has none.
+    /// The members that answer, by their issuers. It asks all of `others`, this guest's peers, and whomever those name in
+    /// turn. An issuer that they only remember has no members.
     pub async fn members_by_issuer(&self, others: BTreeSet<PeerId>) -> BTreeMap<PeerId, Vec<PeerId>> {
         self.search().await;
-        let known = others.into_iter().chain(self.dht.peers()).chain(self.dht.members());
-        let mut members = Vec::from_iter(BTreeSet::from_iter(known));
-        members.shuffle(&mut self.net.world().rng());
+        let world = self.net.world();
+        let mut known =
+            BTreeSet::from_iter(others.into_iter().chain(self.dht.peers()).chain(self.dht.members()));
+        let (mut unasked, mut named) = (Vec::from_iter(known.clone()), VecDeque::new());
         let ask = async |member| {
-            let met = self.net.call(member, &ListIssuers, self.net.world().now() + ASK_TIMEOUT).await;
-            Some((self.net.issuer_of(member)?, member, met.ok()?))
+            if self.net.contact_of(member).is_none() {
+                self.dht.find_peer(member, world.now() + ASK_TIMEOUT).await;
+            }
+            let met = self.net.call(member, &ListIssuers, world.now() + ASK_TIMEOUT).await;
+            Some((self.net.issuer_of(member)?, met.is_ok().then_some(member), met.unwrap_or_default()))
         };
-        let asked = futures::stream::iter(members).take(MEMBERS_SAMPLED).map(ask);
-        let answers: Vec<_> = asked.buffer_unordered(MEMBERS_ASKED_AT_ONCE).collect().await;
-        let mut by_issuer = BTreeMap::<_, Vec<_>>::new();
-        for (issuer, member, met) in answers.into_iter().flatten() {
-            met.into_iter().for_each(|issuer| _ = by_issuer.entry(issuer).or_default());
-            by_issuer.entry(issuer).or_default().push(member);
+        let (mut answers, mut by_issuer) = (FuturesUnordered::new(), BTreeMap::<_, Vec<_>>::new());
+        let deadline = world.now() + NAMED_MEMBERS_TIME;
+        loop {
+            while answers.len() < MEMBERS_ASKED_AT_ONCE
+                && let Some(member) =
+                    unasked.pop().or_else(|| named.pop_front().filter(|_| world.now() < deadline))
+            {
+                answers.push(ask(member));
+            }
+            let Some(answer) = answers.next().await else { return by_issuer };
+            let Some((issuer, member, Met { issuers, members })) = answer else { continue };
+            issuers.into_iter().for_each(|issuer| _ = by_issuer.entry(issuer).or_default());
+            by_issuer.entry(issuer).or_default().extend(member);
+            named.extend(members.into_iter().take(MEMBERS_NAMED).filter(|&one| known.insert(one)));
         }
-        by_issuer
     }
 
-    /// Makes `new` the organiser's key, and has it sign the orders `carried_over` with their stamps. Returns how many
-    /// members that stay in the run have taken it.
-    pub async fn replace_key(
+    /// The orders that make `new` the organiser's key, and by which it takes those `carried_over` with their stamps.
+    pub fn sign_replacement(
         &self,
         recovery: &Organiser,
         new: &Organiser,
         (number, generation): (u8, u32),
         carried_over: &[(Order, u64)],
-        outcasts: &[PeerId],
-    ) -> Result<usize, OrderError> {
+    ) -> Vec<SignedOrder> {
         let replacement =
             Replacement { number, key: new.id(), generation, orders: carried_over.len() as u16 };
-        let replacement = recovery.order(Order::ReplaceKey(replacement), self.unix_ms());
-        let mut signed = vec![replacement.clone()];
+        let mut signed = vec![recovery.order(Order::ReplaceKey(replacement), self.unix_ms())];
         signed.extend(carried_over.iter().map(|&(order, stamp)| new.order(order, stamp)));
-        // Nobody who has the new key will talk to them, not even this guest, so they would go on obeying the old one.
+        signed
+    }
+
+    /// Takes what [`Guest::sign_replacement`] gave. Returns how many members that stay in the run have taken it.
+    pub async fn replace_key(
+        &self,
+        signed: &[SignedOrder],
+        outcasts: &[PeerId],
+    ) -> Result<usize, OrderError> {
+        self.tell_outcasts(signed, outcasts).await;
+        self.orders.merge(signed.to_vec());
+        self.witnesses(signed.first()).await
+    }
+
+    /// The same from a guest whom the old key has invited. Those who take it will tell that guest nothing more.
+    pub async fn pass_on_replacement(&self, signed: &[SignedOrder], outcasts: &[PeerId]) {
+        self.tell_outcasts(signed, outcasts).await;
+        let peers = self.orders.likeliest_peers().into_iter().filter(|peer| !outcasts.contains(peer));
+        join_all(peers.take(GOSSIP_FANOUT).map(|peer| self.orders.push(peer, signed.to_vec()))).await;
+    }
+
+    /// Nobody who has the new key will talk to them, not even this guest, so they would go on obeying the old one.
+    async fn tell_outcasts(&self, signed: &[SignedOrder], outcasts: &[PeerId]) {
         for some in outcasts[..outcasts.len().min(OUTCASTS_TOLD_MAX)].chunks(GOSSIP_FANOUT) {
-            join_all(some.iter().map(|&outcast| self.orders.push(outcast, signed.clone()))).await;
+            join_all(some.iter().map(|&outcast| self.orders.push(outcast, signed.to_vec()))).await;
         }
-        self.orders.merge(signed);
-        self.witnesses(Some(&replacement)).await
     }
 
     /// Reconciles orders until three members, or all that there have ever been, have done so and uphold `order`.

@@ -110,15 +110,24 @@ pub fn read_json<T: Json>(path: &Path) -> Result<Option<T>> {
 
 /// Held until the file is dropped or the process dies. `None` if another process holds it.
 pub fn try_lock(path: &Path) -> Result<Option<File>> {
+    try_lock_by(path, File::try_lock)
+}
+
+/// The same, but any number of processes can hold it in this way.
+pub fn try_lock_shared(path: &Path) -> Result<Option<File>> {
+    try_lock_by(path, File::try_lock_shared)
+}
+
+fn try_lock_by(path: &Path, lock: fn(&File) -> Result<(), TryLockError>) -> Result<Option<File>> {
     let file = open_lock(path)?;
-    match file.try_lock() {
+    match lock(&file) {
         Ok(()) => Ok(Some(file)),
         Err(TryLockError::WouldBlock) => Ok(None),
         Err(TryLockError::Error(error)) => Err(unwritable(path, error)),
     }
 }
 
-/// The same, but it waits for the other process.
+/// As [`try_lock`], but it waits for the other process.
 pub fn lock(path: &Path) -> Result<File> {
     let file = open_lock(path)?;
     file.lock().map_err(|error| unwritable(path, error))?;
@@ -126,5 +135,5 @@ pub fn lock(path: &Path) -> Result<File> {
 }
 
 fn open_lock(path: &Path) -> Result<File> {
-    File::options().create(true).append(true).open(path).map_err(|error| unwritable(path, error))
+    File::options().create(true).read(true).append(true).open(path).map_err(|error| unwritable(path, error))
 }

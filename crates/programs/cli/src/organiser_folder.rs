@@ -58,10 +58,15 @@ pub struct NextKeyFile {
     /// That of the replacement. A later attempt takes a higher one, so this one can never override it.
     pub number: u8,
     pub secret: Secret,
+    /// The signed orders that make it the key, and the members whom they shut out. With those, another command can finish it.
+    #[serde(default, with = "hex::serde")]
+    pub replacement: Vec<u8>,
 }
 
 impl files::Json for NextKeyFile {
-    const FORMAT: Format<Self> = Format::new("next organiser key", 1);
+    /// Version 1 lacks only the replacement.
+    const FORMAT: Format<Self> =
+        Format::new("next organiser key", 2).reading_older(|_, file| serde_json::from_slice(file).ok());
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -81,6 +86,10 @@ impl OrganiserKeyFile {
     pub fn new(organiser: &Organiser, passphrase: &str) -> Result<Self> {
         let (run, secret) = (organiser.id().to_string(), Secret::new(organiser.seed(), passphrase)?);
         Ok(Self { run, secret, founding: FoundingState::NotYet, generation: 0, issuers: Vec::new() })
+    }
+
+    fn issuers(&self) -> Vec<PeerId> {
+        self.issuers.iter().filter_map(|(id, _)| id.parse().ok()).collect()
     }
 }
 
@@ -130,23 +139,28 @@ impl OrganiserFolder {
         files::read_json(&self.dir.join(NEXT_KEY))
     }
 
-    /// Puts the new key on disk beside the old, and `kept` on record. Returns every issuer on record, to which none
-    /// is added until the replacement is over.
-    pub fn begin_replacement(&self, next: &NextKeyFile, kept: &[PeerId]) -> Result<Vec<PeerId>> {
+    /// Puts `kept` on record, and the new key on disk beside the old. `prepare` is given every issuer on record, to which
+    /// none is added until the replacement is over.
+    pub fn begin_replacement(
+        &self,
+        kept: &[PeerId],
+        prepare: impl FnOnce(Vec<PeerId>) -> Result<NextKeyFile>,
+    ) -> Result<NextKeyFile> {
         let known = self.issuers()?;
         self.amend(|key| {
             let kept = kept.iter().filter(|issuer| !known.contains(issuer));
             key.issuers.extend(kept.map(|issuer| (issuer.to_string(), "another copy of the key".into())));
-            files::write_json(&self.dir.join(NEXT_KEY), next)
-        })??;
-        self.issuers()
+            let next = prepare(key.issuers())?;
+            files::write_json(&self.dir.join(NEXT_KEY), &next)?;
+            Ok(next)
+        })?
     }
 
-    /// For when members have taken the new key.
+    /// For when members have taken the new key. Two orders may find that at once.
     pub fn finish_replacement(&self, next: NextKeyFile) -> Result<()> {
         self.amend(|key| key.secret = next.secret)?;
         let path = self.dir.join(NEXT_KEY);
-        fs::remove_file(&path).map_err(|error| files::unwritable(&path, error))
+        files::remove(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })
     }
 
     /// The first call asks for the passphrase, if the key has one.
@@ -183,7 +197,7 @@ impl OrganiserFolder {
     }
 
     pub fn issuers(&self) -> Result<Vec<PeerId>> {
-        Ok(read_key(&self.dir)?.issuers.iter().filter_map(|(id, _)| id.parse().ok()).collect())
+        Ok(read_key(&self.dir)?.issuers())
     }
 
     pub fn invite(&self) -> Option<Invite> {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use hivemesh_corpus::{Digest, Manifest};
 use hivemesh_ids::PeerId;
 use hivemesh_node::{Guest, OrderError};
-use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser};
+use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser, SignedOrder};
 
 use super::order;
 use crate::guest::Target;
@@ -17,8 +17,10 @@ use crate::organiser_folder::{CORPUS, KEY, NextKeyFile, OrganiserFolder, RECOVER
 use crate::passphrase::Secret;
 use crate::{files, passphrase, words};
 
-/// Held for the whole of a replacement.
+/// Held for the whole of a replacement, and shared by other orders. The new key wouldn't take over one that came meanwhile.
 const REPLACING_LOCK: &str = "replacing.lock";
+/// How often a replacement that was cut off is passed on before the organiser is asked to repeat it.
+const PASSES_MAX: usize = 3;
 /// How every file with a format begins, unlike the corpus's many pieces of tokens.
 const FORMAT_PREFIX: &[u8; 9] = b"hivemesh ";
 
@@ -68,7 +70,7 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
     let recovery = read_recovery_key(&args.recovery.clone().unwrap_or(folder.dir.join(RECOVERY_KEY)))?;
     fs::create_dir_all(&folder.dir).map_err(|error| files::unwritable(&folder.dir, error))?;
     let _lock = files::try_lock(&folder.dir.join(REPLACING_LOCK))?
-        .context("another command is replacing this key; wait for it")?;
+        .context("another order is being given with this key; wait for it, or stop it")?;
     let is_lost = folder.is_key_lost();
     let passphrase = match is_lost {
         true => passphrase::given_new().unwrap_or_default(),
@@ -92,7 +94,11 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         if guest.run.invite_only && !args.keep_all_invites {
             let holders = saves().flat_map(|saved| saved.holders.iter().copied());
             let members = holders.chain(parts.iter().filter_map(|part| part.owner)).collect();
-            outcasts = args.outcasts(guest.members_by_issuer(members).await, &known);
+            let mut members = guest.members_by_issuer(members).await;
+            // That takes minutes in a large swarm.
+            guest.catch_up().await?;
+            members.retain(|&issuer, _| args.lift_bans || !guest.orders(|book| book.bans(issuer)));
+            outcasts = args.outcasts(members, &known);
         }
         // `--void-unknown` answers both questions, so whoever gives it must have seen both.
         let (outcasts, manifest) = match (outcasts, args.text_to_go_back_to(guest, &folder)) {
@@ -121,13 +127,15 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
         let generations = [guest.archive.generation(), guest.orders(|book| book.replaced_generation())];
         let generation = saves().map(|saved| saved.version.generation).chain(generations).max();
         let generation = folder.last_generation(generation.unwrap_or(0))?;
-        let next = NextKeyFile { number, secret };
-        let orders = carry(folder.begin_replacement(&next, &args.keep_issuer)?)?;
-        let confirmations =
-            guest.replace_key(&recovery, &new, (number, generation), &orders, &outcasts).await?;
+        let mut signed = Vec::new();
+        let next = folder.begin_replacement(&args.keep_issuer, |issuers| {
+            signed = guest.sign_replacement(&recovery, &new, (number, generation), &carry(issuers)?);
+            Ok(NextKeyFile { number, secret, replacement: postcard::to_stdvec(&(&signed, &outcasts))? })
+        })?;
+        let confirmations = guest.replace_key(&signed, &outcasts).await?;
         folder.finish_replacement(next)?;
 
-        let bans = orders.iter().filter(|(order, _)| matches!(order, Order::Ban(_))).count();
+        let bans = signed.iter().filter(|signed| matches!(signed.order(), Order::Ban(_))).count();
         let void = match args.keep_all_invites {
             true => "The old one gives no more orders, but its invites stay good",
             false => "The old one, and personal invites that this folder has no record of, are void",
@@ -151,28 +159,51 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
     })
 }
 
-/// Opens the organiser's folder. If a replacement was cut off after members took the new key, it is finished first.
-pub fn settled(key: &Path, target: &Target) -> Result<OrganiserFolder> {
+/// Opens the organiser's folder, with a lock that keeps its key from being replaced meanwhile.
+///
+/// A replacement that was cut off is finished first. A member that is off may have it, and would bring it back to void
+/// whatever the old key has ordered since.
+pub fn settled(key: &Path, target: &Target) -> Result<(OrganiserFolder, Option<File>)> {
     let folder = OrganiserFolder::open(key)?;
-    if !matches!(folder.next_key(), Ok(Some(_))) {
-        return Ok(folder);
-    }
-    if let Some(_lock) = files::try_lock(&folder.dir.join(REPLACING_LOCK))?
-        && let Some(next) = folder.next_key()?
-        && let Ok(new) = next.secret.open().map(Organiser::from_seed)
-    {
-        let is_taken = order::visit_as(&new, &folder, target, async |guest| {
-            guest.repeat_orders().await;
-            Ok(guest.orders(|book| book.key().1) == new.id())
-        });
-        if is_taken.unwrap_or(false) {
-            folder.finish_replacement(next)?;
-            println!(
-                "A replacement that was cut off has taken effect. {KEY} holds the new key, so back it up again."
-            );
+    // No key is replaced in a folder that can't be written.
+    let lock = match files::try_lock_shared(&folder.dir.join(REPLACING_LOCK)) {
+        Ok(lock) => Some(lock.context("another command is replacing this key; wait for it")?),
+        Err(_) => None,
+    };
+    let unfinished =
+        "a replacement of the key was cut off, and can't be finished; run `order replace-key` again";
+    let Some(next) = folder.next_key().context(unfinished)? else { return Ok((folder, lock)) };
+    spread(&next, &folder, target).context(unfinished)?;
+    folder.finish_replacement(next)?;
+    println!(
+        "A replacement that was cut off has taken effect. {KEY} holds the new key, so back it up again."
+    );
+    Ok((OrganiserFolder::open(key)?, lock))
+}
+
+/// Succeeds once several members have the new key. Those who lack it let in only the old one's guests.
+fn spread(next: &NextKeyFile, folder: &OrganiserFolder, target: &Target) -> Result<()> {
+    let new = Organiser::from_seed(next.secret.open()?);
+    let confirm = || {
+        order::visit_as(&new, folder, target, async |guest| {
+            guest.catch_up().await?;
+            ensure!(guest.orders(|book| book.key().1) == new.id(), "members have another key");
+            Ok(())
+        })
+    };
+    let replacement = postcard::from_bytes::<(Vec<SignedOrder>, Vec<PeerId>)>(&next.replacement);
+    let Ok((signed, outcasts)) = replacement else { return confirm() };
+    for _ in 0..PASSES_MAX {
+        if confirm().is_ok() {
+            return Ok(());
         }
+        // If the old key is refused, the new one has just arrived.
+        let _ = order::visit(folder, target, async |guest| {
+            guest.pass_on_replacement(&signed, &outcasts).await;
+            Ok(())
+        });
     }
-    Ok(folder)
+    confirm()
 }
 
 fn read_recovery_key(path: &Path) -> Result<Organiser> {

@@ -20,8 +20,6 @@ use crate::words;
 
 /// Time for a lookup of several slow round trips.
 const MEMBER_SEARCH: Duration = Duration::from_secs(15);
-/// Each try passes the replacement on to more members.
-const SPREADING_RETRIES: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -104,21 +102,7 @@ pub fn main(args: Args) -> Result<()> {
     if let OrderCommand::ReplaceKey(replace) = &args.command {
         return key::replace(&key, &args.target, replace);
     }
-    // A replacement that was cut off may have reached only some members, so that neither key seems to be in force.
-    let mut retries = 0..SPREADING_RETRIES;
-    loop {
-        let outcome = give(key::settled(&key, &args.target)?, &args);
-        let is_replaced =
-            outcome.as_ref().is_err_and(|error| error.downcast_ref() == Some(&OrderError::NotOrganiser));
-        let has_next_key =
-            || OrganiserFolder::open(&key).is_ok_and(|folder| matches!(folder.next_key(), Ok(Some(_))));
-        if !is_replaced || !has_next_key() || retries.next().is_none() {
-            return outcome;
-        }
-    }
-}
-
-fn give(folder: OrganiserFolder, args: &Args) -> Result<()> {
+    let (folder, _lock) = key::settled(&key, &args.target)?;
     let is_forced = matches!(args.command, OrderCommand::Ban { force: true, .. });
     let order = match args.command {
         OrderCommand::Start => Order::Start,
