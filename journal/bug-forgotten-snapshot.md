@@ -43,5 +43,6 @@ blackout, a daily or weekly one then has no complete stand-in. The council's sta
 **What is left.** The run's last snapshot is exempt. Every member works its id out from the curve, so a council can't move it, and with the fence a blackout
 at the end would leave the run without one (`the_last_snapshot_is_taken_although_it_fell_due_in_a_blackout`). Nothing is learned after it is due, so it
 gets other weights only if a part's last save is passed over too: `known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it`.
-The fence is a date, so it is too early if most calendars are behind during the review. The leader's wait is then all there is. And by reading, if an election had left
-a stray copy of a part, a council that has forgotten which it entered takes the stray when only that one's holders run.
+The fence is a date, so it is too early if most calendars are behind during the review. The leader's wait is then all there is. And if an election had left
+stray copies of a part, a council that has forgotten which it entered takes those when only their holders run. To enter nothing would lose every forgotten snapshot:
+`known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy`.

@@ -23,8 +23,8 @@ Full disks look just like such a leader, so it can't be accused. But it can be [
 a snapshot has been due for three minutes and not begun, or has lacked a part for that long whose holders answer (`replica/untaken.rs`). That leaves the next leader time to finish.
 
 `a_snapshot_is_taken_although_its_leader_neglects_it` failed before, and `an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_away` guards the other side.
-An honest leader that needs over three minutes may cost an election, two an hour at most. By reading, a liar can still spoil a snapshot by declaring a doubt just as it is taken, or
-put off the run's last one, and nobody watches whether it makes more copies. `snapshots` shows each of those, and the last complete one stays.
+An honest leader that needs over three minutes may cost an election, two an hour at most. A liar can still spoil a snapshot by declaring a doubt, as an honest leader
+must after a blackout: `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt`. By reading it can also put off the run's last one, and nobody watches whether it makes more copies. `snapshots` shows each of those, and the last complete one stays.
 
 ## A chain that is too long
 

@@ -29,7 +29,7 @@ use audit::AuditState;
 pub struct CopyHolder {
     context: Arc<Context>,
     memberships: Memberships,
-    snapshots: SnapshotStore,
+    pub(crate) snapshots: SnapshotStore,
     /// By the council's number.
     audits: Vec<Mutex<AuditState>>,
     /// Each is held while this node copies parts of snapshots for that council.

@@ -3,16 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 
-use super::claims::call;
+use super::claims::{call, forgery};
 use super::last_acts::roll_back;
-use super::last_resort::{States, export, list, order_snapshot, reader, with_snapshot};
+use super::last_resort::{States, council_state, export, list, order_snapshot, reader, with_snapshot};
 use super::swarm::Swarm;
 use crate::replica::Replica;
 use crate::snapshots::Change;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, Contents, List, Proposal, Second};
+use crate::state_machine::Command;
 use crate::wire::{AskHeld, Held};
 use crate::{SnapshotId, Tier};
 
@@ -62,6 +64,53 @@ fn an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_a
             assert!(!list(&swarm).await.get(id).unwrap().is_complete());
         });
     }
+}
+
+/// An honest leader declares a doubt after a blackout, and must then leave the snapshot as it is.
+#[test]
+#[should_panic(expected = "the snapshot has holes")]
+fn known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt() {
+    run(456, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let (liar, replica) = leader_of(&swarm, 0);
+        let id = order_snapshot(&mut swarm).await;
+        let neglect = replica.change_no_snapshots();
+        swarm.wait(5).await;
+        swarm.machine(liar).run(replica.propose(vec![Command::Doubt { epoch: 1000 }])).await;
+        drop(neglect);
+        swarm.wait(300).await;
+        assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete()), "the snapshot has holes");
+    });
+}
+
+/// Nobody lies. The strays are put in place by hand, as a leader leaves them that dies before it has entered them.
+#[test]
+#[should_panic(expected = "the id gives other weights")]
+fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy() {
+    run(457, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let everyone = swarm.up();
+        let disks = Vec::from_iter(everyone.iter().map(|&node| swarm.machine(node).disk().snapshot()));
+        let id = order_snapshot(&mut swarm).await;
+        swarm.wait(30).await;
+        let (part, header) = (PartId(0), council_state(&swarm).catalog.snapshots[&id].header.clone());
+        let before = export(&swarm, id).await.unwrap().remove(&part);
+        swarm.kill(&everyone);
+        for (&node, disk) in everyone.iter().zip(&disks) {
+            swarm.machine(node).disk().restore(disk);
+            swarm.restart(node).await;
+        }
+        for node in 0..3 {
+            let (member, stray) = (swarm.life(node).custody.member(), forgery(part, Default::default()));
+            swarm.machine(node).run(member.holder.snapshots.put(header.clone(), stray, None)).await;
+        }
+        swarm.wait(120).await;
+        let read = async { swarm.life(0).archive.open_snapshot(id).await?.fetch(part, 2000).await };
+        let after = swarm.machine(0).run(read).await.unwrap();
+        assert!(after.is_err() || after == Ok(before), "the id gives other weights");
+    });
 }
 
 /// A run of two councils, whose newest snapshot is complete and expires in 80 s.
