@@ -16,6 +16,9 @@ In the fourth we saw the list missing, but no save lost for it on 13 seeds, sinc
 **Cost.** A swarm's last member that restarts without the organiser's folder hosts nothing until an old member returns, or until `order recover`. So does a founder that restarts
 in the second before its council grows, if two of its first members never return. `status` says so. A run's first saves and voters wait for one write to the organiser's folder, unless that fails.
 
+**Tried against it.** The list only grew, so two visitors that had passed by, without the council's growing, kept a lone founder from ever resuming. While the founder leads alone, it now strikes out
+those that are gone and have neither a save nor a replica. `a_founder_whose_visitors_never_made_its_council_grow_resumes_alone` fails without that.
+
 **What is left.** An old member that missed the growth says just what it would if there had been none. To wait for more of them would stop every swarm whose members have left for good, and would
 still miss one that grew on newcomers alone. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` shows it, and that second council does give way.
 The same holds if the organiser's folder lacks its note of a later growth, because it couldn't be written or the node died first.

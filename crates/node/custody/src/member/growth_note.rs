@@ -53,13 +53,21 @@ impl Member {
         for membership in self.memberships.iter().filter(|one| !note.contains_key(&one.council)) {
             self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council, met.clone()));
         }
-        let (mut written, mut met_written) = (note.clone(), Arc::new(met.clone()));
+        let (mut written, mut met_written) = (note.clone(), met.clone());
         let mut can_write = true;
         loop {
+            // Passing visitors must not keep a founder that is alone again from resuming.
+            let that_matter = self.memberships.iter().map(|one| one.replica()?.members_that_matter());
+            if !met.is_empty()
+                && let Some(councils) = that_matter.collect::<Option<Vec<_>>>()
+            {
+                met.retain(|peer| councils.iter().any(|members| members.contains(peer)));
+            }
+            let lasting = Arc::new(&met & &met_written);
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
                 let is_kept_up = can_write && met.len() < MEMBERS_MAX;
-                replica.compare_with_note(noted, FirstMembers { noted: met_written.clone(), is_kept_up });
+                replica.compare_with_note(noted, FirstMembers { noted: lasting.clone(), is_kept_up });
                 note.extend(
                     noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
                 );
@@ -68,11 +76,11 @@ impl Member {
                 );
             }
             let mut pause = MEMBER_TICK;
-            if met.len() != met_written.len() {
+            if met != met_written {
                 let was_writable = can_write;
                 can_write = disk.replace(&met_name, MET.encode(&met).into()).await.is_ok();
                 if can_write {
-                    met_written = Arc::new(met.clone());
+                    met_written.clone_from(&met);
                 }
                 // Saves and promotions are waiting for this news.
                 if was_writable {

@@ -32,6 +32,10 @@ fn is_first(state: &CouncilState) -> bool {
     state.generation() == 0 && state.authority.chain.has_only_its_founder()
 }
 
+fn holders(state: &CouncilState) -> impl Iterator<Item = PeerId> {
+    state.records.values().flat_map(|record| &record.saved).flat_map(|saved| saved.holders.iter().copied())
+}
+
 /// Those whom a restarted sole voter must hear from.
 #[derive(Default)]
 pub struct AwaitedMembers {
@@ -57,6 +61,24 @@ impl Replica {
         self.misses_members.load(Ordering::Relaxed) && !self.state.lock().raft.is_sure()
     }
 
+    /// If it leads as the only voter so far, and is sure of its record: all who may come to hold a save or to vote.
+    pub fn members_that_matter(&self) -> Option<BTreeSet<PeerId>> {
+        let own = self.state.lock();
+        let (led, state) =
+            (own.leader_state.as_ref()?, own.raft.state().filter(|(_, state)| is_first(state))?.1);
+        // Entries that are still on their way count too.
+        let (configuration, at_end) = (own.raft.configuration_at_end()?, own.raft.replay()?);
+        let is_alone = configuration.voters().count() == 1;
+        (is_alone && !state.records.values().any(|record| record.in_census)).then(|| {
+            let replicas = configuration.replicas().map(|(_, peer, _)| peer);
+            replicas
+                .chain(holders(state))
+                .chain(holders(&at_end))
+                .chain(led.scheduler.live_members())
+                .collect()
+        })
+    }
+
     pub(super) fn awaited_members(&self) -> AwaitedMembers {
         let me = self.directory.net.id();
         let Some(state) = self.council_state().filter(|_| self.has_no_voter_but(me)) else {
@@ -69,9 +91,7 @@ impl Replica {
         let learners = configuration.replicas().map(|(_, peer, _)| peer);
         let candidates = learners.chain(noted.iter().copied().filter(|_| is_first(&state)));
         // With a note there is no need to ask, and without a save there is nothing to go back on.
-        let holders =
-            state.records.values().flat_map(|record| &record.saved).flat_map(|saved| &saved.holders);
-        let mut former: BTreeSet<_> = holders.copied().filter(|&peer| peer != me).collect();
+        let mut former: BTreeSet<_> = holders(&state).filter(|&peer| peer != me).collect();
         if self.knows_its_past.load(Ordering::Relaxed) {
             former.clear();
         } else if !former.is_empty() {

@@ -285,3 +285,26 @@ fn a_founder_confirms_no_save_on_members_that_its_note_lacks() {
         });
     }
 }
+
+/// The second visitor comes before the first is known to be gone, so both are noted as first members.
+#[test]
+fn a_founder_whose_visitors_never_made_its_council_grow_resumes_alone() {
+    let were_noted = [279, 280, 281, 282].map(|seed| {
+        run(seed, async |bed| {
+            let mut swarm = Swarm::new(bed, 8);
+            swarm.grow(2).await;
+            swarm.settle(60).await;
+            swarm.kill(&[1]);
+            swarm.grow(1).await;
+            swarm.wait(30).await;
+            swarm.kill(&[2]);
+            swarm.wait(60).await;
+            assert_eq!(swarm.voters(), [0]);
+            swarm.kill(&[0]);
+            swarm.restart(0).await;
+            swarm.serve_all(150).await;
+            swarm.organiser_folder.iter().all(|folder| !folder.names("met-").is_empty())
+        })
+    });
+    assert!(were_noted.contains(&true), "the second visitor always came too late");
+}
