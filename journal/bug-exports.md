@@ -10,8 +10,10 @@
 All four reproductions on real processes pass now. Killed at each of 52 renames and removals in turn, an export left the
 old model 19 times and the new one 33 times, and each loaded.
 
-**Left.** `transformers` opens files one
-at a time, so a load that spans the instant can take some of each; our readers notice that.
+**A load that spans the swap.** `transformers` opens files one at a time, and took some of each export. The model's own `from_pretrained` now notes which files the names lead to, before
+and after, and the config's text. If any has changed it raises an error that says to try again. `load_export` compared only the versions, which two exports can share, and now does the same.
+`test_an_export_that_is_replaced_between_two_of_its_files_is_refused` and `test_transformers_refuses_one_exports_weights_with_anothers_config` failed before.
+The tokenizer is a load of its own, and an older export brings its own code, which has no such check.
 
 **Cost.** Two more surveys of every council, and an empty `.export-lock` in the folder. An export from the swarm that
 1.0.0-rc.1 left unfinished begins anew.
@@ -19,7 +21,7 @@ at a time, so a load that spans the instant can take some of each; our readers n
 **Tried against it.** An export of a snapshot removed the folder's `contributors.json`, which nothing can replace once the
 swarm is gone. It now stays, with a warning. The swap without links was [mended later](bug-swap-without-links.md).
 
-**A resumed export that the strict check flags** ([run 16](../check/PROMISES.md)) is no mixture. The attempt before it was under way while `rollback`
-had yet to return. It kept three parts that were 1 to 6 steps below the saves at the last start, but in those saves' epochs, and a rollback begins a new epoch.
-So they were fetched after their councils had gone back, and were only as old as that attempt, which the command says. To fetch again every
-part that has been saved since would be never to resume in a swarm that trains. We changed neither the export nor the judge.
+**A resumed export kept old parts.** [The strict check](../check/PROMISES.md) found parts that were a few saves older than the export's last start, and we first took that for harmless. But nothing bounded
+their age: an attempt of a week before would have been mixed with today's saves, and called the last saves. A part is now kept only if its council says that it still is the last save. The progress log
+disowns it before it is overwritten. With `--partial` it stands in for one that can't be had, and is named as older. `a_resumed_export_keeps_only_the_parts_that_are_still_the_last_saves` failed before.
+The cost is that an export of a swarm that trains fetches nearly everything again. One of a snapshot, or of a paused run, goes on from where it was.

@@ -9,8 +9,10 @@ import subprocess
 import pytest
 import torch
 from conftest import DEVICE, ROOT, TEXTS, eventually
+from safetensors import safe_open
+from safetensors.torch import load_file, save_file
 from tokenizers import Tokenizer, models, pre_tokenizers, processors
-from transformers import AutoModelForCausalLM, AutoTokenizer
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 import hivemesh
 from hivemesh.torch import load_export
@@ -179,3 +181,42 @@ def test_a_tokenizer_that_adds_tokens_is_exported_as_the_model_knows_it(binary, 
     folder, prompts = tmp_path / "model", ["let fn let", "fn"]
     batch = AutoTokenizer.from_pretrained(folder, trust_remote_code=True)(prompts, padding=True)
     assert batch["input_ids"] == [[3, 4, 3], [2, 2, 4]] and batch["attention_mask"] == [[1, 1, 1], [0, 0, 1]]
+
+
+@pytest.mark.parametrize("reader", ["transformers", "load_export"])
+def test_an_export_that_is_replaced_between_two_of_its_files_is_refused(
+    exported, tmp_path, monkeypatch, reader
+):
+    folder = shutil.copytree(exported[0].with_name("compact"), tmp_path / "model")
+    opened = []
+
+    def replacing(real):
+        def read(path, *arguments, **options):
+            opened.append(path)
+            found = real(path, *arguments, **options)
+            # As an export of another run at the same versions would.
+            for file in list(folder.glob("*.safetensors")) if len(opened) == 1 else []:
+                zeros = {name: torch.zeros_like(tensor) for name, tensor in load_file(file).items()}
+                save_file(zeros, tmp_path / "new", {"format": "pt"})
+                (tmp_path / "new").replace(file)
+            return found
+
+        return read
+
+    monkeypatch.setattr("hivemesh.torch.exported.load_file", replacing(load_file))
+    monkeypatch.setattr("transformers.modeling_utils.safe_open", replacing(safe_open))
+    load = pretrained if reader == "transformers" else load_export
+    with pytest.raises(ValueError, match="a new export took its place"):
+        load(folder)
+    assert not any(weights.any() for weights in load(folder).parameters())
+
+
+def test_transformers_refuses_one_exports_weights_with_anothers_config(exported, tmp_path):
+    folder = shutil.copytree(exported[0], tmp_path / "model")
+    config = AutoConfig.from_pretrained(folder, trust_remote_code=True)
+    pretrained(folder, config=config).save_pretrained(tmp_path / "tuned")
+    settings = json.loads((folder / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(settings | {"lagged_embedding": False}))
+    with pytest.raises(ValueError, match="a new export took its place"):
+        pretrained(folder, config=config)
+    assert pretrained(tmp_path / "tuned", config=config).config.lagged_embedding

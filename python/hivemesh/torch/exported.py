@@ -8,6 +8,7 @@ heads, `D` the head width, `E` the experts' width and `K` the experts that a tok
 
 from __future__ import annotations
 
+import contextlib
 import itertools
 import json
 import math
@@ -28,6 +29,7 @@ NORM_EPSILON = 1e-6
 BEAM_PER_CHOICE = 4
 # Where the channels of each of the last four tokens begin and end, in sixteenths of the width.
 LAG_EDGES = (0, 6, 11, 14, 16)
+REPLACED = "a new export took its place meanwhile, so try again"
 
 # Appends keys and values `[B, _, T, _]` to a numbered slot, and returns all that the slot then has.
 Cache = Callable[[Tensor, Tensor, int], tuple[Tensor, Tensor]]
@@ -43,11 +45,21 @@ def files_of(folder: str | PathLike[str]) -> Path:
     return swap / "new" if Path(swap, "turned").exists() else Path(folder)
 
 
+def identity_of(folder: Path) -> list[tuple[str, int, int, int]]:
+    """Equal before and after a load only if no new export came between. None rewrites a file in place."""
+    found = []
+    for path in sorted([folder / "config.json", *folder.glob("model*.safetensors*")]):
+        with contextlib.suppress(FileNotFoundError):
+            file = path.stat()
+            found.append((path.name, file.st_ino, file.st_mtime_ns, file.st_size))
+    return found
+
+
 def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32) -> ExportedModel:
     """Reads a folder that `hivemesh export` wrote. The model can be moved and fine-tuned as any other."""
     try:
         files = files_of(folder)
-        versions = Path(files, "versions.json").read_bytes()
+        before = identity_of(files), Path(files, "versions.json").read_bytes()
         config = SimpleNamespace(**json.loads(Path(files, "config.json").read_text()))
         if getattr(config, "format", None) != FORMAT:
             raise ValueError(f"its format is not {FORMAT}, so another version of hivemesh wrote it")
@@ -60,8 +72,9 @@ def load_export(folder: str | PathLike[str], dtype: torch.dtype = torch.float32)
             if path.exists()  # An export that was cut off may leave a link to nothing.
             for name, tensor in load_file(path).items()
         }
-        if files_of(folder) != files or Path(files, "versions.json").read_bytes() != versions:
-            raise ValueError("a new export took its place meanwhile, so try again")
+        after = identity_of(files), Path(files, "versions.json").read_bytes()
+        if files_of(folder) != files or after != before:
+            raise ValueError(REPLACED)
         model.load_state_dict(tensors, assign=True)
         return model
     except (AttributeError, OSError, RuntimeError, SafetensorError, ValueError) as why:

@@ -7,15 +7,28 @@ The computation is all in `exported.py`. A new setting of the model needs no cha
 
 from __future__ import annotations
 
+from pathlib import Path
+
 from torch import Tensor, nn
 from transformers import Cache, DynamicCache, GenerationMixin, PretrainedConfig, PreTrainedModel
 from transformers.cache_utils import DynamicLayer
 from transformers.modeling_outputs import CausalLMOutputWithPast
 
-from .exported import ExportedModel, no_cache
+from .exported import REPLACED, ExportedModel, identity_of, no_cache
+
+
+def folder_of(name, options) -> Path:
+    return Path(name or "", options.get("subfolder") or "").resolve()
+
+
+def config_text(folder: Path) -> bytes | None:
+    """`None` for a model that is named by anything but its folder."""
+    return (folder / "config.json").read_bytes() if (folder / "config.json").is_file() else None
 
 
 class HivemeshConfig(PretrainedConfig):
+    # Its folder and its file's text. In a slot, that is not saved with the settings.
+    __slots__ = ("read_from",)
     model_type = "hivemesh"
     has_no_defaults_at_init = True
     attribute_map = {
@@ -30,6 +43,14 @@ class HivemeshConfig(PretrainedConfig):
         # To `transformers`, `top_k` is a setting of sampling.
         super().__init__(**{"experts_per_token": top_k, **settings})
 
+    @classmethod
+    def from_pretrained(cls, pretrained_model_name_or_path, *arguments, **options):
+        folder = folder_of(pretrained_model_name_or_path, options)
+        text = config_text(folder)
+        loaded = super().from_pretrained(pretrained_model_name_or_path, *arguments, **options)
+        (loaded[0] if isinstance(loaded, tuple) else loaded).read_from = folder, text
+        return loaded
+
 
 class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
     config_class = HivemeshConfig
@@ -39,6 +60,17 @@ class HivemeshForCausalLM(PreTrainedModel, GenerationMixin):
         super().__init__(config)
         self.model = ExportedModel(config)
         self.post_init()
+
+    @classmethod
+    def from_pretrained(cls, pretrained_model_name_or_path, *arguments, **options):
+        """`transformers` opens one file at a time, and would take some of each of two exports."""
+        folder = folder_of(pretrained_model_name_or_path, options)
+        before = identity_of(folder)
+        loaded = super().from_pretrained(pretrained_model_name_or_path, *arguments, **options)
+        config_folder, text = getattr(options.get("config"), "read_from", (None, None))
+        if (config_folder == folder and config_text(folder) != text) or identity_of(folder) != before:
+            raise ValueError(f"can't load {folder}: {REPLACED}")
+        return loaded
 
     def _init_weights(self, module: nn.Module) -> None:
         """Every weight comes from the export."""

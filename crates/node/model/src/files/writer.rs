@@ -3,7 +3,7 @@
 //! The files grow in a folder of drafts, so an earlier export stays whole until this one is. A journal there
 //! lists the parts that are synced, and a writer that was cut off goes on from it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -98,7 +98,19 @@ impl ExportWriter {
     pub fn put(&mut self, part: PartId, version: Version, checkpoint: &[u8]) -> Result<(), FileError> {
         let saved = Checkpoint::decode(&self.spec, part, checkpoint)
             .map_err(|why| FileError::Checkpoint { part: self.spec.part_name(part), why })?;
+        self.forget(part)?;
         self.put_weights(part, &saved.weights.values(), saved.bias, Some(version))
+    }
+
+    /// Gives up the save that it has of this part, if any. The journal says so before a crash can leave half of it.
+    pub fn forget(&mut self, part: PartId) -> Result<(), FileError> {
+        self.written.remove(&part);
+        if self.versions.remove(&part).is_none() {
+            return Ok(());
+        }
+        let line = format!("\n{}", json!([part, null]));
+        let noted = self.journal.write_all(line.as_bytes()).and_then(|()| self.journal.sync_data());
+        noted.map_err(|source| self.unwritable(source))
     }
 
     pub(super) fn put_weights(
@@ -183,8 +195,11 @@ fn read_journal(drafts: &Path, identity: &str, layout: &FileLayout) -> Option<Pa
     };
     let journal = fs::read_to_string(drafts.join(JOURNAL)).ok()?;
     let mut lines = journal.lines();
-    (lines.next() == Some(identity) && layout.files.iter().all(is_whole))
-        .then(|| lines.filter_map(|line| serde_json::from_str(line).ok()).collect())
+    (lines.next() == Some(identity) && layout.files.iter().all(is_whole)).then(|| {
+        let latest: BTreeMap<PartId, Option<Version>> =
+            lines.filter_map(|line| serde_json::from_str(line).ok()).collect();
+        latest.into_iter().filter_map(|(part, version)| Some((part, version?))).collect()
+    })
 }
 
 fn create_drafts(drafts: &Path, identity: &str, layout: &FileLayout) -> io::Result<()> {

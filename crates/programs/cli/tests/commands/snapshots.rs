@@ -90,3 +90,45 @@ fn an_export_that_spans_a_rollback_has_none_of_what_was_thrown_away() {
         assert!(earlier.iter().all(|(part, old)| epoch(&now[part]) > epoch(old)), "{earlier:?} {now:?}");
     }
 }
+
+#[test]
+fn a_resumed_export_keeps_only_the_parts_that_are_still_the_last_saves() {
+    let workspace = Workspace::new();
+    let invite = workspace.init("--data text --set grid=[4,4]");
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    nodes.extend((0..2).map(|n| workspace.join(&format!("v{n}"), &format!("{invite} --port 0"))));
+    let versions = |out: &str| -> std::collections::BTreeMap<String, [u64; 3]> {
+        serde_json::from_slice(&fs::read(workspace.path(out).join("versions.json")).unwrap()).unwrap()
+    };
+    let export_now = || workspace.output("export now --dir v0").status.success().then(|| versions("now"));
+    // It fetches every part, and then can't write its last file.
+    let cut_off = || {
+        until("an export is caught under way", || {
+            let _ = fs::remove_dir_all(workspace.path("model"));
+            let mut export = workspace.command("export model --dir v0").spawn().unwrap();
+            let obstacle = workspace.path("model/unfinished-export/config.json");
+            while fs::create_dir(&obstacle).is_err() && export.try_wait().unwrap().is_none() {
+                std::thread::yield_now();
+            }
+            !export.wait().unwrap().success() && fs::remove_dir(obstacle).is_ok()
+        });
+    };
+    let resume = || serde_json::from_str::<Value>(&workspace.run("export model --dir v0 --json")).unwrap();
+
+    until("every part is saved", || export_now().is_some_and(|now| now.len() > 16));
+    cut_off();
+    let earlier = export_now().unwrap();
+    until("the run goes on", || export_now().is_some_and(|now| now["trunk.0"] > earlier["trunk.0"]));
+    let saved = versions("now");
+    resume();
+    let older =
+        Vec::from_iter(versions("model").into_iter().filter(|(part, had)| Some(had) < saved.get(part)));
+    assert_eq!(older, [], "these had been saved again before the export was resumed");
+
+    workspace.run("order --key run pause");
+    until("an export of a run at rest goes on from where it was", || {
+        cut_off();
+        let outcome = resume();
+        outcome["resumed"] == outcome["saved"]
+    });
+}

@@ -138,8 +138,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     let float_type = if args.dtype == "f32" { FloatType::F32 } else { FloatType::Bf16 };
     let storage = Storage { float_type, file_bytes_max: (args.file_mb * 1e6) as u64 };
     let writer = ExportWriter::open(&args.out, spec, storage, source.identity().as_deref())?;
-    let (parts, resumed) = (spec.parts() as usize, writer.versions().len());
-    let mut outcome = Outcome { out: args.out.clone(), parts, resumed, ..Outcome::default() };
+    let mut outcome = Outcome { out: args.out.clone(), parts: spec.parts() as usize, ..Outcome::default() };
     let shared = Arc::new(Mutex::new(writer));
     let fetched = fetch_into(&shared, source, args.partial, &mut outcome).await;
     let mut writer = Arc::into_inner(shared).context("a part is still being written")?.into_inner();
@@ -180,16 +179,27 @@ async fn fetch_into(
     outcome: &mut Outcome,
 ) -> Result<()> {
     let spec = &source.run().model;
-    let wanted: Vec<_> =
-        (0..spec.parts()).map(PartId).filter(|part| !writer.lock().versions().contains_key(part)).collect();
-    let progress = ProgressBar::new(spec.parts().into()).with_position(outcome.resumed as u64);
-    let mut parts = futures::stream::iter(wanted)
-        .map(|part| async move { (part, source.fetch(part).await) })
-        .buffer_unordered(EXPORT_PARTS_AT_ONCE);
+    let had = &writer.lock().versions().clone();
+    // Those that it lacks come first, so that attempts which keep failing still add up to a `--partial` export.
+    let mut wanted = Vec::from_iter((0..spec.parts()).map(PartId));
+    wanted.sort_by_key(|part| had.contains_key(part));
+    let progress = ProgressBar::new(spec.parts().into());
+    let fetch = |part| async move {
+        match had.get(&part) {
+            Some(&version) if source.is_still(part, version).await => (part, None),
+            _ => (part, Some(source.fetch(part).await)),
+        }
+    };
+    let mut parts = futures::stream::iter(wanted).map(fetch).buffer_unordered(EXPORT_PARTS_AT_ONCE);
     while let Some((part, fetched)) = parts.next().await {
+        progress.inc(1);
+        let Some(fetched) = fetched else {
+            outcome.resumed += 1;
+            continue;
+        };
         let name = spec.part_name(part);
         let failure = match fetched {
-            Ok(Fetched::NeverSaved) => None,
+            Ok(Fetched::NeverSaved) => writer.lock().forget(part).map(|()| None)?,
             Ok(Fetched::Saved(ref state) | Fetched::Older(ref state)) => {
                 // Write on another thread, or the network would stand still whenever the disk syncs.
                 let (writer, version, bytes) = (writer.clone(), state.version, state.bytes.clone());
@@ -206,9 +216,8 @@ async fn fetch_into(
         };
         if let Some(failure) = failure {
             ensure!(partial, "{failure}; run this again later to go on from here, or add --partial");
-            outcome.missed.push(name);
+            if had.contains_key(&part) { &mut outcome.older } else { &mut outcome.missed }.push(name);
         }
-        progress.inc(1);
     }
     progress.finish_and_clear();
     Ok(())
@@ -225,7 +234,9 @@ impl Outcome {
             _ => println!("It lists {}.", words::plural(*contributors, "contributor")),
         }
         if *resumed > 0 {
-            println!("An earlier attempt had fetched {resumed} of them, which are as old as it is.");
+            println!(
+                "An earlier attempt had fetched {resumed} of them, which had not been saved again since."
+            );
         }
         let unsaved = parts - saved - older.len() - missed.len();
         if unsaved > 0 {

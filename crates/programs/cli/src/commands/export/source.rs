@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::Digest;
 use hivemesh_custody::{ArchiveError, PartState, SnapshotId, SnapshotReader};
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_node::{Credit, Guest, RollbackState};
 use hivemesh_run::{Invite, RunFile};
 
@@ -32,6 +32,11 @@ pub trait ExportSource {
     fn identity(&self) -> Option<String>;
 
     async fn fetch(&self, part: PartId) -> Result<Fetched>;
+
+    /// Whether a part that an earlier attempt fetched at this version would be the same now.
+    async fn is_still(&self, _part: PartId, _version: Version) -> bool {
+        true
+    }
 
     /// Whether all that has been fetched is of one model. If not, the source must be opened anew.
     async fn is_unchanged(&self) -> Result<bool> {
@@ -114,6 +119,10 @@ impl ExportSource for SwarmSource<'_> {
         let (swarm, since) =
             ((invite.organiser(), guest.net.founding()), (*last > 0).then_some((last, generation)));
         (behind.is_empty() && unheard.is_none()).then(|| format!("the swarm of {swarm:?} after {since:?}"))
+    }
+
+    async fn is_still(&self, part: PartId, version: Version) -> bool {
+        matches!(self.guest.archive.saved(part).await, Ok(Some(saved)) if saved.version == version)
     }
 
     async fn is_unchanged(&self) -> Result<bool> {
