@@ -24,7 +24,7 @@ The finished run's test passes with its seeds shifted by 1,000, where it had fai
 claim as many rows for its own experts, and have every trainer take that for its floor, which ends the run. The floor is now the last point that two members have
 scored, of whom the lower counts, or that the node scored itself. And an expert that was away in a rollback kept its old rows, up to four medians. A trainer now
 forgets those when it hears the order. `one_members_score_sets_no_floor_under_a_small_swarms_count` and `experts_that_are_away_in_a_rollback_count_as_the_others_do`
-test the two rules; neither fault was played in a whole swarm. In an open run, three keys can still make a point.
+test the two rules; neither fault was played in a whole swarm.
 
 **Room that comes late.** The count that stood still is mended by bounding, in the same way, what each expert has learned since a
 count that was right (`RowCount`). No rule without that memory can do it: old experts among new ones look exactly like liars, and a bound
@@ -33,3 +33,9 @@ made one, and expects the same 500, where the old rule gives 400. `an_owner_that
 played in a whole swarm. A trainer that starts meanwhile begins from the curve's last point, so it lags by that point's age.
 At first it paired that point with rows that it had heard before, and a liar could have had the time between counted twice
 (`a_trainer_that_has_slept_does_not_count_again_what_the_curve_has_counted_meanwhile`). It now waits for each expert's next report.
+A trainer that had only just come waited too, and so lost what was learned meanwhile, though it had heard nothing older than the point. It no longer does
+(`a_late_trainers_count_is_exact_when_most_experts_got_room_late`). What remains is the age of the newest point that it has heard of, since the old experts' own words can't be told from a liar's.
+
+**Still open: an open run.** Three keys make a point, and its count is every trainer's floor (`known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve`). No fix is possible while keys are free.
+A larger quorum costs only more keys, and an interval's nearest keys can be found by trying. Counting only scorers that a node has met, or that own experts, fails because each key can join and be given experts.
+With those the same person can also raise the count directly. Taking no floor from others in an open run would bring back the dips above, for honest runs. Personal invites are the remedy, and the default.

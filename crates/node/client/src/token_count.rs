@@ -54,6 +54,8 @@ pub struct RowCount {
 impl RowCount {
     pub fn update(&mut self, experts: &[ExpertRows], before: f64) -> Option<f64> {
         let total = total_rows(experts, before)?;
+        // A trainer that has just come has heard nothing that is older than the curve's count.
+        let may_be_outdated = self.base.is_some() && total <= before;
         let base = self.base.iter_mut().flat_map(|(_, then)| then);
         for ((then, now), is_outdated) in base.zip(experts).zip(&mut self.outdated) {
             if *is_outdated && then != now {
@@ -68,7 +70,7 @@ impl RowCount {
             self.base = Some((grown.unwrap_or(total), experts.into()));
         }
         if grown.is_none() {
-            self.outdated = vec![total <= before; experts.len()];
+            self.outdated = vec![may_be_outdated; experts.len()];
         }
         grown.or(Some(total))
     }
@@ -135,22 +137,18 @@ mod tests {
         assert_eq!(count.update(&experts(10.0, Untrained), 0.0), Some(400.0));
         assert_eq!(count.update(&experts(11.0, Reported(1.0)), 400.0), Some(500.0), "the count stands still");
 
-        // This trainer has only just come. It begins with the curve's count, and misses what precedes its next reports.
+        // This trainer has only just come. It begins with the curve's count.
         let mut late = RowCount::default();
         assert_eq!(late.update(&experts(11.0, Reported(1.0)), 500.0), Some(500.0));
         for rows in [1.125, 2.0, 3.0] {
             let (now, true_rows) = (experts(10.0 + rows, Reported(rows)), 400.0 + 100.0 * f64::from(rows));
-            assert_eq!(
-                [count.update(&now, 500.0), late.update(&now, 500.0)],
-                [true_rows, true_rows - 12.5].map(Some)
-            );
+            assert_eq!([count.update(&now, 500.0), late.update(&now, 500.0)], [true_rows; 2].map(Some));
         }
         assert_eq!(late.update(&experts(19.0, Reported(9.0)), 500.0), Some(1300.0));
     }
 
     #[test]
-    #[should_panic(expected = "a late trainer's count is short")]
-    fn known_bug_a_late_trainers_count_is_exact_when_most_experts_got_room_late() {
+    fn a_late_trainers_count_is_exact_when_most_experts_got_room_late() {
         let experts = |rows: f32| [vec![Reported(10.0 + rows); 40], vec![Reported(rows); 60]].concat();
         let mut late = RowCount::default();
         assert_eq!(late.update(&experts(1.0), 500.0), Some(500.0));

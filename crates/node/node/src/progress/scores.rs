@@ -232,6 +232,17 @@ mod tests {
         assert_eq!(Vec::from_iter(scores.since(0).map(|signed| signed.scorer)), [member]);
     }
 
+    /// Nothing tells one person's keys from three members. See `journal/bug-count-of-tokens.md`.
+    #[test]
+    #[should_panic(expected = "one person has set the count")]
+    fn known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve() {
+        let (mut scores, is_member) = (Scores::default(), |_, _: Option<&_>| true);
+        scores.merge((1..=7).map(|member| score(member, 5, 100, 2.0)), NOW, is_member);
+        scores.merge((101..=103).map(|key| score(key, 6, u64::MAX, 0.1)), NOW, is_member);
+        let floor = scores.last_sure_point(10, 100, PeerId([0; 32])).map(|point| point.tokens);
+        assert_eq!(floor, Some(100), "one person has set the count");
+    }
+
     #[test]
     fn the_nearest_scorers_are_kept_in_whatever_order_they_came() {
         let all: Vec<_> = (0..20).map(|scorer| score(scorer, 5, 100, 2.0)).collect();
