@@ -7,7 +7,7 @@ quartile. Trainers then left them out and sent them no gradient, so they froze. 
 
 **The fix.** A trainer adds a gradient that shrinks an answer of over twice the quartile. It grows with the square of the excess, and at the filter's threshold it is
 as large as a usual token's whole gradient, so no gain in the loss can hold an expert there. An expert that is left out gets that gradient alone, and its input
-gradient is ignored. So one from an old export comes back by itself, and until it has, the export differs from what trainers see. Noise doesn't shrink, so a
+gradient is ignored. So one from an old export comes back by itself. Noise doesn't shrink, so a
 `garbage` host stays left out, and was named and sidelined after 74 s. A young expert that answers with less than its save gives is not compared with it, since it may be shrinking.
 
 **Tests.** `honest_experts_never_grow_past_the_trainers_filter` is the quick form of the long run. Without the penalty, four experts were left out after 300 turnarounds,
@@ -29,7 +29,22 @@ count as learned. Nothing was run at `loom`'s size, where an answer is a row or 
 **Tried against it.** One trainer with batches of 32 tokens and 128 experts, so that an answer was a row or two, as at `loom`'s size. After 1,000, 2,000 and 3,000 turnarounds
 no expert was left out, and the export's loss was the trainer's. What the penalty costs in learning there was not measured.
 
-At `a1f9dc96`, seed 4100032 ended with an honest expert left out, about a minute after a rollback, and its export was 0.032 bits worse than a trainer saw. We didn't find
-why it had grown, and the seed no longer does it. No expert was ever left out in 14 other seeds, or in 64 runs of one trainer with widths of 8 to 32 and batches of 32
-or 128 tokens. An export can't apply the filter, which goes by each trainer's recent batches. So one that is taken before such an expert has come back still differs:
-`known_bug_an_export_is_what_trainers_see_while_an_expert_is_outside_their_filter`.
+## One that is outside the filter all the same
+
+**How it showed.** At `a1f9dc96`, seed 4100032 ended with an honest expert left out, and its export was 0.032 bits worse than a trainer saw.
+
+**The cause.** We replayed that commit with each answer's size printed. The expert was about 50 turnarounds old, 8 wide, and got three or four rows a call. It had not run away. Its mean stood at 2.5 to 3.5
+quartiles, where the penalty is still weak, but an output is quadratic in its input, and single answers ranged from 0.2 quartiles to 21. So a few of them took the mean
+past 4 and back, and the text that was scored at the end kept it at 4.6. The size depends on the text, so no penalty can keep every
+expert within the filter on every batch. No expert was ever left out in 14 other seeds, or in 64 runs of one trainer with widths of 8 to 32.
+
+**The fix.** An export can't apply the filter, which goes by each trainer's recent batches, so trainers do as the export does. They already checked a large expert against
+its save, to catch a `garbage` host. If the save gives the same answers, the expert is now used, and still shrunk. It is checked again about twice a minute until its
+mean is down to 2.5, and left out at once if a check fails. The penalty and the optimizer are as they were.
+
+**Tests.** `trainers_see_what_is_exported_though_training_stopped_with_an_expert_outside_their_filter` has whole nodes. Without the fix the export stayed at 3.617 bits and a trainer at 3.537.
+`an_export_is_what_trainers_see_while_an_expert_is_outside_their_filter` now makes that check before it compares, and sees the expert shrink while it is used. The host that answers with noise is still named.
+Seed 4100032 had stopped showing it before the fix, so it proves nothing now.
+
+**What it costs.** Until a trainer's check, which takes some seconds, it still leaves the expert out. An owner that truly saves a loud expert now spoils training as it spoils the export,
+so the curve shows it. One that then answers with noise is believed until the next check. The Python client has no filter.

@@ -14,11 +14,6 @@ member's word, so there the test asks for that victim's accusation.
 
 We accuse nobody of answering no pulls, since an overloaded link looks the same and a name lasts a week.
 
-**Still open: framing through an expert.** One of very few trainers can make an expert's outputs unrelated to its save in 20
-steps, so that an honest trainer accuses the owner. Shards are excused what their steps could have done. We worked that out for an
-expert: ten steps can move it by its whole size, so the same rule would excuse nearly any answer, and hosts that serve other weights
-than they save would go unnamed. `known_bug_a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie` shows it.
-
 **Cost.** A newcomer waits while a shard has neither an owner nor a save within reach. An honest shard that jumps gets no
 gradients from a trainer until that has been saved. An honest owner that is too slow for most trainers gets no shards for an hour.
 
@@ -29,7 +24,35 @@ trainer was never heard. Now the owner is asked to hand over after 2 minutes, bu
 
 **A leader that ignores complaints** is [replaced by its followers](bug-neglected-parts.md).
 
-**Still open: framing without a jump.** Victims that were restarted while the owner lied were named on three seeds of five. They found the
-owner out after 2 to 6 minutes. A slow drift makes no jump either. To compare every first answer with the save, a newcomer would have to fetch the
-trunk's checkpoints, which takes longer than it takes to be named, so we didn't build that. Comparing samples with other trainers might work, and was not tried.
-`known_bug_a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save` shows it.
+## Framing without a jump
+
+**How it showed.** Victims that were restarted while the owner lied were named on three seeds of five. In seed 5100048, two trainers were named that had *not* been lied to.
+
+**The cause.** An answer was compared only with the one before it, so a first answer, a slow drift, a new epoch and a gap in the versions all passed. In that seed a crowd
+joined, and four of its members were sent negated weights from their first pull. The others' gradients then opposed theirs, and the model went to 5.01 bits.
+
+**The fix.** Every answer is compared with a secret sample of a *reference*, which the owner can't vary from trainer to trainer: the shard's save, or for a first answer another member's
+copy. One that is further from it than 0.9 of its size is not trained on. That is 1.5 while the save has under 16 steps. The reference is renewed once answers have moved by 0.5.
+A trainer whose shard has been rolled back far waits for its save, and one in doubt takes the save whatever version the owner had claimed.
+
+**Tests.** `trainers_that_are_sent_false_weights_from_their_first_pull_are_not_accused`, in which three were named without the fix,
+`a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save` and `an_owner_cannot_turn_a_shard_round_slowly_or_by_skipping_versions`. Seed 5100048 now names the owner and
+nobody else, and ends at 1.55 bits. The simulator no longer excuses the naming of a victim. Ten rollbacks in six minutes got nobody accused (`rollback_after_rollback_gets_nobody_accused`).
+
+**Cost.** A newcomer fetches the save of each shard that has moved and that it didn't borrow, so up to twice the trunk. Renewals take up to 10 KB/s, and a question to a council every 5 s.
+An honest shard that outruns them gets no gradient from that trainer until its save has come. If a save doesn't come in 20 s, as without a council, first answers are believed and compared later.
+None of this was run at `loom`'s size.
+
+**Still open: lies that stay near the save.** We tried weights scaled by 0.2 and 0.5, shifted, with noise added, and with every sixth or seventh negated. In twelve runs of four minutes each, one victim was accused,
+and the liar's own word would have named it. A tighter bound only moves the line: honest shards have been seen 0.5 from their saves, and an owner can serve each trainer other versions, so comparing hashes doesn't help.
+Nor can hosts spare the victims, since a trainer that lies can send just what a victim would. `known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false` shows it.
+For the same reason one version can still name two sets of weights: a caller could know that only by asking all the others before each answer.
+
+## Framing through an expert
+
+One of very few trainers can make an expert's outputs unrelated to its save in 20 steps, so that an honest trainer accused the owner. Excusing what so many steps could have done
+would excuse any answer. So a trainer now keeps its answers during the 45 s before its second look, and compares the one whose version is nearest to the save. If that is
+over two steps away it looks again, up to six times in all. An owner that never serves a version near one that it saves is then accused as before, so a swing that goes on for all those looks, with no near answer, still frames it.
+
+`a_member_that_swings_experts_about_gets_none_of_their_owners_accused` failed without it. `the_steps_that_count_as_near_cannot_swing_an_expert` holds the two steps.
+It costs up to three more minutes before such an owner is accused.

@@ -4,9 +4,10 @@
 //! the hosts can't move that quartile far.
 //!
 //! An export has no filter, so honest experts must stay within it. Nothing in the loss opposes a large output, since
-//! the next norm hides its size, so a penalty does (`journal/bug-large-experts.md`).
+//! the next norm hides its size, so a penalty does. One that is outside it all the same is let through once its save
+//! has borne it out (`journal/bug-large-experts.md`).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_ids::PartId;
 
@@ -21,6 +22,9 @@ const MEAN_RATIO_MAX: f32 = 4.0;
 const SINGLE_RATIO_MAX: f32 = 16.0;
 /// Outputs up to this size have no penalty. Nearly all are, even without one.
 const UNPENALIZED_RATIO_MAX: f32 = 2.0;
+/// An expert that was too large has shrunk once its EMA is down to this. With few rows an answer, the EMA wanders by
+/// more than 1.
+const SHRUNK_RATIO_MAX: f32 = 2.5;
 /// With fewer answers than this, a liar's may be the quartile.
 const ANSWERS_MIN: usize = 4;
 const SIZE_EMA_RATE: f32 = 0.1;
@@ -49,12 +53,23 @@ pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, &'a mut Vec<f32>)>) {
 
 /// An EMA of the size of each expert's outputs, as one trainer has seen them.
 #[derive(Default)]
-pub struct OutputFilter(BTreeMap<PartId, f32>);
+pub struct OutputFilter {
+    means: BTreeMap<PartId, f32>,
+    borne_out: BTreeSet<PartId>,
+}
 
 impl OutputFilter {
-    /// The experts that are being left out for their usual size.
+    /// The experts that are left out for their usual size, or are used only because their saves bear them out.
     pub fn too_large(&self) -> Vec<PartId> {
-        self.0.iter().filter(|(_, mean)| **mean > MEAN_RATIO_MAX).map(|(&part, _)| part).collect()
+        let large =
+            self.means.iter().filter(|&(part, &mean)| mean > MEAN_RATIO_MAX || self.borne_out.contains(part));
+        large.map(|(&part, _)| part).collect()
+    }
+
+    /// Says whether a large expert's save gives the same answers. If so it is used, as an export would use it, until
+    /// it has shrunk or the next check says otherwise.
+    pub fn set_borne_out(&mut self, part: PartId, is_borne_out: bool) {
+        _ = if is_borne_out { self.borne_out.insert(part) } else { self.borne_out.remove(&part) };
     }
 
     /// Leaves out huge outputs, and those of experts that are steadily too large, as if they had not answered. Their
@@ -75,10 +90,14 @@ impl OutputFilter {
         for layer in layers.into_values() {
             let Some(quartile) = upper_quartile(layer.iter().map(|&(_, size, _)| size)) else { continue };
             for (part, size, place) in layer {
-                let mean = self.0.entry(part).or_insert(1.0);
+                let mean = self.means.entry(part).or_insert(1.0);
                 *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
                 let is_outlier = *mean > MEAN_RATIO_MAX || size > SINGLE_RATIO_MAX * quartile;
-                dropped[place] = outputs[place].take_if(|_| is_outlier).map(|(_, rows)| rows);
+                if *mean <= SHRUNK_RATIO_MAX {
+                    self.borne_out.remove(&part);
+                }
+                let is_dropped = is_outlier && !self.borne_out.contains(&part);
+                dropped[place] = outputs[place].take_if(|_| is_dropped).map(|(_, rows)| rows);
             }
         }
         dropped
@@ -95,6 +114,28 @@ mod tests {
         clip(answers.iter_mut().map(|answer| (answer[0], answer)));
         assert_eq!(answers[..7].concat(), [0.5, 1.0, 1.0, 1.0, 1.0, 1.0, 3.0]);
         assert!(answers[7][0] < 0.1);
+    }
+
+    #[test]
+    fn an_expert_that_its_save_bears_out_is_used_until_it_is_not_or_has_shrunk() {
+        let (spec, mut filter) = (ModelSpec::tiny(), OutputFilter::default());
+        let is_kept = |filter: &mut OutputFilter, size: f32| {
+            let output = |part| Some((PartId(part), vec![if part == 0 { size } else { 1.0 }]));
+            let answer =
+                |()| filter.drop_outliers(&spec, &mut Vec::from_iter((0..8).map(output)))[0].is_none();
+            [(); 40].map(answer)[39]
+        };
+        assert!(!is_kept(&mut filter, 100.0));
+        filter.set_borne_out(PartId(0), true);
+        assert!(
+            [100.0, 3.0, 100.0]
+                .iter()
+                .all(|&size| is_kept(&mut filter, size) && filter.too_large() == [PartId(0)])
+        );
+        filter.set_borne_out(PartId(0), false);
+        assert!(!is_kept(&mut filter, 100.0));
+        filter.set_borne_out(PartId(0), true);
+        assert!(is_kept(&mut filter, 1.0) && filter.too_large().is_empty() && !is_kept(&mut filter, 100.0));
     }
 
     #[test]

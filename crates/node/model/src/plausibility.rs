@@ -9,7 +9,7 @@ use crate::hyperparameters::{self, Hyperparameters, WEIGHT_DECAY};
 use crate::layout::Weight;
 use crate::matrix::{dot, root_mean_square};
 use crate::optimizer::Age;
-use crate::{ModelSpec, Quantized};
+use crate::{Bits, ModelSpec, Quantized};
 
 /// Preconditioning seldom makes a step more than this many times as long as its learning rate.
 const STEP_LENGTH_USUAL: f32 = 3.0;
@@ -50,12 +50,29 @@ const COMPARED_FROM: f64 = 32.0;
 const NEGLIGIBLE: f32 = 0.25;
 /// The step that is served is its owner's word, so no more are believed than come between two saves.
 const DRIFT_STEPS_MAX: u64 = 128;
+/// Ten steps can move an expert by its whole size, so only an answer within this many of a save must be like it.
+const EXPERT_STEPS_NEAR: u64 = 2;
+/// A save bears a large answer out if they disagree by no more. It is then at least half as large.
+const BORNE_OUT_DISAGREEMENT_MAX: f32 = 0.2;
 const ROWS_COMPARED_MAX: usize = 8;
 
 /// What an owner answered to one forward call.
 pub enum Served {
     Expert { input: Quantized, output: Quantized },
     Shard { weights: Quantized },
+}
+
+impl Served {
+    /// Only as much of an expert's answer as is compared, so that many can be kept.
+    pub fn trimmed(&self, spec: &ModelSpec) -> Option<Self> {
+        let Self::Expert { input, output } = self else { return None };
+        let trim = |rows: &Quantized| {
+            let mut rows = rows.dequantize(spec.expert_width).ok()?;
+            rows.truncate(ROWS_COMPARED_MAX * spec.expert_width);
+            Some(Quantized::new(&rows, spec.expert_width, Bits::Eight))
+        };
+        Some(Self::Expert { input: trim(input)?, output: trim(output)? })
+    }
 }
 
 impl ModelSpec {
@@ -146,8 +163,26 @@ impl ModelSpec {
         is_learning: bool,
     ) -> Option<f32> {
         let saved = Checkpoint::decode(self, part, checkpoint).ok()?;
-        let weights =
-            (!is_learning || saved.age.turnarounds >= COMPARED_FROM).then(|| saved.weights.values())?;
+        let is_young = saved.age.turnarounds < COMPARED_FROM;
+        let weights = (!is_learning || !is_young).then(|| saved.weights.values())?;
+        let (expected, served) = self.side_by_side(part, weights, answer)?;
+        let is_shrinking = is_young && dot(&served, &served) < dot(&expected, &expected);
+        (!is_shrinking).then(|| disagreement_of(&expected, &served))
+    }
+
+    /// Whether `checkpoint` gives much the same as the owner answered, so that an answer's size is the model's own.
+    pub fn bears_out(&self, part: PartId, checkpoint: &[u8], answer: &Served) -> bool {
+        let saved = Checkpoint::decode(self, part, checkpoint).ok();
+        saved.and_then(|saved| self.side_by_side(part, saved.weights.values(), answer)).is_some_and(
+            |(expected, served)| {
+                dot(&served, &served) > 0.0
+                    && disagreement_of(&expected, &served) <= BORNE_OUT_DISAGREEMENT_MAX
+            },
+        )
+    }
+
+    /// What these weights give for the call, and what was served.
+    fn side_by_side(&self, part: PartId, weights: Vec<f32>, answer: &Served) -> Option<(Vec<f32>, Vec<f32>)> {
         let (expected, mut served) = match answer {
             Served::Shard { weights: served } => (weights, served.dequantize_row(self.shard_len(part)).ok()?),
             Served::Expert { input, output } => {
@@ -157,16 +192,7 @@ impl ModelSpec {
             }
         };
         served.resize(expected.len(), 0.0);
-        if saved.age.turnarounds < COMPARED_FROM && dot(&served, &served) < dot(&expected, &expected) {
-            return None;
-        }
-        let sizes = dot(&expected, &expected) + dot(&served, &served);
-        // Only enormous weights make the sizes overflow.
-        Some(if sizes.is_finite() {
-            (sizes - 2.0 * dot(&expected, &served)) / sizes.max(f32::MIN_POSITIVE)
-        } else {
-            1.0
-        })
+        Some((expected, served))
     }
 
     /// Whether gradients could have made an answer differ so from a `checkpoint` that is `steps` away. A trainer can
@@ -186,6 +212,7 @@ impl ModelSpec {
                 let reach: f32 = bounds.map(|(own, bound)| own.len() as f32 * bound * bound).sum();
                 squares(&weights, &served) <= reach.max(NEGLIGIBLE * dot(&initial, &initial))
             }
+            Served::Expert { .. } if steps > EXPERT_STEPS_NEAR => true,
             Served::Expert { input, output } => {
                 let mut rows = input.dequantize(self.expert_width).ok()?;
                 rows.truncate(ROWS_COMPARED_MAX * self.expert_width);
@@ -197,6 +224,12 @@ impl ModelSpec {
             }
         })
     }
+}
+
+fn disagreement_of(expected: &[f32], served: &[f32]) -> f32 {
+    let sizes = dot(expected, expected) + dot(served, served);
+    // Only enormous weights make the sizes overflow.
+    if sizes.is_finite() { (sizes - 2.0 * dot(expected, served)) / sizes.max(f32::MIN_POSITIVE) } else { 1.0 }
 }
 
 /// The most turnarounds that a part of this age is believed to have had in `elapsed_s`.
@@ -215,7 +248,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::{Bits, StepTiming, TrainablePart};
+    use crate::{StepTiming, TrainablePart};
 
     const PART: PartId = PartId(0);
 
@@ -357,8 +390,7 @@ mod tests {
 
     /// With few trainers nothing bounds one of them. See `journal/bug-shard-owners.md`.
     #[test]
-    #[should_panic(expected = "an honest owner is accused")]
-    fn known_bug_a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie() {
+    fn a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie() {
         let spec = Arc::new(ModelSpec::tiny());
         let mut expert = TrainablePart::initial(&spec, PART);
         let (saved, input) = (train(&mut expert, &spec, 0..100), rows(&spec, 999));
@@ -375,6 +407,29 @@ mod tests {
         let is_excused = spec.disagreement(PART, &saved, &answer, true).unwrap() <= 0.5
             || spec.is_drift(PART, &saved, &answer, 20).unwrap();
         assert!(is_excused, "an honest owner is accused");
+        assert_eq!(spec.is_drift(PART, &saved, &answer, 2), Some(false), "a liar is excused too");
+    }
+
+    #[test]
+    fn the_steps_that_count_as_near_cannot_swing_an_expert() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let mut expert = TrainablePart::initial(&spec, PART);
+        let (mut saved, input) = (train(&mut expert, &spec, 0..32), rows(&spec, 999));
+        let target = Vec::from_iter(expert.forward(&input).iter().map(|output| -2.0 * output));
+        for _ in 0..20 {
+            for _ in 0..EXPERT_STEPS_NEAR {
+                let output = expert.forward(&input);
+                expert.backward(&input, &Vec::from_iter(output.iter().zip(&target).map(|(y, to)| y - to)));
+                let elapsed = Duration::from_secs(1);
+                expert.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 2.0 });
+            }
+            let quantize = |rows: &[f32]| Quantized::new(rows, spec.expert_width, Bits::Eight);
+            let answer =
+                Served::Expert { input: quantize(&input), output: quantize(&expert.forward(&input)) };
+            let disagreement = spec.disagreement(PART, &saved, &answer, true).unwrap();
+            assert!(disagreement <= 0.5, "{disagreement}");
+            saved = expert.checkpoint();
+        }
     }
 
     #[test]

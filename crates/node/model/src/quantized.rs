@@ -157,22 +157,24 @@ impl Quantized {
         root_mean_square(&values) / size.max(f32::MIN_POSITIVE)
     }
 
-    /// The root mean squares of these weights and of their difference from `other`'s, in a few groups that `draw` chooses.
-    /// It costs the same for any number. Both must have passed [`Self::check_weights`].
-    pub fn sample_beside(&self, other: &Self, draw: usize) -> (f32, f32) {
+    /// A few groups of these weights, which `draw` chooses. It costs the same for any number. They must have passed
+    /// [`Self::check_weights`].
+    pub fn sample(&self, draw: usize) -> Vec<f32> {
         const GROUPS: usize = 32;
         let stride = self.bytes.len().div_ceil(2 + GROUP_SIZE).div_ceil(GROUPS).max(1);
-        let sample = |weights: &Self| {
-            let mut values = Vec::new();
-            for group in weights.bytes.chunks(2 + GROUP_SIZE).skip(draw % stride).step_by(stride) {
-                let scale = bf16::from_le_bytes([group[0], group[1]]).to_f32();
-                values.extend(group[2..].iter().map(|&code| f32::from(code as i8) * scale));
-            }
-            values
-        };
-        let mut values = sample(self);
+        let mut values = Vec::new();
+        for group in self.bytes.chunks(2 + GROUP_SIZE).skip(draw % stride).step_by(stride) {
+            let scale = bf16::from_le_bytes([group[0], group[1]]).to_f32();
+            values.extend(group[2..].iter().map(|&code| f32::from(code as i8) * scale));
+        }
+        values
+    }
+
+    /// The root mean squares of these weights, and of their difference from a `sample` of others with the same `draw`.
+    pub fn sample_beside(&self, sample: &[f32], draw: usize) -> (f32, f32) {
+        let mut values = self.sample(draw);
         let size = root_mean_square(&values);
-        add_scaled(&mut values, -1.0, &sample(other));
+        add_scaled(&mut values, -1.0, sample);
         (size, root_mean_square(&values))
     }
 

@@ -193,9 +193,13 @@ impl Trainer {
         Some(nats / tokens / std::f32::consts::LN_2).filter(|bits| bits.is_finite())
     }
 
-    /// The experts whose outputs are steadily too large. This trainer's gradients only shrink them.
-    pub fn experts_left_out(&self) -> Vec<PartId> {
+    /// The experts whose outputs are steadily too large. Unless its save bears one out, this trainer only shrinks it.
+    pub fn large_experts(&self) -> Vec<PartId> {
         self.shared.output_filter.lock().too_large()
+    }
+
+    pub fn set_borne_out(&self, expert: PartId, is_borne_out: bool) {
+        self.shared.output_filter.lock().set_borne_out(expert, is_borne_out);
     }
 
     /// A shard that has come from its owner quite unlike the time before.

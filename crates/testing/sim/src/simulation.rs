@@ -9,7 +9,7 @@ use hivemesh_corpus::{Text, Token};
 use hivemesh_history::{Gathered, Report, RunRecord, Scorer, View};
 use hivemesh_scenario::file::FaultKind;
 use hivemesh_scenario::{Action, Nemesis, Overrides, Plan, Role, Scenario};
-use hivemesh_world::{Attack, Offence};
+use hivemesh_world::Attack;
 
 use crate::draw::{Draw, Extras, draw};
 use crate::export::SCORES_DIFFER;
@@ -84,7 +84,7 @@ impl Simulation {
                 .into_iter()
                 .any(|it| self.has_drawn(it))
             {
-                outcome.allow_false_weights(self.has_drawn(Attack::Frame));
+                outcome.allow_false_weights();
             }
             let sequel = self.drawn.as_ref().and_then(|extras| extras.sequel.as_ref());
             if matches!(sequel, Some(Sequel::FirstDisk { folder: OrganiserFolder::Stale, .. })) {
@@ -313,17 +313,10 @@ impl Outcome {
         Self { report, failures, allowances, known_violations: 0, hosts, record: swarm.record().clone() }
     }
 
-    /// Sets aside the versions that a lying owner has itself forked, and the trainers that it has framed so.
-    fn allow_false_weights(&mut self, frames: bool) {
-        let suspects = self.report.figures.iter().flat_map(|figures| &figures.suspects);
-        // The attack's victims are those whose ids begin with a multiple of four.
-        let is_victim = |id: &str| u8::from_str_radix(&id[..2], 16).is_ok_and(|byte| byte.is_multiple_of(4));
-        let framed =
-            suspects.filter(|one| frames && one.offence == Offence::FalseGradients && is_victim(&one.node));
-        let (framed, failures) = (Vec::from_iter(framed.map(ToString::to_string)), self.failures.len());
-        self.failures.retain(|failure| !framed.contains(failure));
+    /// Sets aside the versions that a lying owner has itself forked.
+    fn allow_false_weights(&mut self) {
         self.known_violations = self.report.verdict.forks_by_liars;
-        if self.known_violations > 0 || self.failures.len() < failures {
+        if self.known_violations > 0 {
             self.allowances.push(known_issues::met(FALSE_WEIGHTS));
         }
     }

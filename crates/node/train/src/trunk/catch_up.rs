@@ -3,23 +3,25 @@
 //! After a failover every trainer needs the heir's weights at once, which no home uplink could send. So
 //! the heir sends a few, and the others borrow from any trainer that has them, as in gossip. A borrowed copy
 //! is trusted once the owner has answered a pull from it. While an owner is away or too slow, newcomers train on the
-//! shard's last save.
+//! shard's last save. An owner's first answer is trusted once it is like a borrowed copy or the save.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use hivemesh_client::{Backpressure, CachedShard, CallError, ShardPull};
+use hivemesh_client::{Answer, Backpressure, CachedShard, CallError, ShardPull};
 use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::Quantized;
 use hivemesh_net::Class;
-use hivemesh_protocol::trunk::Borrow;
+use hivemesh_protocol::trunk::{Borrow, DELTA_BYTES_PER_S};
 use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
+use super::reference::{DISTANCE_MOVED, Reference};
 use super::{ShardState, TrunkExchange};
 use crate::SavedShards;
 
@@ -35,6 +37,12 @@ const TRANSFERS_MAX: usize = 48;
 const BORROW_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each attempt to fetch a save costs its council a question.
 const SAVE_ASKED_EVERY: Duration = Duration::from_secs(10);
+/// Saves that only renew a reference take this much of the link, and a question to a council at most so often.
+const REFERENCE_BYTES_PER_S: f64 = DELTA_BYTES_PER_S / 20.0;
+const REFERENCE_PAUSE_MIN: Duration = Duration::from_secs(5);
+/// Training goes on without a council. So if a save doesn't come in this time, first answers are believed for as long
+/// again, and compared with their saves later.
+const REFERENCE_PATIENCE: Duration = Duration::from_secs(20);
 /// A trainer lends only while its link has less than this queued.
 const LENDING_BACKLOG_MAX: Duration = Duration::from_millis(300);
 
@@ -48,6 +56,7 @@ struct CatchUp {
     is_trained: AtomicBool,
     /// The last peer that lent a shard promptly. Until it fails, it is asked every other time, since few peers may be trainers.
     lender: Mutex<Option<PeerId>>,
+    save_failed_at: Mutex<Option<Instant>>,
 }
 
 /// Lends our copies to others, and fetches again those that fall behind, for as long as it is polled.
@@ -62,8 +71,10 @@ pub async fn run(exchange: Arc<TrunkExchange>) {
         was_unchanged: false.into(),
         is_trained: false.into(),
         lender: Mutex::default(),
+        save_failed_at: Mutex::default(),
     });
     let (client, mut resyncs) = (&catch_up.exchange.client, BTreeMap::<PartId, Task>::new());
+    let _renewing = client.world().spawn_owned(catch_up.clone().renew_references());
     loop {
         for (&part, shard) in &catch_up.exchange.shards {
             let is_behind = shard.copy.lock().is_behind(client.epoch(part));
@@ -113,15 +124,15 @@ impl CatchUp {
                 || client.world().since(borrowed_at) >= UNTRAINED_PAUSE;
             if is_behind && has_owner && lenders_left == 0 {
                 lenders_left = LENDERS_PER_OWNER;
-                if self.pull(part, shard, held, false).await.is_err() {
+                if self.pull(part, shard, held, None).await.is_err() {
                     continue;
                 }
             } else if is_behind && (has_owner || may_be_lent) {
                 (lenders_left, borrowed_at) = (lenders_left.saturating_sub(1), client.world().now());
                 let borrowed = self.borrow(part, shard, has_owner).await;
                 was_lent |= borrowed.is_some();
-                if let Some(borrowed) = borrowed.filter(|_| has_owner) {
-                    let _tried_again_if_need_be = self.pull(part, shard, borrowed, true).await;
+                if let Some((lender, borrowed)) = borrowed.filter(|_| has_owner) {
+                    let _tried_again_if_need_be = self.pull(part, shard, borrowed, Some(lender)).await;
                 }
             }
             // That somebody has the shard shows that the run has begun.
@@ -139,9 +150,10 @@ impl CatchUp {
         part: PartId,
         shard: &ShardState,
         held: CachedShard,
-        is_borrowed: bool,
+        lender: Option<PeerId>,
     ) -> Result<(), CallError> {
-        let (client, base) = (&self.exchange.client, held.fingerprint);
+        let (client, base, is_borrowed) = (&self.exchange.client, held.fingerprint, lender.is_some());
+        let lent = lender.map(|lender| (lender, held.weights.clone()));
         let _turn = self.take_turn().await;
         let is_small = is_borrowed || self.was_unchanged.load(Ordering::Relaxed);
         let pull = ShardPull {
@@ -156,6 +168,9 @@ impl CatchUp {
         if !is_borrowed {
             self.was_unchanged.store(answer.weights == base, Ordering::Relaxed);
         }
+        if self.exchange.saves.is_some() && shard.copy.lock().lacks_reference(&answer) {
+            self.find_reference(part, shard, &answer, lent).await;
+        }
         let copy = &mut *shard.copy.lock();
         if !self.exchange.doubts(part, copy, &answer) {
             copy.take_late_answer(answer, client.world().now());
@@ -163,8 +178,58 @@ impl CatchUp {
         Ok(())
     }
 
+    /// For a first answer: the `lent` copy if another member's agrees with it, or else the save.
+    async fn find_reference(
+        &self,
+        part: PartId,
+        shard: &ShardState,
+        answer: &Answer<Quantized>,
+        lent: Option<(PeerId, Arc<Quantized>)>,
+    ) {
+        let (client, draw) = (&self.exchange.client, self.exchange.draw());
+        if let Some((lender, lent)) = lent
+            && client.net().member_behind(lender) != client.net().member_behind(answer.ticket.host)
+            && Reference::new(&lent, answer.version, draw).distance(&answer.output, 0.0) <= DISTANCE_MOVED
+        {
+            return shard.copy.lock().set_reference(&lent, answer.version, draw);
+        }
+        if self.save_failed_at.lock().is_none_or(|then| client.world().since(then) > REFERENCE_PATIENCE) {
+            if self.fetch_reference(part, shard, REFERENCE_PATIENCE).await.is_some() {
+                return;
+            }
+            *self.save_failed_at.lock() = Some(client.world().now());
+        }
+        let mut copy = shard.copy.lock();
+        copy.set_reference(&answer.output, Version::default(), draw);
+        copy.moved_since = Some(client.world().now());
+    }
+
+    /// So that an honest shard seldom gets so far from its reference that it is doubted.
+    async fn renew_references(self: Arc<Self>) {
+        let (world, shards) = (self.exchange.client.world(), &self.exchange.shards);
+        loop {
+            let moved =
+                shards.iter().filter_map(|(&part, shard)| Some((shard.copy.lock().moved_since?, part)));
+            let mut pause = REFERENCE_PAUSE_MIN;
+            if let Some((_, part)) = moved.min() {
+                let shard = &shards[&part];
+                // One that can't be had goes to the back of the line.
+                shard.copy.lock().moved_since = Some(world.now());
+                self.fetch_reference(part, shard, REFERENCE_PATIENCE).await;
+                pause =
+                    pause.max(Duration::from_secs_f64(shard.whole_bytes() as f64 / REFERENCE_BYTES_PER_S));
+            }
+            world.sleep(pause).await;
+        }
+    }
+
     /// Asks one peer for a copy that is newer than ours, and from the owner's present epoch if we have one at all.
-    async fn borrow(&self, part: PartId, shard: &ShardState, had_owner: bool) -> Option<CachedShard> {
+    async fn borrow(
+        &self,
+        part: PartId,
+        shard: &ShardState,
+        had_owner: bool,
+    ) -> Option<(PeerId, CachedShard)> {
         let client = &self.exchange.client;
         let _turn = self.take_turn().await;
         // An owner that has appeared meanwhile is asked first. At a run's start it need send nothing, while a
@@ -197,14 +262,28 @@ impl CatchUp {
         if self.exchange.saves.is_none() {
             shard.copy.lock().take_lent(version, &held, client.world().now());
         }
-        Some(held)
+        Some((lender, held))
     }
 
     async fn take_saved(&self, part: PartId, shard: &ShardState) -> Option<()> {
-        let (world, SavedShards(fetch)) = (self.exchange.client.world(), self.exchange.saves.as_ref()?);
-        let (version, weights) = world.within(SAVE_ASKED_EVERY, fetch(part)).await??;
-        shard.copy.lock().take_saved(version, &CachedShard::new(weights.into()), world.now());
+        let (version, weights) = self.fetch_reference(part, shard, SAVE_ASKED_EVERY).await?;
+        let now = self.exchange.client.world().now();
+        shard.copy.lock().take_saved(version, &CachedShard::new(weights.into()), now);
         Some(())
+    }
+
+    /// Returns the shard's last save, with which its answers are now compared.
+    async fn fetch_reference(
+        &self,
+        part: PartId,
+        shard: &ShardState,
+        patience: Duration,
+    ) -> Option<(Version, Quantized)> {
+        let (world, SavedShards(fetch)) = (self.exchange.client.world(), self.exchange.saves.as_ref()?);
+        let (version, weights) = world.within(patience, fetch(part)).await??;
+        world.meter().count("shard_saves_fetched", "", 1);
+        shard.copy.lock().set_reference(&weights, version, self.exchange.draw());
+        Some((version, weights))
     }
 
     async fn take_turn(&self) -> impl Sized {

@@ -7,6 +7,8 @@ use hivemesh_client::{Answer, CachedShard, Ticket};
 use hivemesh_ids::Version;
 use hivemesh_model::Quantized;
 
+use super::reference::{DISTANCE_MOVED, Reference, YOUNG_STEPS};
+
 pub struct ShardCopy {
     pub held: CachedShard,
     provenance: Provenance,
@@ -23,12 +25,17 @@ pub struct ShardCopy {
     pub is_in_doubt: bool,
     /// The root mean square of the initial weights.
     initial_size: f32,
+    /// The initial weights, and then a save or another trainer's copy.
+    reference: Reference,
+    /// Nothing says yet where the shard has got to, as for a newcomer or after a rollback.
+    is_unknown: bool,
+    /// Since when the answers have been far enough from the reference to want a newer one.
+    pub moved_since: Option<Instant>,
 }
 
 /// An answer has jumped if it differs from the copy by this many times the copy's size. Unrelated weights give 1.4.
 const JUMP_MIN: f32 = 1.2;
-/// Honest weights can change so in a shard's first steps, or between versions that are far apart.
-const JUMP_AFTER_STEPS: u64 = 16;
+/// Honest weights can change so between versions that are further apart.
 const JUMP_WITHIN_STEPS: u64 = 128;
 /// An owner that has answered no pull in this time is complained of. It is longer than a failover.
 const UNANSWERED_MAX: Duration = Duration::from_secs(60);
@@ -44,10 +51,13 @@ enum Provenance {
 }
 
 impl ShardCopy {
-    pub fn initial(weights: Arc<Quantized>, now: Instant) -> Self {
+    pub fn initial(weights: Arc<Quantized>, now: Instant, draw: usize) -> Self {
         Self {
             is_in_doubt: false,
-            initial_size: weights.sample_beside(&weights, 0).0,
+            initial_size: weights.sample_beside(&weights.sample(0), 0).0,
+            reference: Reference::new(&weights, Version::default(), draw),
+            is_unknown: true,
+            moved_since: None,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
             spare_ticket: None,
@@ -87,19 +97,41 @@ impl ShardCopy {
         self.needs_whole || self.version().is_none() || self.version() < epoch
     }
 
-    /// Whether the answer has jumped. A new epoch may begin from a snapshot, and weights near zero change at any step.
-    pub fn doubts(&mut self, answer: &Answer<Quantized>, draw: usize) -> bool {
+    pub fn set_reference(&mut self, weights: &Quantized, version: Version, draw: usize) {
+        (self.reference, self.is_unknown, self.moved_since) =
+            (Reference::new(weights, version, draw), false, None);
+    }
+
+    /// Whether the answer can't be judged without a newer reference. If it begins an epoch, the copy is given up, since
+    /// a rollback has thrown those weights away.
+    pub fn lacks_reference(&mut self, answer: &Answer<Quantized>) -> bool {
+        let distance = || self.reference.distance(&answer.output, self.initial_size);
+        let is_new_epoch = |ours: Version| ours < answer.version && !ours.same_epoch(answer.version);
+        if self.confirmed().is_some_and(is_new_epoch) && distance() > self.reference.distance_max {
+            (self.provenance, self.spare_ticket, self.is_unknown) = (Provenance::Seed, None, true);
+            return true;
+        }
+        self.is_unknown && distance() > DISTANCE_MOVED
+    }
+
+    /// Whether the answer has jumped from the copy, or is far from the reference, as a slow drift leaves it. A new epoch
+    /// may begin from a snapshot, and weights near zero change at any step.
+    pub fn doubts(&mut self, answer: &Answer<Quantized>, draw: usize, now: Instant) -> bool {
         let is_comparable = |ours: Version| {
             let is_near =
-                ours.step >= JUMP_AFTER_STEPS && ours.step.abs_diff(answer.version.step) <= JUMP_WITHIN_STEPS;
+                ours.step >= YOUNG_STEPS && ours.step.abs_diff(answer.version.step) <= JUMP_WITHIN_STEPS;
             ours.same_epoch(answer.version) && (is_near || self.is_in_doubt)
         };
         let has_jumped = self.version().is_some_and(is_comparable) && {
-            let (size, difference) = self.held.weights.sample_beside(&answer.output, draw);
+            let (size, difference) = self.held.weights.sample_beside(&answer.output.sample(draw), draw);
             difference > JUMP_MIN * size.max(self.initial_size)
         };
-        self.is_in_doubt |= has_jumped;
-        has_jumped
+        let distance = self.reference.distance(&answer.output, self.initial_size);
+        self.moved_since = self.moved_since.or((distance > DISTANCE_MOVED).then_some(now));
+        let is_doubted = has_jumped || distance > self.reference.distance_max;
+        self.is_in_doubt |= is_doubted;
+        self.is_unknown &= is_doubted;
+        is_doubted
     }
 
     /// Keeps the owner's answer unless a newer one has overtaken it, and returns its weights.
@@ -129,7 +161,9 @@ impl ShardCopy {
     }
 
     pub fn take_saved(&mut self, version: Version, held: &CachedShard, now: Instant) {
-        if self.provenance == Provenance::Seed || (self.is_in_doubt && self.version() < Some(version)) {
+        // An owner that is doubted may have claimed any version.
+        let is_better = self.confirmed().is_some() || self.version() < Some(version);
+        if self.provenance == Provenance::Seed || (self.is_in_doubt && is_better) {
             (self.held, self.provenance, self.updated) = (held.clone(), Provenance::Lender(version), now);
             self.spare_ticket = None;
         }
@@ -163,7 +197,7 @@ mod tests {
     #[test]
     fn a_ticket_goes_with_the_weights_that_it_was_issued_for_and_to_one_step_only() {
         let now = Instant::now();
-        let mut copy = ShardCopy::initial(weights(0).into(), now);
+        let mut copy = ShardCopy::initial(weights(0).into(), now, 0);
         let used = |(weights, ticket): (Arc<Quantized>, Option<Ticket>)| {
             ((*weights).clone(), ticket.map(|it| it.number))
         };
@@ -182,10 +216,32 @@ mod tests {
     }
 
     #[test]
+    fn an_owner_cannot_turn_a_shard_round_slowly_or_by_skipping_versions() {
+        let (now, mut saved) = (Instant::now(), answer(100));
+        saved.output = weights(1);
+        for (steps, turn) in [(1, 0.01), (1000, 2.0)] {
+            let mut copy = ShardCopy::initial(weights(1).into(), now, 0);
+            copy.set_reference(&saved.output, saved.version, 0);
+            copy.take_answer(saved.clone(), now);
+            for call in 1..200_u8 {
+                let weight = 1.0 - turn * f32::from(call);
+                let output = Quantized::new(&[weight], 1, Bits::Eight);
+                let lie = Answer { output, ..answer(100 + steps * u64::from(call)) };
+                if !copy.doubts(&lie, 0, now) {
+                    assert!(weight > 0.0, "it trains on {weight} where 1 is saved");
+                    copy.take_answer(lie, now);
+                }
+            }
+            copy.take_saved(saved.version, &CachedShard::new(weights(1).into()), now);
+            assert_eq!(*copy.fall_back().0, weights(1));
+        }
+    }
+
+    #[test]
     fn a_borrowed_copy_counts_only_until_the_owner_answers() {
         let (now, boast) = (Instant::now(), Version { generation: 9, epoch: 9, step: 9 });
         let (mut copy, lent) =
-            (ShardCopy::initial(weights(0).into(), now), CachedShard::new(weights(9).into()));
+            (ShardCopy::initial(weights(0).into(), now, 0), CachedShard::new(weights(9).into()));
         assert!(copy.is_behind(None));
         copy.take_lent(boast, &lent, now);
         assert_eq!((copy.version(), copy.fall_back().1), (Some(boast), None));

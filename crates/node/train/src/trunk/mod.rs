@@ -7,6 +7,7 @@
 pub mod catch_up;
 mod congestion;
 mod copies;
+mod reference;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -89,10 +90,11 @@ impl TrunkExchange {
         saves: Option<SavedShards>,
     ) -> Self {
         let (spec, now) = (client.spec().clone(), client.world().now());
+        let draw = client.world().rng().random::<u32>() as usize;
         let build = move || {
             let trunk = Trunk::initial(&spec);
             let shard = |(part, (share, columns))| {
-                let copy = Mutex::new(ShardCopy::initial(trunk.shard(part).clone(), now));
+                let copy = Mutex::new(ShardCopy::initial(trunk.shard(part).clone(), now, draw));
                 (
                     part,
                     ShardState {
@@ -258,15 +260,25 @@ impl TrunkExchange {
         tickets
     }
 
-    /// Whether the answer is too unlike our copy to be trained on. An owner that sends some trainers false weights makes
+    /// Whether the answer is too unlike our copy, or what others have, to be trained on. An owner that sends some trainers false weights makes
     /// their gradients false, and has them accused.
     fn doubts(&self, part: PartId, copy: &mut ShardCopy, answer: &Answer<Quantized>) -> bool {
-        let is_doubted =
-            self.saves.is_some() && copy.doubts(answer, self.client.world().rng().random::<u32>() as usize);
+        if self.saves.is_none() {
+            return false;
+        }
+        if copy.lacks_reference(answer) {
+            return true;
+        }
+        let is_doubted = copy.doubts(answer, self.draw(), self.client.world().now());
         if is_doubted {
+            self.client.world().meter().count("shard_answers_doubted", "", 1);
             self.jumped.lock().insert(part);
         }
         is_doubted
+    }
+
+    fn draw(&self) -> usize {
+        self.client.world().rng().random::<u32>() as usize
     }
 
     pub fn take_jumped(&self) -> Option<PartId> {

@@ -240,10 +240,22 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
     });
 }
 
-/// Its gradients are then false, and honest owners accuse it. See `journal/bug-shard-owners.md`.
+/// Its gradients would be false, and honest owners would accuse it.
+#[test]
+fn a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
+    a_newcomer_doubts_a_shard_whose_save_has_negated(|_, _| true);
+}
+
+/// Honest steps between two saves can move a shard as far. See `journal/bug-shard-owners.md`.
 #[test]
 #[should_panic(expected = "it trains on weights that are unlike the save")]
-fn known_bug_a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
+fn known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false() {
+    a_newcomer_doubts_a_shard_whose_save_has_negated(|part, at| {
+        part == largest_shard(&small_spec()) && at % 7 == 0
+    });
+}
+
+fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize) -> bool) {
     hivemesh_testbed::run(13, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 2).await;
         let _trainer = train_briefly(&bed, &swarm.members[HOSTS]).await;
@@ -252,7 +264,12 @@ fn known_bug_a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
             let state = swarm.members[part.0 as usize % HOSTS].state(part).await;
             let served = small_spec().weights_in(part, Some(&state.bytes)).unwrap();
             let values = served.dequantize_row(served.width()).unwrap();
-            let opposite = Vec::from_iter(values.iter().map(|value| -value));
+            let opposite = Vec::from_iter(
+                values
+                    .iter()
+                    .enumerate()
+                    .map(|(at, &value)| if is_negated(part, at) { -value } else { value }),
+            );
             saved.insert(part, (state.version, Quantized::new(&opposite, served.width(), served.bits())));
         }
         let saves =
