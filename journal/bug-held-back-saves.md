@@ -30,3 +30,8 @@ the checkpoint back itself. When its holders refused it instead, as they do a ra
 stayed short of copies. Such a part now sends its save again after each refusal, at the cost of a commit every few seconds:
 `a_part_that_is_to_move_is_repaired_while_holders_refuse_its_newest_work`. Twenty random stories mixed held-back, damaged and
 refused checkpoints with deaths, leaves, partitions and blackouts. No version had two hashes, and no save fell or was lost.
+
+**Still open: a young expert that moves very far.** From Python, 80 honest steps on features that are not centred were made in seconds, and stayed unsaved for 90 s, 213 s and 332 s when the last save
+had 16, 11 and 3 steps. All were kept in the end, and `leave` waited for them. Such an expert has moved by seven times its size or more. A holder sees only the two checkpoints, so any bound that lets that
+through at once lets noise of that size through too, and the steps' number is the owner's word. Saving the checkpoints in between would mend it, but the owner would have to keep them all, and we didn't build that.
+`known_bug_a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` shows it.

@@ -41,7 +41,7 @@ nobody else, and ends at 1.55 bits. The simulator no longer excuses the naming o
 
 **Cost.** A newcomer fetches the save of each shard that has moved and that it didn't borrow, so up to twice the trunk. Renewals take up to 10 KB/s, and a question to a council every 5 s.
 An honest shard that outruns them gets no gradient from that trainer until its save has come. If a save doesn't come in 20 s, as without a council, first answers are believed and compared later.
-None of this was run at `loom`'s size.
+In the simulator, a calm `home` of 12 nodes and 64 experts ended after 150 s at 2.13 bits and 17,146 useful tokens/s, against 2.12 and 17,143. None of this was run at `loom`'s size.
 
 **Still open: lies that stay near the save.** We tried weights scaled by 0.2 and 0.5, shifted, with noise added, and with every sixth or seventh negated. In twelve runs of four minutes each, one victim was accused,
 and the liar's own word would have named it. A tighter bound only moves the line: honest shards have been seen 0.5 from their saves, and an owner can serve each trainer other versions, so comparing hashes doesn't help.

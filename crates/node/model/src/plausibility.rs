@@ -247,6 +247,8 @@ mod tests {
     use std::sync::Arc;
     use std::time::Duration;
 
+    use rand::Rng as _;
+
     use super::*;
     use crate::{StepTiming, TrainablePart};
 
@@ -288,6 +290,31 @@ mod tests {
                 Quantized::requantize(&Vec::from_iter(expert.weights().iter().map(|weight| -weight)));
             assert!(movement(Some(&base), &forged.encode(), 4.0) > 1.0);
         }
+    }
+
+    /// It has moved by seven times its size, which a holder can't tell from noise. See `journal/bug-held-back-saves.md`.
+    #[test]
+    #[should_panic(expected = "honest work is held back")]
+    fn known_bug_a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let mut expert = TrainablePart::initial(&spec, PART);
+        let mut rng = spec.rng("features", 0);
+        // Features that are not centred, and a target that is a hundred times their spread.
+        let mut learn = |steps: usize| {
+            for _ in 0..steps {
+                let z = Vec::from_iter((0..256 * spec.expert_width).map(|_| rng.random_range(-1.7..1.7_f32)));
+                let x = Vec::from_iter(z.iter().map(|z| 1.0 + 0.1 * z));
+                let error =
+                    Vec::from_iter(expert.forward(&x).iter().zip(&z).map(|(y, z)| 1e-4 * (y - 10.0 * z)));
+                expert.backward(&x, &error);
+                let elapsed = Duration::from_millis(100);
+                expert.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 0.0 });
+            }
+            expert.checkpoint()
+        };
+        let (base, next) = (learn(3), learn(80));
+        let movement = spec.movement(PART, Some(&base), &next, 85.0, 1.0).unwrap();
+        assert!(movement <= 0.9, "honest work is held back, at {movement} of the bound");
     }
 
     fn noise_for(spec: &ModelSpec, checkpoint: &[u8]) -> Checkpoint {
@@ -414,7 +441,7 @@ mod tests {
     fn the_steps_that_count_as_near_cannot_swing_an_expert() {
         let spec = Arc::new(ModelSpec::tiny());
         let mut expert = TrainablePart::initial(&spec, PART);
-        let (mut saved, input) = (train(&mut expert, &spec, 0..32), rows(&spec, 999));
+        let (mut saved, input) = (train(&mut expert, &spec, 0..36), rows(&spec, 999));
         let target = Vec::from_iter(expert.forward(&input).iter().map(|output| -2.0 * output));
         for _ in 0..20 {
             for _ in 0..EXPERT_STEPS_NEAR {
