@@ -38,4 +38,4 @@ A trainer that had only just come waited too, and so lost what was learned meanw
 
 **Still open: an open run.** Three keys make a point, and its count is every trainer's floor (`known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve`). No fix is possible while keys are free.
 A larger quorum costs only more keys, and an interval's nearest keys can be found by trying. Counting only scorers that a node has met, or that own experts, fails because each key can join and be given experts.
-With those the same person can also raise the count directly. Taking no floor from others in an open run would bring back the dips above, for honest runs. Personal invites are the remedy, and the default.
+With those the same person can also raise the count directly. Scorers can't be counted by IP address, since scores come second-hand and from disk. Taking no floor from others in an open run would bring back the dips above, for honest runs. Personal invites are the remedy, and the default.
