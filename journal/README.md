@@ -267,4 +267,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Biases at their limit](bug-biases-at-their-limit.md): where each expert had few rows, all of them rose.
 - [A full disk counted as a restart](bug-full-disk-restart.md): a voter that had forgotten nothing came back unsure.
 - [An owner that saved nothing more](bug-unsaving-owner.md): it kept its parts until it was banned.
+- [Work that waited for a suspended council was dropped](bug-council-stood-still.md): its owner claimed time that the leader's clock had not seen.
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.

@@ -44,8 +44,8 @@ random numbers of their own, so each seed keeps its faults.
 - Seed 4100104 was the checker's fault: it couldn't follow an heir's descent through a version that a liar had made up.
 - Seed 4100251 was the new rule's: it took a save at the end of the 85 s to show that a restarted voter had caught up at their start.
   In it, three parts also went unsaved for 80 s after their council came back from 2.5 hours away, and were then given back without
-  their unsaved steps, as `status` says. That was before a new leader learned how long parts had gone unsaved, and we didn't
-  trace it. `work_that_waited_long_for_a_council_is_saved_though_its_leaders_change` tries for the case, and passes on eight seeds.
+  their unsaved steps, as `status` says. That was before a new leader learned how long parts had gone unsaved.
+  `work_that_waited_long_for_a_council_is_saved_though_its_leaders_change` tries for the case, and passes on eight seeds. [With the same leader](bug-council-stood-still.md) it did happen.
 - Seeds 4100174, 4100352 and 4100356: the export and the trainers differed by 0.09 to 0.34 bits, on a model that one of only two
   trainers had spoilt. In the second it went from 5 bits to 27 after the last score, so the last export is now judged for a wreck too.
 - In seed 4100375 the checker let a second council's owner use up the excuse of an earlier rollback. An order now excuses no owner

@@ -44,6 +44,6 @@ from a council with slow disks, and what it records is saved.
 
 **Tried against the count of lost work.** In 54 stories of ten minutes, one trouble came again and again, for 7 to 40 s each time. Three owners were paused, with
 their clocks running or not, cut off both ways, one way or from the leader alone, or had slow links, slow or full disks or wrong dates. Or the leader was
-paused or slow, or all other disks were full. Nobody accused a leader. Repeated rollbacks were not tried.
+paused or slow, or all other disks were full. Nobody accused a leader. Nor do they in `a_leader_is_not_accused_of_the_work_that_repeated_rollbacks_take`.
 
 A leader that pretends not to hear some owners sends just what an honest one would whose link from them is down, so no accusation of it can be sound.

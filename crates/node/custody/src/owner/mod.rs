@@ -64,8 +64,8 @@ struct CouncilParts {
     /// One for each [`SizeClass`].
     queues: [SaveQueue; SizeClass::ALL.len()],
     failed_transfers: FailedTransfers,
-    /// The leader's rank, and when this node learned of it.
-    led_since: Option<((u32, u64), Instant)>,
+    /// The leader's rank, for how long it has polled this node, and when that was last added to.
+    led: Option<((u32, u64), Duration, Instant)>,
     ignored_saves: [IgnoredSave; SizeClass::ALL.len()],
     ignored_starts: IgnoredSave,
     wasted_work: WastedWork,
@@ -149,11 +149,11 @@ impl PartOwner {
         version.is_some_and(|version| owned.is_unsaved(version))
     }
 
-    /// How long this node has known the council's present leader.
+    /// How long the council's present leader has been polling this node. Its clock may have stood still at other times.
     fn led_for(&self, council: u16) -> Duration {
         let rank = self.context.directory.rank(council);
-        let led_since = self.council(council).led_since.filter(|&(known, _)| Some(known) == rank);
-        led_since.map_or(Duration::ZERO, |(_, since)| self.world().since(since))
+        let led = self.council(council).led.filter(|&(known, ..)| Some(known) == rank);
+        led.map_or(Duration::ZERO, |(_, time, _)| time)
     }
 
     fn world(&self) -> &World {

@@ -17,7 +17,7 @@ use super::part::{PartPhase, SavedCheckpoint};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
 use crate::checkpoint::Checkpoint;
-use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
+use crate::limits::{COPIES_PER_SENDER_AND_PART_MAX, LEADER_MISSED};
 
 /// A holder keeps every attempt since the last save, because any of them could still be committed. So after this many
 /// the owner sends the last one again, instead of filling its holders' quotas with new ones.
@@ -105,8 +105,13 @@ impl PartOwner {
     pub fn refresh(self: &Arc<Self>, council: u16) {
         self.update_leases(council);
         let (now, rank) = (self.world().now(), self.context.directory.rank(council));
-        let CouncilParts { parts, led_since, .. } = &mut *self.council(council);
-        *led_since = led_since.filter(|&(known, _)| Some(known) == rank).or(rank.map(|rank| (rank, now)));
+        let counted_max = if self.membership(council).is_led() { LEADER_MISSED } else { Duration::ZERO };
+        let CouncilParts { parts, led, .. } = &mut *self.council(council);
+        let so_far =
+            led.filter(|&(known, ..)| Some(known) == rank).map_or(Duration::ZERO, |(_, time, last)| {
+                time + now.saturating_duration_since(last).min(counted_max)
+            });
+        *led = rank.map(|rank| (rank, so_far, now));
         for (&part, owned) in parts.iter_mut().filter(|(_, owned)| owned.has_loaded()) {
             let has_stepped =
                 || self.context.host.version(part).is_some_and(|version| owned.is_unsaved(version));

@@ -153,6 +153,31 @@ fn work_that_is_held_back_is_saved_though_no_leader_lasts_for_long() {
     });
 }
 
+/// The voters' clocks stand still, and the same leader goes on when they wake. The owner's clock has run all the while.
+#[test]
+fn work_that_waited_for_a_council_whose_clocks_stood_still_is_saved_in_the_end() {
+    run(935, async |bed| {
+        let swarm = Swarm::training(bed, 16, 18).await;
+        swarm.wait(60).await;
+        let voters = swarm.voters();
+        let mut owned = swarm.parts().map(|part| (part, swarm.owner(part)));
+        let (part, owner) = owned.find(|(_, owner)| !voters.contains(owner)).unwrap();
+        // Holders believe that rate after 650 s.
+        let step = swarm.stray((part, owner), 10.0).await;
+        voters.iter().for_each(|&voter| swarm.machine(voter).pause(true));
+        swarm.wait(1000).await;
+        voters.iter().for_each(|&voter| swarm.machine(voter).resume());
+        swarm.wait(30).await;
+        assert_eq!((swarm.voters()[0], swarm.owner(part)), (voters[0], owner));
+        let is_over = |swarm: &Swarm| {
+            swarm.saved(part).unwrap().step >= step || swarm.history(part).steps_dropped() > 0
+        };
+        swarm.until("its last step is saved", 900, is_over).await;
+        assert_eq!(swarm.history(part).steps_dropped(), 0, "honest work was dropped");
+        swarm.assert_no_leader_is_accused();
+    });
+}
+
 #[test]
 fn a_part_in_bad_memory_moves_on_from_its_last_save_and_its_owner_says_so() {
     run(245, async |bed| {
@@ -297,6 +322,25 @@ fn owners_and_heirs_that_reach_no_follower_do_not_accuse_the_leader() {
         swarm.wait(300).await;
         swarm.assert_no_leader_is_accused();
     });
+}
+
+#[test]
+fn a_leader_is_not_accused_of_the_work_that_repeated_rollbacks_take() {
+    for every_s in [4, 15, 40] {
+        run(936, async |bed| {
+            let mut swarm = Swarm::training(bed, 8, 12).await;
+            let snapshot = swarm.take_snapshot().await;
+            swarm.train(true);
+            for _ in 0..280 / every_s {
+                swarm.sign_rollback(&snapshot, false);
+                swarm.spread_orders();
+                swarm.wait(every_s).await;
+            }
+            swarm.wait(60).await;
+            swarm.assert_no_leader_is_accused();
+            assert!(swarm.parts().all(|part| swarm.history(part).rollbacks > 0));
+        });
+    }
 }
 
 /// It tells no lie that could be shown, and has nothing to save by its own account.
