@@ -11,3 +11,7 @@ would have left, and it promises nothing more until the file has been written af
 **Test.** `five_of_nine_voters_go_on_saving_after_their_disks_have_been_full` had no leader without the fix. The seed passes.
 
 **Cost.** A copy of the council's state in memory while the disk is full.
+
+**Tried against it.** By reading, the next replica sends no vote or acknowledgement before its file is whole, and can't campaign until then. But while the disk is full, the replica is stopped for nearly all
+the time, and a census or a review heard nothing of its log. So after `order recover` a part went on from an older copy, although that voter knew of the last save.
+The node now answers from the stopped replica's state. `a_census_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers` failed before on three seeds of five.

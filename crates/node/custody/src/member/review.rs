@@ -160,7 +160,7 @@ impl Member {
     /// What this node holds, or remembers as a replica or from an audit, each with its holders.
     fn known_checkpoints(&self, membership: &CouncilMembership) -> BTreeMap<(PartId, Label), Vec<PeerId>> {
         let (context, council) = (&self.context, membership.council);
-        let state = membership.replica().and_then(|replica| replica.council_state());
+        let state = membership.logged_state();
         let records = state.into_iter().flat_map(|state| state.records);
         let logged = records.filter_map(|(part, record)| Some((part, record.saved?)));
         let heard = self.holder.later_saves(council).into_iter();

@@ -52,6 +52,8 @@ pub struct ReplicaSlot {
     /// The log of a replica that was sure of it, and stopped because it could not write. The next goes on from this and
     /// not from the disk, so a full disk doesn't count as a restart.
     unwritten: Option<PersistentState<CouncilState>>,
+    /// What that log leads to, with its generation, whether or not the replica was sure. A census or a review asks for it.
+    stopped_with: Option<(u32, CouncilState)>,
     /// When this node first heard that the council had removed that replica.
     removed: Option<Instant>,
     /// The replica is not started again before this.
@@ -77,10 +79,13 @@ impl ReplicaNews {
 impl ReplicaSlot {
     fn stop(&mut self, present_generation: u32) {
         self.unwritten = None;
-        let Some(RunningReplica { replica, .. }) = &self.running.take() else { return };
-        if let Some(state) = replica
-            .council_state()
-            .filter(|_| replica.generation < present_generation || replica.is_outlived())
+        let (running, stopped_with) = (self.running.take(), self.stopped_with.take());
+        let is_outlived = running.as_ref().is_some_and(|running| running.replica.is_outlived());
+        let last = running
+            .as_ref()
+            .and_then(|RunningReplica { replica, .. }| Some((replica.generation, replica.council_state()?)));
+        if let Some((_, state)) =
+            last.or(stopped_with).filter(|&(generation, _)| generation < present_generation || is_outlived)
         {
             self.had_lost =
                 state.records.iter().filter(|(_, one)| one.has_lost).map(|(&part, _)| part).collect();
@@ -93,6 +98,12 @@ impl ReplicaSlot {
 impl CouncilMembership {
     pub fn replica(&self) -> Option<Arc<Replica>> {
         self.slot.lock().running.as_ref().map(|running| running.replica.clone())
+    }
+
+    /// What its replica's log leads to, even while that is stopped because it can't write.
+    pub fn logged_state(&self) -> Option<CouncilState> {
+        let running = self.replica().and_then(|replica| replica.council_state());
+        running.or_else(|| Some(self.slot.lock().stopped_with.clone()?.1))
     }
 
     /// Whether the council counts on a replica here, running or not.
@@ -325,7 +336,7 @@ impl CouncilMembership {
         }
         // The ids of the council that it goes back to have nothing to do with this one's.
         if slot.running.take_if(|running| running.replica.has_given_way()).is_some() {
-            (slot.id, slot.removed, slot.is_outlived) = (None, None, true);
+            (slot.id, slot.removed, slot.is_outlived, slot.stopped_with) = (None, None, true, None);
         }
         let Some(id) = slot.id else { return };
         if id.0 < generation {
@@ -341,6 +352,8 @@ impl CouncilMembership {
         // Otherwise a replica stops by itself only when it can't write its log.
         if let Some(stopped) = slot.running.take_if(|running| running.replica.has_stopped()) {
             slot.unwritten = stopped.replica.state_if_sure();
+            let logged = stopped.replica.council_state().map(|state| (stopped.replica.generation, state));
+            slot.stopped_with = logged.or(slot.stopped_with.take());
             self.context.store.note_failure();
             slot.next_attempt = Some(now + REPLICA_RETRY);
         }

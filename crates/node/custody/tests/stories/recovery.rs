@@ -215,6 +215,34 @@ fn a_census_waits_for_a_save_that_only_one_voter_remembers() {
     });
 }
 
+/// A replica that can't write is stopped for most of the time, and has its log only in memory.
+#[test]
+fn a_census_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers() {
+    let story = async |bed| {
+        let mut swarm = Swarm::training(bed, 30, 32).await;
+        swarm.wait(60).await;
+        let has_replica = |swarm: &Swarm, node| !swarm.life(node).custody.status().replicas.is_empty();
+        let (part, holders) = resting_part(&swarm).await;
+        let stale = holders.into_iter().find(|&holder| !has_replica(&swarm, holder)).unwrap();
+        let old_disk = swarm.machine(stale).disk().snapshot();
+        swarm.train(true);
+        swarm.save_all(40).await;
+        swarm.rest().await;
+        let holders = swarm.holders(part);
+        let witness = swarm.voters()[1..].iter().copied().find(|voter| !holders.contains(voter)).unwrap();
+        swarm.machine(witness).disk().set_full(true);
+        swarm.until("its replica has stopped", 40, |swarm| !has_replica(swarm, witness)).await;
+        swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(|&node| has_replica(&swarm, node))));
+        swarm.kill(&[holders, vec![stale]].concat());
+        swarm.machine(stale).disk().restore(&old_disk);
+        swarm.restart(stale).await;
+        swarm.recover(stale, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(120).await;
+        assert!(!swarm.served().contains_key(&part), "the part has gone on from an older copy");
+    };
+    (218..221).for_each(|seed| run(seed, story));
+}
+
 /// Nothing that is running can tell this from the only surviving holder of the last save, which a census must believe.
 #[test]
 #[should_panic(expected = "the part has gone on from an older copy")]
