@@ -23,16 +23,33 @@ Choking any peer, and not only callers, kept a node whose link had fallen to 1 M
 
 **Cost.** An honest peer whose path collapses is sent less for six seconds. An uplink of under 5 Mbps is learned only when light traffic suffers too.
 
-**What is left.** The first seconds, before the choke. A holder that loses the saves that it is sent is not choked; that was not tried.
+**What is left.** The first seconds, before the choke.
 
 ## Three more ways, mended later
 
 - **A lone caller that loses too little to be choked** had an idle node take its uplink for 48 KB/s. Nothing tells that caller's link from the node's own, so the
   node no longer draws the conclusion: if only one member's packets are late or lost, and it has had long replies, the estimate stays at 5 Mbps or more. The connection's own ceiling slows that caller.
-  The test is `a_lone_caller_that_loses_a_little_does_not_lower_an_idle_nodes_uplink`. Two members that both do it are still believed, as two honest ones must be.
+  The test is `a_lone_caller_that_loses_a_little_does_not_lower_an_idle_nodes_uplink`. For two such members, see [below](#two-lossy-callers).
 - **Replies of under 20 KB never led to a choke.** Four keys that lost theirs made another peer's call and download time out. Now 20 KB of any replies that wait for
   acknowledgement count as a long one. The test is `callers_that_lose_most_of_their_short_replies_leave_the_uplink_to_others`.
 - **A second without news counted as a good one.** At round trips of 1 s, peers that took only small packets were freed again and again, and a dozen filled the uplink with retransmissions.
   Such a second now changes nothing while an acknowledgement is due. `replies_that_are_never_acknowledged_are_not_kept_without_limit` found it.
 
 The first two tests failed before. **Cost:** a node whose uplink is under 5 Mbps, and that talks to one member alone, goes on overrating it.
+
+## A holder that loses its saves
+
+An owner's retransmissions to one holder behind 0.02 to 0.5 Mbps made other peers' calls and downloads time out. With two, its estimate fell to 104 KB/s.
+
+**Fix.** A holder is choked like a caller, but only in a second in which some other peer has acknowledged promptly, having lost nothing lately. That shows that the loss isn't in the node's own
+link. When its own link collapses there is no such witness, so it still learns that by its saves. A leader's polls are enough for a witness.
+
+**Test.** `holders_that_lose_most_of_their_saves_leave_the_uplink_to_others` failed before, in all of its five cases.
+
+**Cost.** An honest holder whose path collapses is sent less for six seconds.
+
+## Two lossy callers
+
+They can't do more than one can to a node that is polled, as every member is. In 56 mixes of 2 to 4 callers behind 0.2 to 2 Mbps, with round trips of 20 to 1,000 ms, the estimate stayed at its floor of about 5 Mbps or
+above in all but two, where four callers took it to 4. `two_callers_that_lose_a_little_do_not_lower_the_uplink_of_a_node_that_is_polled` passes with no change.
+A node that heard from nobody else at all fell to between 1.3 and 1.9 Mbps in 4 mixes of 16. It then has nobody else to send to, and two honest callers must be believed in the same way.

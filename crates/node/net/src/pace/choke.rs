@@ -20,13 +20,15 @@ pub struct Choke {
     /// In bytes a second.
     limit: Option<f64>,
     bucket: LeakyBucket,
-    /// Only a peer that has had a long reply is choked. What this node sends of its own accord goes to peers of its
-    /// choice, and has to show it a slow uplink.
+    /// Any other peer is choked only while the uplink is seen to be clear. What this node sends of its own accord has
+    /// to show it a slow uplink.
     pub has_had_long_reply: bool,
     lost_most: bool,
     good_seconds: u32,
     /// When an acknowledgement last showed a standing queue.
     late_at: Option<Instant>,
+    /// An acknowledgement in this second showed none.
+    was_prompt: bool,
     seconds_without_loss: u32,
 }
 
@@ -48,6 +50,7 @@ impl Choke {
             lost_most: false,
             good_seconds: 0,
             late_at: None,
+            was_prompt: false,
             seconds_without_loss: u32::MAX,
         }
     }
@@ -59,7 +62,14 @@ impl Choke {
     pub fn acked(&mut self, now: Instant, queued: Duration) {
         if queued > STANDING_QUEUE {
             self.late_at = Some(now);
+        } else {
+            self.was_prompt = true;
         }
+    }
+
+    /// Whether this peer's packets have just shown that what others lose is not lost in our own link.
+    pub fn shows_clear_uplink(&self, now: Instant) -> bool {
+        self.was_prompt && !self.has_suffered(now)
     }
 
     pub fn testify(&self, now: Instant, witnesses: &mut Witnesses) {
@@ -92,14 +102,17 @@ impl Choke {
     }
 
     /// Call it once a second, with that second's bytes, and whether any packet is waiting to be acknowledged.
-    pub fn tick(&mut self, acked: f64, lost: f64, is_ack_due: bool) {
+    pub fn tick(&mut self, acked: f64, lost: f64, is_ack_due: bool, is_uplink_clear: bool) {
+        self.was_prompt = false;
         self.seconds_without_loss = if lost > 0.0 { 0 } else { self.seconds_without_loss.saturating_add(1) };
         // An outage shows as one bad second, when it ends. A second without news says nothing, and nor does one
         // in which only a ping got through.
         let has_news = lost > 0.0 || acked > QUIC_PACKET_BYTES as f64 / 2.0;
-        let lost_most = self.has_had_long_reply && lost > acked.max(QUANTUM_BYTES as f64 / 2.0);
+        let lost_most = lost > acked.max(QUANTUM_BYTES as f64 / 2.0);
         let did_so_again = has_news && std::mem::replace(&mut self.lost_most, lost_most) && lost_most;
-        if did_so_again || self.is_on() && lost > OVERFLOW_LOSS * (acked + lost) {
+        if did_so_again && (self.has_had_long_reply || is_uplink_clear)
+            || self.is_on() && lost > OVERFLOW_LOSS * (acked + lost)
+        {
             (self.limit, self.good_seconds) = (Some((acked * 0.85).max(CHOKED_RATE_MIN)), 0);
         } else if let Some(limit) = self.limit.filter(|_| has_news || !is_ack_due) {
             self.good_seconds += 1;

@@ -65,9 +65,9 @@ impl TransferPacer {
     }
 
     /// Call it once a second.
-    pub fn tick(&mut self, is_ack_due: bool) {
+    pub fn tick(&mut self, is_ack_due: bool, is_uplink_clear: bool) {
         let (acked, lost) = (std::mem::take(&mut self.acked) as f64, std::mem::take(&mut self.lost) as f64);
-        self.choke.tick(acked, lost, is_ack_due);
+        self.choke.tick(acked, lost, is_ack_due, is_uplink_clear);
         let overflowed =
             lost > OVERFLOW_LOSS * (acked + lost) && lost.min(acked) > QUANTUM_BYTES as f64 / 2.0;
         // One bad second may have been somebody else's burst.

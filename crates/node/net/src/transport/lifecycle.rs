@@ -202,8 +202,10 @@ impl Transport {
             self.connections.get_mut(number).into_iter().for_each(|connection| connection.quic.ping());
             self.connections.mark_dirty(number);
         }
+        let is_uplink_clear =
+            self.connections.values().any(|one| one.transfers.choke.shows_clear_uplink(self.now));
         for connection in self.connections.values_mut() {
-            connection.transfers.tick(connection.path.unacked_since.is_some());
+            connection.transfers.tick(connection.path.unacked_since.is_some(), is_uplink_clear);
             let needs_keep_alive = !is_open || connection.is_relayed();
             if needs_keep_alive && self.now - connection.path.last_sent >= KEEP_ALIVE_PERIOD {
                 connection.path.last_sent = self.now;

@@ -74,6 +74,74 @@ fn a_lone_caller_that_loses_a_little_does_not_lower_an_idle_nodes_uplink() {
     }
 }
 
+/// Has a peer call `node` every two seconds, as a leader does.
+async fn poller(bed: &Testbed, node: &Node) -> Vec<Node> {
+    let pollers = nodes(bed, 1);
+    pollers[0].meet(std::slice::from_ref(node)).await;
+    let (net, node) = (pollers[0].net.clone(), node.net.id());
+    pollers[0].net.world().spawn(async move {
+        loop {
+            let poll = Echo::<CONTROL> { body: pattern(100), reply_bytes: 200 };
+            let _ = net.call(node, &poll, net.world().now() + s(5.0)).await;
+            net.world().sleep(s(2.0)).await;
+        }
+    });
+    pollers
+}
+
+#[test]
+fn two_callers_that_lose_a_little_do_not_lower_the_uplink_of_a_node_that_is_polled() {
+    let rates = [0.3, 0.4, 0.5, 0.7, 1.0].map(|down_mbps| {
+        run(7, |bed| async move {
+            bed.set_links(Links::steady(20.0));
+            let holder = Node::new(&bed);
+            let _leader = poller(&bed, &holder).await;
+            let narrow = |loser: &Node| loser.machine.set_mbps(10.0, down_mbps);
+            let _losers = pester::<BULK>(&bed, &holder, (2, 8), (0, 1 << 20, 600.0), narrow).await;
+            let mut lowest = u64::MAX;
+            for _ in 0..120 {
+                bed.sleep(s(1.0)).await;
+                lowest = lowest.min(holder.net.uplink_bytes_per_s());
+            }
+            lowest
+        })
+    });
+    assert!(rates.iter().all(|&rate| rate > 500_000), "it takes its uplink for {rates:?} bytes a second");
+}
+
+#[test]
+fn holders_that_lose_most_of_their_saves_leave_the_uplink_to_others() {
+    let cases = [(1, 0.02, 20.0), (1, 0.1, 400.0), (1, 0.5, 20.0), (2, 0.02, 100.0), (2, 0.1, 20.0)];
+    let outcomes = cases.map(|(losers, down_mbps, rtt_ms)| {
+        run(7, |bed| async move {
+            bed.set_links(Links::steady(rtt_ms));
+            let (reader, owner) = pair(&bed);
+            owner.machine.set_mbps(20.0, 50.0);
+            let (_leader, losers) = (poller(&bed, &owner).await, nodes(&bed, losers));
+            owner.meet(&losers).await;
+            for loser in losers.iter().flat_map(|loser| [loser; 4]) {
+                loser.machine.set_mbps(10.0, down_mbps);
+                let (net, loser) = (owner.net.clone(), loser.net.id());
+                owner.net.world().spawn(async move {
+                    let save = Echo::<BULK> { body: pattern(1 << 20), reply_bytes: 100 };
+                    loop {
+                        let _ = net.call(loser, &save, net.world().now() + s(60.0)).await;
+                        net.world().sleep(s(1.0)).await;
+                    }
+                });
+            }
+            let mut failures = 0;
+            for pause in [15.0, 30.0, 60.0] {
+                bed.sleep(s(pause)).await;
+                failures += usize::from(reader.echo::<CALL>(&owner, 0, 68_000, DEADLINE).await.is_err());
+                failures += usize::from(reader.echo::<BULK>(&owner, 0, 3 << 20, s(10.0)).await.is_err());
+            }
+            (failures, owner.net.uplink_bytes_per_s())
+        })
+    });
+    assert!(outcomes.iter().all(|&(failures, _)| failures == 0), "failures and estimates: {outcomes:?}");
+}
+
 #[test]
 fn requests_that_never_come_leave_the_downlink_to_replies() {
     run(8, |bed| async move {
