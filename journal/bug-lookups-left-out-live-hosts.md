@@ -22,3 +22,8 @@ After that each lookup takes its whole 2.6 s, until the record expires. A lookup
 A client whose clocks had stood still learned of its sleep from the first answers to a read, and so threw those away. The read then waited up to 6 s for any server that had died, and later reads of that key waited behind it.
 No promise broke, since the callers timed out within 3 s and none was joining. A read now ends when the node finds that it has slept, and is begun again.
 `the_first_read_after_a_sleep_waits_for_no_server_that_died_meanwhile` failed before, for 7 of 16 sleepers.
+
+## Tried against it
+
+Two pauses of under 3 s, half a minute apart, were taken for one long silence if nobody looked the host up between them, and the second lookup said that the expert had no host.
+Any packet from the host now begins the 10 s again. `a_lookup_leaves_out_no_host_that_is_paused_for_a_moment_again_and_again` failed before.

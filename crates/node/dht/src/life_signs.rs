@@ -26,10 +26,14 @@ const WITNESSES: usize = 2;
 pub(crate) struct Unanswered(BTreeMap<PeerId, (Instant, Instant)>);
 
 impl Unanswered {
+    fn first(&self, writer: PeerId) -> Option<Instant> {
+        Some(self.0.get(&writer)?.0)
+    }
+
     /// Returns for how long it has not answered.
     fn note(&mut self, writer: PeerId, asked: Instant, now: Instant) -> Duration {
         self.0.retain(|_, (_, last)| now < *last + HEARD_LATELY);
-        let first = self.0.get(&writer).map_or(asked, |&(first, _)| first);
+        let first = self.first(writer).unwrap_or(asked);
         if self.0.len() < TABLE_PEERS_MAX {
             self.0.insert(writer, (first, now));
         }
@@ -57,6 +61,11 @@ impl DhtInner {
         if world.before(deadline, sign).await.is_some() {
             self.state().unanswered.0.remove(&writer);
             return Some(true);
+        }
+        // Two short pauses are no long one, though nobody may have looked the writer up between them.
+        let first = self.state().unanswered.first(writer);
+        if first.is_some_and(|first| net.has_heard_since(writer, first)) {
+            self.state().unanswered.0.remove(&writer);
         }
         let unanswered_for = self.state().unanswered.note(writer, asked, world.now());
         let is_gone = unanswered_for >= GONE_AFTER && !self.is_warm(writer) || net.has_given_up_on(writer);

@@ -211,6 +211,11 @@ impl Net {
         self.read(|transport| transport.has_connected_since(peer, since))
     }
 
+    /// Whether a packet has come from a connected peer since then, by a clock that may have stood still.
+    pub fn has_heard_since(&self, peer: PeerId, since: Instant) -> bool {
+        self.read(|transport| transport.has_heard_since(peer, since))
+    }
+
     /// When a connected peer's last packet came, if that is so recent and nobody has suggested that this node slept.
     pub fn heard_within(&self, peer: PeerId, time: Duration) -> Option<Instant> {
         self.read(|transport| transport.heard_within(peer, time, self.world().wall()))

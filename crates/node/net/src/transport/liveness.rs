@@ -24,6 +24,10 @@ impl Transport {
         self.connection_to(id).is_some_and(|connection| connection.opened >= since)
     }
 
+    pub fn has_heard_since(&self, id: PeerId, since: Instant) -> bool {
+        self.connection_to(id).is_some_and(|connection| connection.path.last_received > Some(since))
+    }
+
     pub fn heard_within(&self, id: PeerId, time: Duration, wall: SystemTime) -> Option<Instant> {
         let (heard, since) = (self.connection_to(id)?.path.last_received?, self.online_since(wall)?);
         let is_recent = |then: Instant| self.now - then < time;

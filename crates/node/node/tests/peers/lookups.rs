@@ -30,6 +30,25 @@ fn a_lookup_leaves_out_no_host_that_is_paused_for_a_moment() {
     });
 }
 
+/// It answers the client between the two, but nobody is looking it up then.
+#[test]
+fn a_lookup_leaves_out_no_host_that_is_paused_for_a_moment_again_and_again() {
+    for between_s in (27..57).step_by(3) {
+        run(seed() + between_s, |bed| async move {
+            bed.set_links(Links::steady(100.0));
+            let swarm = Swarm::of(&bed, 8, 16).await;
+            let ((part, host), (_machine, guest)) = (a_host(&swarm), swarm.guest().await);
+            for _ in 0..3 {
+                host.machine.pause(false);
+                let found = guest.client.lookup(part).await;
+                host.machine.resume();
+                assert!(found.iter().all(|hosts| *hosts == [host.id()]), "after {between_s} s: {found:?}");
+                bed.sleep(seconds(between_s)).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn every_lookup_is_answered_through_a_failover() {
     run(seed(), |bed| async move {
