@@ -249,7 +249,19 @@ fn a_leader_that_lets_no_part_run_for_long_enough_to_be_saved_is_accused() {
 
 /// The liar stops planning, makes these commands of all parts and their epochs, and then leads for five minutes if it can.
 async fn neglect(bed: Testbed, commands: impl FnOnce(PeerId, Vec<(hivemesh_ids::PartId, u32)>) -> Command) {
-    let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+    let (swarm, liar) = rested(bed).await;
+    // It first tries to use up the notices that voters heed.
+    let notice =
+        crate::wire::Unseat { council: 0, generation: 0, leader: swarm.life(swarm.voters()[0]).net.id() };
+    let directory = swarm.life(liar).custody.member().context.directory.clone();
+    for _ in 0..3 {
+        for voter in directory.signers(0, &[]) {
+            swarm.machine(liar).run(directory.call(voter, &notice, crate::limits::CALL_TIME)).await;
+        }
+        swarm.wait(25).await;
+    }
+    let usurper = Usurper::new(&swarm.life(liar).custody.member()).unwrap();
+    assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(true));
     swarm.wait(10).await;
     let _held = usurper.plan_nothing();
     let records = super::last_resort::council_state(&swarm).records;
@@ -289,6 +301,26 @@ fn a_leader_that_hears_only_its_replicas_is_replaced() {
         swarm.wait(20).await;
         swarm.save_all(300).await;
         assert_eq!((accusations(&swarm).1, swarm.losses()), (0, 0));
+    });
+}
+
+/// The members answer any other leader at once, and know of no later saves.
+#[test]
+#[should_panic(expected = "every part is saved again")]
+fn known_bug_a_leader_that_never_ends_a_review_is_replaced() {
+    run(81, async |bed| {
+        let (swarm, liar, usurper) = led_by_a_liar(bed).await;
+        let id = swarm.life(liar).net.id();
+        for node in swarm.up() {
+            let answer =
+                move |from, _: crate::wire::AskLaterSaves| std::future::ready((from != id).then(Vec::new));
+            swarm.life(node).net.serve(answer);
+        }
+        let state = super::last_resort::council_state(&swarm);
+        let doubt = Command::Doubt { epoch: state.epoch_after_leap(state.highest_epoch(), 0) };
+        swarm.machine(liar).run(usurper.propose(vec![doubt])).await;
+        swarm.train(true);
+        swarm.save_all(600).await;
     });
 }
 
