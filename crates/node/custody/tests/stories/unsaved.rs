@@ -326,19 +326,23 @@ fn owners_and_heirs_that_reach_no_follower_do_not_accuse_the_leader() {
 
 #[test]
 fn a_leader_is_not_accused_of_the_work_that_repeated_rollbacks_take() {
-    for every_s in [4, 15, 40] {
+    for between_s in [1, 10, 30] {
         run(936, async |bed| {
             let mut swarm = Swarm::training(bed, 8, 12).await;
             let snapshot = swarm.take_snapshot().await;
             swarm.train(true);
-            for _ in 0..280 / every_s {
+            let (began, mut times) = (swarm.bed.now(), 0);
+            while swarm.bed.now() < began + seconds(280) {
                 swarm.sign_rollback(&snapshot, false);
                 swarm.spread_orders();
-                swarm.wait(every_s).await;
+                times += 1;
+                let are_back =
+                    |swarm: &Swarm| swarm.parts().all(|part| swarm.history(part).rollbacks == times);
+                swarm.until("every part has gone back", 60, are_back).await;
+                swarm.wait(between_s).await;
             }
-            swarm.wait(60).await;
             swarm.assert_no_leader_is_accused();
-            assert!(swarm.parts().all(|part| swarm.history(part).rollbacks > 0));
+            assert!(times >= 6);
         });
     }
 }
