@@ -21,7 +21,7 @@ and passes the sum on in turn. It always waits 3.5 s itself, and the whole time 
 asks for spare copies as early. A leader that misses most of its voters tells of nobody.
 
 **Tests.** `a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds` was an expected failure. `a_save_is_repaired_though_no_leader_lasts_for_ten_seconds`
-was written with the fix.
+fails without the fix too.
 
 **Cost.** Up to 4 KB more in a replica's assignment. A live member that one leader has missed, and that the next needs over 3.5 s to reach, loses its unsaved steps.
 A lying leader can arrange that, but could take those parts itself. Leaders that last for under 3.5 s still find nobody dead.

@@ -18,7 +18,7 @@ honest owner on a slow link, whose work would be lost.
 
 **Tried next, and undone.** Taking by force any part that had gone unsaved for that hour. That dropped the work of an honest owner whose holders had
 refused it for so long, which is worse than the bug. `honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end` failed with that rule.
-`an_owner_that_can_save_none_of_its_work_for_over_an_hour_keeps_it` has an owner that saves nothing at all.
+`an_owner_that_can_save_none_of_its_work_for_over_an_hour_keeps_it` has an owner that saves nothing at all, and fails with it too.
 
 **Still open.** An owner that says it has work, and never saves it, sends just what that honest one does. So whatever takes its part drops honest work too, and it keeps the part until it is banned:
 `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part`. One that saves a trifle every hour could always do that, as [a patient one](bug-needs-recomputing.md) does.
