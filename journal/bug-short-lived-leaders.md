@@ -25,3 +25,6 @@ fails without the fix too.
 
 **Cost.** Up to 4 KB more in a replica's assignment. A live member that one leader has missed, and that the next needs over 3.5 s to reach, loses its unsaved steps.
 A lying leader can arrange that, but could take those parts itself. Leaders that last for under 3.5 s still find nobody dead.
+
+**Tried against it** with former leaders that are alive. In `a_swarm_outlasts_leaders_that_go_one_after_another_and_come_back`, ten leaders in turn are killed or paused, 5 to 12 s into their terms,
+and each returns a term or two later. On 40 seeds no save was lost, and every swarm settled.

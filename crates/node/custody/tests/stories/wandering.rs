@@ -1,6 +1,7 @@
 //! Random stories in which every node keeps its own disk and comes back in the end, so the swarm must work again with
 //! no order. `CUSTODY_SEEDS=0..200` runs more of them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use hivemesh_testbed::{Nat, Testbed, run};
@@ -36,6 +37,10 @@ impl Swarm {
     async fn bring_back(&mut self, node: usize) {
         self.restart(node).await;
         self.tell(format_args!("{node} is back"));
+    }
+
+    async fn wake(&mut self, node: usize) {
+        if self.machine(node).is_up() { self.machine(node).resume() } else { self.bring_back(node).await }
     }
 
     async fn assert_all_is_well(&self, limit_s: u64) {
@@ -182,6 +187,36 @@ async fn recovery_race(bed: Testbed) {
         swarm.parts().filter(|&part| !swarm.history(part).accounts_for_every_save()).collect();
     assert!(silent.is_empty(), "saves of {silent:?} were lost without a word");
     assert!(is_cut_off || swarm.losses() == 0, "{} saves were lost", swarm.losses());
+}
+
+/// Each comes back a few terms later, when a successor may give it little time to answer.
+async fn short_terms(bed: Testbed) {
+    let mut rng = bed.rng();
+    let mut swarm = Swarm::training(bed, rng.random_range(14..=18), 16).await;
+    let mut away = VecDeque::new();
+    for _ in 0..10 {
+        swarm.until("one leads", 120, |swarm| !swarm.leaders().is_empty()).await;
+        let leader = swarm.voters()[0];
+        match rng.random_range(0..3) {
+            0 => swarm.kill(&[leader]),
+            kind => swarm.machine(leader).pause(kind == 1),
+        }
+        swarm.tell(format_args!("the leader {leader} is gone"));
+        away.push_back(leader);
+        swarm.wait_one_of(&mut rng, &[5000, 7000, 9000, 12_000]).await;
+        for node in Vec::from_iter(away.drain(..away.len().saturating_sub(rng.random_range(1..3)))) {
+            swarm.wake(node).await;
+        }
+    }
+    for node in away {
+        swarm.wake(node).await;
+    }
+    swarm.assert_all_is_well(300).await;
+}
+
+#[test]
+fn a_swarm_outlasts_leaders_that_go_one_after_another_and_come_back() {
+    over_seeds("0..2", short_terms);
 }
 
 #[test]
