@@ -24,7 +24,7 @@ The finished run's test passes with its seeds shifted by 1,000, where it had fai
 claim as many rows for its own experts, and have every trainer take that for its floor, which ends the run. The floor is now the last point that two members have
 scored, of whom the lower counts, or that the node scored itself. And an expert that was away in a rollback kept its old rows, up to four medians. A trainer now
 forgets those when it hears the order. `one_members_score_sets_no_floor_under_a_small_swarms_count` and `experts_that_are_away_in_a_rollback_count_as_the_others_do`
-test the two rules; neither fault was played in a whole swarm.
+test the two rules; neither fault was played in a whole swarm. A second reader found no way round the floor's rule with personal invites: a member's pure clients can't score.
 
 **Room that comes late.** The count that stood still is mended by bounding, in the same way, what each expert has learned since a
 count that was right (`RowCount`). No rule without that memory can do it: old experts among new ones look exactly like liars, and a bound
