@@ -25,6 +25,7 @@ who lack the piece, break their promises and stall fetches. `liars_keep_no_piece
 
 **The cost.** After it starts, a volunteer reads each piece that it holds three times, and others read theirs for it. That takes 40 minutes for
 a thousand pieces, and a lie about just one of them can go unseen for as long. Afterwards it is a few reads every 10 or 30 s.
+On virtual time, a corpus of eight caches took a tenth more of the processor to become safe, on four seeds. One of its longer tests took half as much again.
 
 **Left.** A member that really has a piece can show it, and then refuse to send it, or delete it until a spot check finds that.
 Liars can hide from volunteers that a piece with no copy left is lost.

@@ -18,7 +18,7 @@ mod snapshots;
 mod volunteer;
 
 use std::fs::{self, File};
-use std::net::UdpSocket;
+use std::net::{TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output};
 use std::time::{Duration, Instant};
@@ -38,9 +38,13 @@ fn until(what: &str, mut holds: impl FnMut() -> bool) {
     }
 }
 
-/// Below the range from which systems hand ports out, so that no other test is given it meanwhile.
+/// Below the range from which systems hand ports out, so that no other test is given it meanwhile. Its number is also
+/// taken for TCP until this process ends, so that no other test chooses it while its node isn't running.
 fn free_port() -> u16 {
-    let free = |&port: &u16| UdpSocket::bind(("127.0.0.1", port)).is_ok();
+    let free = |&port: &u16| {
+        let address = ("127.0.0.1", port);
+        TcpListener::bind(address).map(std::mem::forget).is_ok() && UdpSocket::bind(address).is_ok()
+    };
     std::iter::repeat_with(|| rand::random_range(10_000..30_000)).find(free).unwrap()
 }
 
