@@ -227,6 +227,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A review or a census took a second council's copies for later saves](bug-second-councils-copies.md)
 - [A council's only voter could start a second one, where no note stopped it](bug-sole-voters.md)
 - [An organiser that was cut off lost saves by `order recover`](bug-recovered-alone.md)
+- [After a change of leader, `status` said that more members must join](bug-new-leaders-false-shortage.md)
 - [Clients after a merge](bug-clients-after-a-merge.md): they took the true owners for impostors.
 - [Short-lived leaders](bug-short-lived-leaders.md): none lasted for long enough to find its predecessors dead.
 - [What a census forgot](bug-census-forgets.md): older copies, earlier losses, a run that had saved nothing, and why five restarted voters must wait.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 pub use replica_slot::ReplicaNews;
 
 use crate::context::Context;
-use crate::limits::LEADER_MISSED;
+use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
 use crate::scheduler::{Assignment, Notices};
 use crate::{Gathering, Outage};
 use replica_slot::ReplicaSlot;
@@ -48,6 +48,8 @@ struct LeaderView {
     /// The leader that sent it, and its revision.
     assigned_by: LeaderRank,
     revision: u64,
+    /// When that leader sent its first.
+    first_assigned: Option<Instant>,
     /// The parts that the leader of the generation before said had lost a save.
     had_lost: Vec<PartId>,
     polled: Option<Instant>,
@@ -105,6 +107,9 @@ impl CouncilMembership {
         if rank.0 > leader.assigned_by.0 {
             leader.had_lost = std::mem::take(&mut leader.assignment.notices.lost);
         }
+        if rank != leader.assigned_by {
+            leader.first_assigned = Some(self.world().now());
+        }
         (leader.assignment, leader.assigned_by, leader.revision) = (assignment, rank, revision);
     }
 
@@ -126,6 +131,13 @@ impl CouncilMembership {
     /// The members on which this node should keep copies of its parts, best first.
     pub fn partners(&self) -> Vec<PeerId> {
         self.leader.lock().assignment.partners.clone()
+    }
+
+    /// Whether too few [`Self::partners`] may only mean that a new leader has yet to hear from its members.
+    pub fn awaits_partners(&self) -> bool {
+        let leader = self.leader.lock();
+        leader.assignment.voters.len() >= COPIES_MIN
+            && leader.first_assigned.is_some_and(|when| self.world().since(when) < MEMBER_AWAITED)
     }
 
     pub fn notices(&self) -> Notices {

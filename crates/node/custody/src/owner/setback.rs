@@ -61,10 +61,11 @@ impl PartOwner {
     /// Why the council's parts can't be saved, in words for a person.
     pub fn save_trouble(&self, council: u16) -> Option<String> {
         let missing = (COPIES_MIN - 1).saturating_sub(self.membership(council).partners().len());
+        let is_sure = !self.membership(council).awaits_partners();
         let CouncilParts { parts, .. } = &*self.council(council);
         if parts.is_empty() {
             None
-        } else if missing > 0 {
+        } else if missing > 0 && is_sure {
             Some(format!(
                 "nothing can be saved until three nodes with room on their disks have joined: {missing} more must come"
             ))
