@@ -29,3 +29,23 @@ was 3.29 before and 3.30 after. A Python program that submits more than its link
 **Tried against it.** We traced the large round's lost calls. Each is a timeout, to a host about 0.9 s away, whose call of 200 KB takes 1.4 s if nothing has to be sent again. It lost some on 11 of 22 seeds, on 5 of 24 with the pace at 0.6 of
 the link in place of 0.75, and on 3 of 23 at 0.2. So the path's own loss causes some, which no pace mends. The rest seem to be near hosts' replies that meet far ones' on the downlink. Neither a smaller burst nor sending to near hosts
 at once helped. We kept the pace, since those calls fail in time and are 5% of a round, and the slower pace would cost a fifth. In ten runs of the 64 threads, on four crowded cores, the slowest batch took 2.47 s.
+
+## The large round's lost calls
+
+**Causes.** Traced packet by packet, there were two. The farthest hosts are called first, so each reply caught up with the one before, and two of 200 KB overflow the caller's router. And a request that loses two packets of one parity group is answered
+a round trip late, in another reply's time. Either way the call then needs a resend for which a long path has no time.
+
+**Fix,** of the first. When a round is held back, a call of 128 KB or more is an instalment by itself. It is asked for only when the last has had its time, and later still by as much as its host is nearer.
+
+**Test.** `a_round_too_large_for_one_deadline_gets_through_when_the_trainer_asks_in_instalments` now has ten seeds, on paths that lose nothing by themselves. It failed before, and 40 other seeds pass too.
+On lossy paths 10 seeds of 40 still lose a call, where 16 did. The test's old form is `known_bug_a_large_round_loses_no_call_on_lossy_paths`, and `large_rounds_in_instalments_lose_under_a_tenth_of_their_calls_on_lossy_paths` bounds the loss.
+
+**Cost.** Such a round takes up to a second longer to ask for.
+
+| tried against the second | seeds that lose a call |
+| --- | --- |
+| reserving the downlink again when a request loses packets | 12 of 30, against 9 of 20 without; by then the other request has left |
+| a further gap of half a round trip between long calls | 3 of 40, and the round takes twice as long |
+| a gap of a whole round trip | 1 of 40, at three times as long |
+
+Asking again for a call that has timed out would pass the old test, but a trainer drops its stragglers on purpose.

@@ -34,6 +34,11 @@ impl CallPacer {
         Self::wait_behind(*self.drained.lock(), now)
     }
 
+    /// How long until all that it has let through has had its time.
+    pub fn until_drained(&self, now: Instant) -> Duration {
+        self.drained.lock().map_or(Duration::ZERO, |drained| drained.saturating_duration_since(now))
+    }
+
     fn wait_behind(drained: Option<Instant>, now: Instant) -> Duration {
         drained.map_or(Duration::ZERO, |drained| drained.saturating_duration_since(now + PACED_BURST))
     }

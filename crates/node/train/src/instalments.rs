@@ -9,11 +9,15 @@ use std::time::Duration;
 
 use hivemesh_client::{CallPacer, Client, Gradient, GradientAck, InputGradient, Replies};
 use hivemesh_ids::PartId;
+use hivemesh_net::Class;
 use tokio::sync::Mutex;
 
 /// The last of an instalment's messages waits this long in the pacer, which leaves it time for a resend. A usual round
 /// of `tiny` is one instalment.
 const INSTALMENT_TIME: Duration = Duration::from_millis(300);
+/// A reply this long fills much of a router's queue, so two that meet there are both cut, and each needs a round trip more.
+/// Such a call is an instalment by itself, and does all its waiting before its deadline begins to run.
+const LONG_CALL_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub struct Instalments {
@@ -43,9 +47,16 @@ impl Instalments {
             let mut calls = Vec::from_iter(calls.into_iter().enumerate());
             calls.sort_by_cached_key(|(_, call)| Reverse(client.round_trip(describe(call).0)));
             let mut calls = calls.into_iter().peekable();
-            while calls.peek().is_some() {
+            let mut last_long: Option<Duration> = None;
+            while let Some((part, bytes)) = calls.peek().map(|(_, call)| describe(call)) {
+                let trip = client.round_trip(part).filter(|_| bytes >= LONG_CALL_BYTES);
+                if let Some((last_trip, trip)) = std::mem::replace(&mut last_long, trip).zip(trip) {
+                    // A nearer host's reply would catch up with the last one.
+                    world.sleep(this.pacer.until_drained(world.now()) + last_trip.saturating_sub(trip)).await;
+                    world.sleep(client.net().backlog(Class::Call).min(INSTALMENT_TIME)).await;
+                }
                 world.sleep(this.pacer.wait(world.now())).await;
-                let (mut taken, most) = (0, instalment_bytes(&client));
+                let (mut taken, most) = (0, if trip.is_some() { 0 } else { instalment_bytes(&client) });
                 let mut fits = |(_, call): &(usize, T)| {
                     taken += describe(call).1;
                     taken - describe(call).1 <= most
