@@ -18,6 +18,40 @@ the client's throttle, left a storm's callers too little of the link. A gentler 
 and was late on one. With the present rule it took under 7 s on 32 seeds of 33, and one join of those 990 was late. We didn't trace that one. A refused push is sent again with its own ticket, so its owner still
 judges its age.
 
+## The last late joins through a flood
+
+**Cause.** We traced the four slowest of 480 joins. In three, the request for the run file took 3 to 4.5 s. It is one packet, and was repeated only once in each round trip. And if it left at the same instant as the handshake's last packet,
+that one's acknowledgement passed for its own, so it was not repeated until QUIC noticed.
+
+**Fix** (`transport/tail_loss.rs`). For its first 10 s, a connection that was dialled by address repeats each lone packet every 300 ms until it is acknowledged. They are the same packets, so nothing is answered twice.
+
+**Test.** `a_newcomers_first_call_gets_through_the_first_short_gap_in_an_outage` failed before. In the flooded test, 11 of 480 joins took over 6 s and the slowest 8.1 s. Now 15 of 1,440 do, on 48 seeds, and none takes 8 s.
+Packets are lost at random there, so no number of repeats can rule a late join out.
+
+**Cost.** A few more small packets in each join on a long path.
+
+## An uplink that collapses
+
+**How it showed.** On real processes, seven joins were late while their owner's uplink was down to 240 kbit/s for 35 s. On virtual time, 1 to 11 of 16 were, on each of six seeds, all through the half minute.
+
+**Cause.** A second in which under a thirtieth of what was sent arrived was taken for an outage, which says nothing about the rate. So the estimate never fell, and the owner went on sending a hundred times what its link carried.
+
+**Fix.** Such a second counts if all the packets that did arrive had stood in a queue. In the seed that we traced, the estimate is then right after 6 s.
+
+**Test.** `newcomers_reach_an_owner_whose_uplink_has_collapsed` begins its joins 10 s after the collapse, and passes on 24 seeds. The story on real processes has not been repeated.
+
+**Still open.** Joins that begin in the first seconds can be late: `known_bug_newcomers_reach_an_owner_just_as_its_uplink_collapses`. A second is judged once its acknowledgements are due, and it takes two, or each short outage would cost a node its estimate.
+
+## A member that is admitted again
+
+**How it showed.** On real processes, a newcomer that joined through a member whose ban had just been lifted could not reach two such members for over 20 s.
+
+**Cause.** Nobody tells a node that its ban is over, so it handed the newcomer its old bans, its own among them.
+
+**Fix.** A node that takes itself for banned compares its orders with six members before it answers a newcomer. `a_member_that_has_just_been_admitted_again_gives_a_newcomer_no_old_bans` failed before.
+
+**Cost.** A join through a banned node takes up to 2.5 s longer. Its own `status` may still say for 20 s that it is banned.
+
 ## An owner with a capped uplink
 
 **How it showed.** On real processes, an owner with `--upload-mbps 1` answered a newcomer `Busy` for 11 to 15 s.
@@ -50,6 +84,9 @@ That holds only while at most half of the members say so. `a_starved_owners_expe
 
 **Still open.** Joins are late for the first 30 s, which the `known_bug_` test shows. A leader that took such an owner for dead within a join's 10 s would do the same to one whose link has collapsed, and drop its unsaved steps.
 And with 0.004 of a core and calls of 256 rows, the owner showed no lag and kept its parts, while 23 of 24 joins were late.
+
+**Tried against it,** by reading. A false claim to be starved only sheds the liar's own parts. Someone who can flood a node's processor for 8 s has it host nothing for five minutes, and two long pauses in a row do the same,
+but its parts are handed over with their steps. We found no way to lose any.
 
 With about 1.4% of a core, 3 of 184 joins were late on real processes after the fix.
 

@@ -33,6 +33,8 @@ pub(crate) const MET_MAX: usize = 64;
 const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
 /// The same for a pure client.
 const ORDERS_FETCH_EVERY: Duration = Duration::from_secs(30);
+/// A handshake and a call, on the slowest path.
+const CATCH_UP_TIME: Duration = Duration::from_millis(2500);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
 pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 
@@ -229,6 +231,18 @@ impl OrderGossip {
     pub async fn exchange(&self, count: usize) -> usize {
         let exchanges = self.likeliest_peers().into_iter().take(count).map(|peer| self.exchange_with(peer));
         join_all(exchanges).await.into_iter().flatten().count()
+    }
+
+    /// Nobody tells a banned node that it has been admitted again. A newcomer that took its old orders would refuse it,
+    /// and might know nobody else.
+    pub async fn catch_up_if_banned(&self) {
+        if self.net.is_banned_itself() {
+            // Those who refuse it count as silent, and the rest are banned too.
+            let mut peers = self.dht.met();
+            peers.shuffle(&mut self.net.world().rng());
+            let exchanges = peers.into_iter().take(GOSSIP_FANOUT).map(|peer| self.exchange_with(peer));
+            self.net.world().within(CATCH_UP_TIME, join_all(exchanges)).await;
+        }
     }
 
     pub fn likeliest_peers(&self) -> Vec<PeerId> {

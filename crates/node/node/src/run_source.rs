@@ -100,7 +100,11 @@ impl LoadedRun {
         }
         let signed = self.signed.clone();
         net.serve::<JoinRequest, _, _>(move |_, _| {
-            std::future::ready(JoinReply { run_file: signed.clone(), orders: orders.read(OrderSet::signed) })
+            let (run_file, orders) = (signed.clone(), orders.clone());
+            async move {
+                orders.catch_up_if_banned().await;
+                JoinReply { run_file, orders: orders.read(OrderSet::signed) }
+            }
         });
         Ok(())
     }

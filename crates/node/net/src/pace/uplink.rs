@@ -165,12 +165,13 @@ impl Uplink {
         let Some(first) = self.number(now).checked_sub(3 * SLOTS_A_SECOND) else { return false };
         let second = || (first..first + SLOTS_A_SECOND).map(|number| self.slot(number));
         let (tracked, acked) = second().fold((0, 0), |sum, slot| (sum.0 + slot.tracked, sum.1 + slot.acked));
-        // Next to nothing was sent, or we were cut off. Neither says anything about the rate.
-        if tracked < SAMPLE_BYTES_MIN || acked * 30 < tracked {
+        let standing = second().filter_map(|slot| slot.least_queued).min() > Some(STANDING_QUEUE);
+        // Next to nothing was sent, or we were cut off. Neither says anything about the rate. But a link that has only
+        // collapsed lets a few packets through, and they have all queued.
+        if tracked < SAMPLE_BYTES_MIN || acked * 30 < tracked && !standing {
             return false;
         }
         let backlogged = second().filter(|slot| slot.backlogged).count() as u64 >= SLOTS_A_SECOND * 3 / 4;
-        let standing = second().filter_map(|slot| slot.least_queued).min() > Some(STANDING_QUEUE);
         let lossy = acked * 100 < tracked * 96 && self.losing.could_be_ours(&self.acknowledging, now);
         // Each sign has other causes: a busy processor, a dead peer. Two together seldom do.
         let saturated = [backlogged, standing, lossy].into_iter().filter(|sign| *sign).count() >= 2;

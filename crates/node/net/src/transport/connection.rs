@@ -51,6 +51,8 @@ pub(super) struct Handshake {
     pub first_flight: Vec<Vec<u8>>,
     /// A call is waiting, so each handshake packet is sent twice.
     pub urgent: bool,
+    /// It was dialled by its address alone, as the node that a newcomer joins through is.
+    pub is_bootstrap: bool,
     /// The peer's `Hello` has arrived. No request is served before that.
     pub greeted: bool,
     /// It is a stranger's dial that came through the member at this address, although this node counts as open.

@@ -113,9 +113,13 @@ impl Transport {
 
     /// Sends the first packet of a handshake.
     pub fn connect(&mut self, route: Route, target: DialTarget, urgent: bool) -> Option<ConnectionNumber> {
+        let is_bootstrap = matches!(target, DialTarget::Address(_));
         let dial = Some(Box::new(PendingDial { target, mac: None }));
-        let number =
-            self.connections.connect(self.now, route, Handshake { dial, urgent, ..Handshake::default() })?;
+        let number = self.connections.connect(
+            self.now,
+            route,
+            Handshake { dial, urgent, is_bootstrap, ..Handshake::default() },
+        )?;
         self.flush(number);
         Some(number)
     }

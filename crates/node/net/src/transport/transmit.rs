@@ -2,9 +2,9 @@
 
 use super::Transport;
 use super::connection::HolePunch;
-use super::tail_loss::TAIL_PACKETS;
+use super::tail_loss::{HASTY_TIME, TAIL_PACKETS};
 use crate::handles::ConnectionNumber;
-use crate::limits::{PARITY_GROUP, QUEUE_FULL, QUEUE_PROBING};
+use crate::limits::{PARITY_GROUP, QUEUE_FULL, QUEUE_PROBING, QUIC_PACKET_BYTES};
 use crate::quic::{self, is_handshake};
 use crate::wire::envelope::{Packet, Route};
 use crate::wire::parity;
@@ -110,7 +110,10 @@ impl Transport {
         }
         let ack_timeout = connection.ack_timeout() + self.link.up.delay(self.now, 0);
         if connection.peer().is_some() {
-            connection.sending.tails.keep(self.now, ack_timeout, packets);
+            let is_hasty = connection.handshake.is_bootstrap
+                && connection.age(self.now) < HASTY_TIME
+                && packets.iter().map(|packet| packet.len()).sum::<usize>() <= QUIC_PACKET_BYTES;
+            connection.sending.tails.keep(self.now, ack_timeout, packets, is_hasty);
         } else if connection.handshake.first_flight.is_empty() {
             connection.handshake.first_flight =
                 packets.iter().take(TAIL_PACKETS).map(|packet| packet.to_vec()).collect();

@@ -181,3 +181,26 @@ fn a_peer_that_was_last_heard_at_a_new_address_is_dialled_there() {
         assert!(caller.echo::<CALL>(&mover, 10, 10, s(10.0)).await.is_ok());
     });
 }
+
+/// As at a flooded downlink, which lets a packet in only now and then.
+#[test]
+fn a_newcomers_first_call_gets_through_the_first_short_gap_in_an_outage() {
+    for outage_s in [0.4, 1.4, 2.6] {
+        run(1, |bed| async move {
+            bed.set_links(Links::steady(1000.0));
+            let (newcomer, member) = (Node::new(&bed), Node::new(&bed));
+            newcomer.net.dial(member.machine.address(), newcomer.net.world().now() + s(10.0)).await.unwrap();
+            let cut = || bed.block(&[&newcomer.machine], &[&member.machine]);
+            cut();
+            let gap = async {
+                bed.sleep(s(outage_s)).await;
+                bed.heal();
+                bed.sleep(s(0.35)).await;
+                cut();
+            };
+            let call = newcomer.echo::<CONTROL>(&member, 10, 600, s(10.0));
+            let took = futures::future::join(call, gap).await.0;
+            assert!(took.is_ok_and(|took| took < s(outage_s + 1.5)), "{took:?} after {outage_s} s");
+        });
+    }
+}
