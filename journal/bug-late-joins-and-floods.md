@@ -36,7 +36,7 @@ Packets are lost at random there, so no number of repeats can rule a late join o
 
 **Cause.** A second in which under a thirtieth of what was sent arrived was taken for an outage, which says nothing about the rate. So the estimate never fell, and the owner went on sending a hundred times what its link carried.
 
-**Fix.** Such a second counts if all the packets that did arrive had stood in a queue. In the seed that we traced, the estimate is then right after 6 s.
+**Fix.** Such a second counts if all the packets that did arrive had stood in a queue, and some of those went to a peer that the node had dialled itself. Without that last condition, callers that lose their replies could lower the estimate, as an existing test showed. In the seed that we traced, the estimate is then right after 6 s.
 
 **Test.** `newcomers_reach_an_owner_whose_uplink_has_collapsed` begins its joins 10 s after the collapse, and passes on 24 seeds. The story on real processes has not been repeated.
 

@@ -24,10 +24,12 @@ among its first 32 at a server, as in a swarm of two or three.
 **Cause.** A read took one node's word, and honest nodes passed it on.
 
 **Fix** (`dht/src/confirm.rs`). `lookup` asks the key's servers themselves, until two have called their listings complete or the nearest three have answered. A member that stores nothing doesn't count among those.
+A connected peer that has asked two servers itself counts as one of the two, so a newcomer need wait for only the quickest handshake.
 Every other read still takes one node's word. But one that brings no news has the servers asked in that way afterwards, so the reader's next try finds what was hidden.
 
 **Tests.** `a_server_that_calls_a_partial_listing_complete_keeps_no_host_out_of_a_lookup` failed before. `a_server_that_calls_a_partial_listing_complete_hides_no_expert_from_a_newcomer` passed before too, on seven seeds, and only guards joins.
 
-**Cost.** A first `lookup` dials up to three servers more. Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
+**Cost.** A first `lookup` dials up to three servers more. On home links 20 of 1,800 timed out, where 3 of 1,300 had; without the connected peer's word it was 78 of 1,200. That word is a new kind of query, and a quiet server no longer waits 250 ms before it checks that it has not slept.
+Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
 
 **Its limit.** The liar is still believed if both of the key's other servers are overdue, or if it is the only member that a newcomer knows. In an open run one person can be all three servers.

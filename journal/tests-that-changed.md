@@ -122,6 +122,7 @@ Each asserts the right behaviour. These four could also be matched by another fa
 | `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` | It had been moved to steady links and given 10 s more, which hid [two real bugs](bug-lookups-left-out-live-hosts.md). It has its first wait again, on both home and steady links. On home links its first lookup may be repeated too. It passes on 12 seeds. |
 | `one_member_that_dials_only_through_others_closes_no_open_node` | It has steady links and a cut in both directions. That was its set-up: in the old form, 3 of 96 dials on 12 seeds didn't get through the cut in 6 s, and the node stayed open in all. |
 | the large round, in `overload.rs` | The old one started each call's clock late, which was the bug. It has the same seed, bytes and bounds, and now also checks the record's times and that each answer is its own call's. It [passes on half of other seeds](bug-waits-before-the-deadline.md), as before. |
+| `losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip` | The last flight is now repeated sooner, and beat the lower bound of 2.7 s. It must now take 2.3 to 2.5 s, where 3 s had been allowed. |
 | the large round, again | It wanted all 18 calls answered on paths with random loss, which no promise says and [no pace achieves](bug-waits-before-the-deadline.md#the-large-rounds-lost-calls), so it passed by its seed. It now wants that on ten seeds without such loss, and nine tenths on 16 seeds with it. Its old assertion is a `known_bug_` test. |
 | `a_trainers_wait_in_the_pacer_is_within_the_deadline` | It has the same workload and bound, and also wants an answer, a refusal and a true record. |
 | `a_batchs_wait_for_its_link_is_within_the_deadline` | It follows `RemoteMoE`, which no longer waits for room; the Python test of 64 threads times that itself. It would have passed if every call were refused, and now wants an answer. |

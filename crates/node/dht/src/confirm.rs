@@ -3,12 +3,12 @@
 //! A usual read ends at the first listing that is called complete. Records are signed, so a server can forge none, but
 //! it can leave any out, and honest nodes pass that listing on from their caches.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::join_all;
+use hivemesh_ids::PeerId;
+use parking_lot::Mutex;
 
 use crate::Key;
 use crate::inner::{DhtInner, QueryResult};
@@ -25,7 +25,8 @@ impl DhtInner {
     pub async fn confirm_detached(self: &Arc<Self>, key: Key) -> bool {
         let (inner, (done, answered)) = (self.clone(), oneshot::channel());
         self.world.spawn(async move {
-            let _unwanted = done.send(inner.world.within(LOOKUP_TIMEOUT, inner.confirm(key)).await);
+            let _unwanted = done
+                .send(inner.world.within(LOOKUP_TIMEOUT, inner.confirm(key, inner.helper_for(key))).await);
         });
         answered.await == Ok(Some(true))
     }
@@ -36,34 +37,51 @@ impl DhtInner {
         if !is_under_way && let Ok(turn) = self.spare_confirmations.clone().try_acquire_owned() {
             let inner = self.clone();
             self.world.spawn(async move {
-                inner.world.within(LOOKUP_TIMEOUT, inner.confirm(key)).await;
+                inner.world.within(LOOKUP_TIMEOUT, inner.confirm(key, inner.helper_for(key))).await;
                 drop(turn);
             });
         }
     }
 
     /// It ends with the second complete listing, or when the nearest servers that answer have all been heard.
-    async fn confirm(&self, key: Key) -> bool {
+    ///
+    /// A `helper` that has done the same counts as one of the two: either it is honest, or the other is.
+    pub async fn confirm(&self, key: Key, helper: Option<PeerId>) -> bool {
         let lock = self.state().watchlist.confirm_lock(key);
         let _guard = lock.lock().await;
         if self.stores_all_of(key) || self.state().watchlist.is_confirmed(key, self.world.now()) {
             return true;
         }
-        let witnesses = &AtomicUsize::new(0);
+        let witnesses = &Mutex::new(BTreeSet::new());
         let query = |peer| async move {
             // With no hops, a node calls its listing complete only if the writers themselves come to it.
             let query = self.read_from(peer, key, 0, ReadPriority::Awaited).await?;
             // A liar could name members that store nothing, to push the true servers out of the nearest.
             let table = &self.state().table;
             (table.is_server(peer) || !table.knows_a_server()).then_some(())?;
-            let conclusive = query.conclusive && witnesses.fetch_add(1, Relaxed) + 1 >= WITNESSES;
-            Some(QueryResult { conclusive, ..query })
+            let mut witnesses = witnesses.lock();
+            witnesses.extend(query.conclusive.then_some(peer));
+            Some(QueryResult { conclusive: witnesses.len() >= WITNESSES, ..query })
+        };
+        // A newcomer's lookup begins with handshakes, while a peer that is connected can name the servers at once.
+        let by_short_cut = async {
+            let is_asked_anyway =
+                |helper: &PeerId| self.state().table.closest_servers(key, REPLICAS).contains(helper);
+            self.find(helper.filter(|helper| !is_asked_anyway(helper))?, key, Want::Peers).await?;
+            self.run_lookup(self.lookup(key, REPLICAS), query).await.then_some(())
+        };
+        let by_helpers_word = async {
+            let query = self.read_wanting(helper?, key, |have| Want::ConfirmedRecords { have }).await?;
+            let mut witnesses = witnesses.lock();
+            witnesses.extend(helper.filter(|_| query.conclusive));
+            (witnesses.len() >= WITNESSES).then_some(())
         };
         let answered = tokio::select! {
             biased;
             () = self.woke.notified() => false,
             answered = self.run_lookup(self.lookup(key, REPLICAS), query) => answered,
-            never = self.dial_servers_early(key).then(|()| std::future::pending()) => never,
+            Some(()) = by_short_cut => true,
+            Some(()) = by_helpers_word => true,
         };
         if answered {
             self.state().watchlist.mark_confirmed(key, self.world.now());
@@ -71,25 +89,14 @@ impl DhtInner {
         answered
     }
 
-    /// A newcomer's lookup begins with handshakes, while a peer that is connected can name the servers at once.
-    async fn dial_servers_early(&self, key: Key) {
-        let servers = || self.state().table.closest_servers(key, REPLICAS);
-        let members: Vec<_> = self.state().table.members().collect();
-        let helper = members
-            .into_iter()
-            .filter(|&peer| self.is_warm(peer))
-            .min_by_key(|&peer| self.net.round_trip(peer));
-        if let Some(helper) = helper
-            .filter(|helper| !servers().contains(helper) && !servers().iter().all(|&peer| self.is_warm(peer)))
-        {
-            self.find(helper, key, Want::Peers).await;
-            join_all(
-                servers()
-                    .into_iter()
-                    .filter(|&peer| !self.net.is_connected(peer))
-                    .map(|peer| self.find(peer, key, Want::Peers)),
-            )
-            .await;
-        }
+    /// The connected member that answers soonest, unless enough of the key's servers are connected.
+    fn helper_for(&self, key: Key) -> Option<PeerId> {
+        let (servers, members): (_, Vec<_>) = {
+            let table = &self.state().table;
+            (table.closest_servers(key, REPLICAS), table.members().collect())
+        };
+        let warm = members.into_iter().filter(|&peer| self.is_warm(peer));
+        let helper = warm.min_by_key(|&peer| self.net.round_trip(peer));
+        helper.filter(|_| servers.iter().filter(|&&server| self.is_warm(server)).count() < WITNESSES)
     }
 }

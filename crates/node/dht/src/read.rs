@@ -170,10 +170,19 @@ impl DhtInner {
         hops: u8,
         priority: ReadPriority,
     ) -> Option<QueryResult> {
+        self.read_wanting(peer, key, |have| Want::Records { have, hops, priority }).await
+    }
+
+    /// `want` is given the digest of what is listed here.
+    pub async fn read_wanting(
+        &self,
+        peer: PeerId,
+        key: Key,
+        want: impl FnOnce(Option<AnnouncementId>) -> Want,
+    ) -> Option<QueryResult> {
         let asked = self.world.now();
         let mine: Vec<_> = self.state().store.listed(key, asked).map(|(listed, _)| listed.id).collect();
-        let (found, referrals) =
-            self.find(peer, key, Want::Records { have: digest(&mine), hops, priority }).await?;
+        let (found, referrals) = self.find(peer, key, want(digest(&mine))).await?;
         let KeyListing { complete, ids, ttls, departed, page } = found.listing?;
         // A server that was across a partition, say, can't know that it lacks many writers.
         let plausible = 5 * (ttls.len() + departed.len()) >= 4 * mine.len();

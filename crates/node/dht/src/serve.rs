@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Contact, Rpc};
 
@@ -60,6 +61,13 @@ impl DhtInner {
                     complete.map(|complete| self.listing(known_peers.key, have, priority, complete));
                 listing.or_else(|| self.own_listing(known_peers.key))
             }
+            Want::ConfirmedRecords { have } => {
+                let key = known_peers.key;
+                let confirmed = self.world.within(RECURSION_TIMEOUT, self.confirm(key, None));
+                let (confirmed, awake) = join(confirmed, self.prepare_answer(from, key, 0, asked)).await;
+                let is_awake = awake.is_some() && self.state().awake.covers(asked);
+                is_awake.then(|| self.listing(key, have, ReadPriority::Awaited, confirmed == Some(true)))
+            }
         };
         FindReply { role: self.role(), referrals: self.referrals(from, &[known_peers]), listing }
     }
@@ -88,7 +96,10 @@ impl DhtInner {
             }
         };
         let mut overheard = std::pin::pin!(overheard);
-        if self.world.within(TIMEOUT_SLACK, &mut overheard).await.is_none() {
+        // A quiet one would wait in vain.
+        let is_busy = time.checked_sub(TIMEOUT_SLACK).is_none_or(|before| self.state().awake.covers(before));
+        let patience = if is_busy { TIMEOUT_SLACK } else { Duration::ZERO };
+        if self.world.within(patience, &mut overheard).await.is_none() {
             tokio::select! {
                 biased;
                 () = overheard => {}

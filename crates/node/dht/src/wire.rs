@@ -93,6 +93,10 @@ pub(crate) enum Want {
         hops: u8,
         priority: ReadPriority,
     },
+    /// The listing is called complete only once the answerer has heard two of the key's servers itself.
+    ConfirmedRecords {
+        have: Option<AnnouncementId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,8 @@ pub struct Choke {
 pub struct Witnesses {
     pub some_are_choked: bool,
     pub others_were_late: bool,
+    /// So were the packets to a peer that this node chose to dial, and that has not merely come to lose them.
+    pub dialled_were_late: bool,
     /// Only one member's packets were late or lost, and it has had long replies. Nothing tells its link from ours.
     pub is_one_caller: bool,
 }
@@ -81,7 +83,7 @@ impl Choke {
         self.was_late(now) || u64::from(self.seconds_without_loss) < LATELY.as_secs()
     }
 
-    fn was_late(&self, now: Instant) -> bool {
+    pub fn was_late(&self, now: Instant) -> bool {
         self.late_at.is_some_and(|then| now < then + LATELY)
     }
 

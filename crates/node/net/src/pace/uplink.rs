@@ -168,7 +168,8 @@ impl Uplink {
         let standing = second().filter_map(|slot| slot.least_queued).min() > Some(STANDING_QUEUE);
         // Next to nothing was sent, or we were cut off. Neither says anything about the rate. But a link that has only
         // collapsed lets a few packets through, and they have all queued.
-        if tracked < SAMPLE_BYTES_MIN || acked * 30 < tracked && !standing {
+        let has_collapsed = standing && witnesses.dialled_were_late;
+        if tracked < SAMPLE_BYTES_MIN || acked * 30 < tracked && !has_collapsed {
             return false;
         }
         let backlogged = second().filter(|slot| slot.backlogged).count() as u64 >= SLOTS_A_SECOND * 3 / 4;

@@ -83,6 +83,8 @@ impl Transport {
         let mut witnesses = Witnesses::default();
         for connection in self.connections.values_mut() {
             connection.transfers.choke.testify(self.now, &mut witnesses);
+            witnesses.dialled_were_late |=
+                connection.quic.side().is_client() && connection.transfers.choke.was_late(self.now);
         }
         let sufferers = || self.connections.values().filter(|one| one.transfers.choke.has_suffered(self.now));
         let mut members = sufferers().filter_map(|one| Some(self.peers.member_behind(one.peer()?)));

@@ -147,7 +147,9 @@ fn losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip() {
                 bed.now()
             };
             let took = join(outage, join_and_call).await.1;
-            assert!((s(2.7)..s(3.0)).contains(&took), "flight {flight}: {took:?}");
+            // With no loss it takes 1.8 s. A newcomer repeats the last flight without waiting for a round trip.
+            let expected = if flight == 2 { s(2.3)..s(2.5) } else { s(2.7)..s(3.0) };
+            assert!(expected.contains(&took), "flight {flight}: {took:?}");
         });
     }
 }
