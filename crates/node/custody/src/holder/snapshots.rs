@@ -49,7 +49,10 @@ impl CopyHolder {
         let headers: BTreeMap<_, _> = headers.into_iter().map(|header| (header.id, header)).collect();
         let largest = context.config.checkpoint_bytes.0.max(context.config.checkpoint_bytes.1);
         let has_room = || context.store.has_room_for_snapshot((largest + CHECKPOINT_SLACK_BYTES) as u64);
-        if !has_room() {
+        if has_room() {
+            surplus.retain(|(_, others)| others.is_empty());
+        }
+        if !surplus.is_empty() {
             self.drop_surplus(council, from, &headers, surplus).await;
         }
         let asked = items.iter().map(|&(item, _)| item).collect();

@@ -129,7 +129,7 @@ async fn two_councils(bed: Testbed) -> (Swarm, SnapshotId, States) {
     (swarm, id, states)
 }
 
-fn leader_of(swarm: &Swarm, council: u16) -> (usize, Arc<Replica>) {
+pub fn leader_of(swarm: &Swarm, council: u16) -> (usize, Arc<Replica>) {
     let (node, _) = swarm.leaders().into_iter().find(|(_, one)| one.council == council).unwrap();
     (node, swarm.life(node).custody.member().memberships[usize::from(council)].replica().unwrap())
 }

@@ -72,12 +72,12 @@ impl Replica {
                         && manifest.is_some_and(|manifest| has(*witness, &manifest.header))
                 }
                 Change::Expire(id) => {
-                    rules.has_expired(*id)
+                    rules.is_over(*id, elsewhere.as_ref(), rules.is_last_one_short())
                         && !rules.is_newest_full(*id)
                         && (is_alone
                             || elsewhere.as_ref().is_some_and(|all| !rules.is_newest_full_with(*id, all)))
-                        && (rules.is_outlived(*id) || rules.is_crowded_out(*id) || rules.is_last_one_short())
                 }
+                Change::Close(id) => rules.order_to_close() == Some(*id),
                 Change::RollBack { .. } => false,
             }
         };

@@ -56,8 +56,11 @@ impl Replica {
         };
         (records.values().any(can_be_taken) && records.values().all(|record| !record.in_census))
             .then_some(())?;
-        // The run's last may wait a day for unsaved steps.
-        let due = rules.due().into_iter().filter(|&id| Some(id) != orders.last).map(|id| (id, None));
+        // Nothing is due until the catalog has a date. No snapshot has this id.
+        if rules.needs_dating() {
+            return Some((SnapshotId(0), None));
+        }
+        let due = rules.due().into_iter().filter(|&id| !rules.may_await_saves(id)).map(|id| (id, None));
         let begun = council_state.catalog.snapshots.iter().filter(|(id, _)| rules.is_taking(**id));
         let short = begun.filter_map(|(&id, manifest)| {
             let lacked =

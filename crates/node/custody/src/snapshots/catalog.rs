@@ -41,8 +41,17 @@ struct Times {
     since_s: Option<u64>,
     /// Until when each snapshot that this generation began takes saves.
     taking: BTreeMap<SnapshotId, u64>,
-    /// The last to expire. None is begun again, even if the date goes back.
+    /// The last to expire or to be closed. None is begun again, even if the date goes back.
     ended: VecDeque<SnapshotId>,
+}
+
+impl Times {
+    fn end(&mut self, id: SnapshotId) {
+        self.taking.remove(&id);
+        self.ended.retain(|&other| other != id);
+        self.ended.push_back(id);
+        self.ended.drain(..self.ended.len().saturating_sub(ENDED_MAX));
+    }
 }
 
 /// A council that reviews its record may have forgotten any snapshot that was due by then, whole or in part, and the only
@@ -90,6 +99,8 @@ pub enum Change {
     Reopen {
         now_s: u64,
     },
+    /// Nothing more is begun or taken for an id that was ordered before a review, and is later than that review's date.
+    Close(SnapshotId),
 }
 
 /// What a rollback makes of one part.
@@ -134,7 +145,7 @@ impl Change {
             }
             Self::Expire(id) => Some(retention.expiry_s(*id)),
             Self::Enter(_) | Self::RollBack { .. } => Some(0),
-            Self::Inherit { .. } | Self::Reopen { .. } => None,
+            Self::Inherit { .. } | Self::Reopen { .. } | Self::Close(_) => None,
         }
     }
 }
@@ -218,6 +229,11 @@ impl Catalog {
         self.times().and_then(|times| times.taking.get(&id)).is_some_and(|&until_s| now_s < until_s)
     }
 
+    /// Whether this council began the snapshot and has not been reviewed since, so that it knows which copies are strays.
+    pub fn has_witnessed(&self, id: SnapshotId) -> bool {
+        self.times().is_some_and(|times| times.taking.contains_key(&id)) && !self.may_have_forgotten(id)
+    }
+
     /// Each kind has room of its own, so that no number of orders can stop the automatic ones.
     pub fn has_place(&self, ordered: bool) -> bool {
         let places = if self.needs_seconding() { PLACES } else { SNAPSHOTS_MAX };
@@ -243,18 +259,14 @@ impl Catalog {
             return;
         }
         let (Dates::Seconded(times) | Dates::Fenced(times, _)) = &mut self.dates else { return };
-        let Times { since_s, taking, ended } = times;
+        let Times { since_s, taking, .. } = times;
         match &change {
             Change::Reopen { .. } => self.reopen(now_s),
             // The first date may have been wrong, and would then stop all snapshots until it came.
             Change::Open { .. } => *since_s = Some(since_s.unwrap_or(now_s).min(now_s)),
             Change::Begin { header, .. } => _ = taking.insert(header.id, now_s.saturating_add(TAKING_S)),
-            Change::Expire(id) if self.snapshots.contains_key(id) => {
-                taking.remove(id);
-                ended.retain(|other| other != id);
-                ended.push_back(*id);
-                ended.drain(..ended.len().saturating_sub(ENDED_MAX));
-            }
+            Change::Expire(id) if self.snapshots.contains_key(id) => times.end(*id),
+            Change::Close(id) => times.end(*id),
             _ => {}
         }
         self.edit(change, records);
@@ -279,7 +291,8 @@ impl Catalog {
                     labels: BTreeMap::new(),
                 });
             }
-            Change::Open { .. } | Change::Begin { .. } | Change::Inherit { .. } | Change::Reopen { .. } => {}
+            Change::Open { .. } | Change::Begin { .. } | Change::Inherit { .. } => {}
+            Change::Reopen { .. } | Change::Close(_) => {}
             Change::Enter(Item { id, part, label }) => {
                 let is_lacking =
                     |manifest: &&mut Manifest| manifest.lacks(part) && records.contains_key(&part);

@@ -8,6 +8,8 @@ const HOUR_S: u64 = 3600;
 const DAY_S: u64 = 24 * HOUR_S;
 /// A snapshot takes some seconds to make, and should be of use for longer than that.
 const EVERY_S_MIN: u64 = 30;
+/// A swarm that is off every night may never run when a slower tier is due. Its stand-ins take these ids.
+const SPARE: Tier = Tier { every_s: HOUR_S, keep_s: HOUR_S };
 
 /// A snapshot's lifetime follows from this and its id alone, so no holder need believe anyone about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +87,17 @@ impl Retention {
         self.tiers.iter().map(move |tier| SnapshotId(now_s - now_s % tier.every_s))
     }
 
+    /// The newest id for a stand-in, in a run whose tiers are all slow.
+    pub(crate) fn spare_id(&self, now_s: u64) -> Option<SnapshotId> {
+        self.spare().map(|tier| SnapshotId(now_s - now_s % tier.every_s))
+    }
+
+    fn spare(&self) -> Option<&Tier> {
+        (self.tiers.iter().map(|tier| tier.every_s).min()? > SPARE.every_s).then_some(&SPARE)
+    }
+
     fn tiers_of(&self, id: SnapshotId) -> impl Iterator<Item = &Tier> {
-        self.tiers.iter().filter(move |tier| id.0.is_multiple_of(tier.every_s))
+        self.tiers.iter().chain(self.spare()).filter(move |tier| id.0.is_multiple_of(tier.every_s))
     }
 }
 

@@ -6,6 +6,9 @@ use super::catalog::Manifest;
 use super::{Elsewhere, Header, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, TAKING_S};
 use crate::state_machine::CouncilState;
 
+/// The run's last snapshot waits this long for steps that are not saved. An owner may claim to have some for ever.
+const LAST_SAVES_AWAITED_S: u64 = 24 * 3600;
+
 /// What one replica knows.
 #[derive(Clone, Copy)]
 pub struct Rules<'a> {
@@ -23,7 +26,19 @@ impl Rules<'_> {
     }
 
     pub fn has_expired(&self, id: SnapshotId) -> bool {
-        self.retention.expiry_s(id) <= self.now_s && !self.orders.needs(id)
+        // An earlier release let the organiser have the ids that are now kept for stand-ins.
+        let is_ordered = self.council_state.catalog.snapshots.get(&id).is_some_and(|one| one.ordered);
+        self.retention.expiry_s(id) <= self.now_s
+            && !self.orders.needs(id)
+            && !(is_ordered && self.now_s < id.0.saturating_add(self.retention.keep_ordered_s))
+    }
+
+    /// Whether its time is over, so that it may go if a later one can take its place. A stand-in gives up its room no sooner
+    /// than the snapshot that it stands in for would.
+    pub fn is_over(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>, is_room_needed: bool) -> bool {
+        let stands_in = || self.stands_in(id, None) || self.stands_in(id, elsewhere);
+        self.has_expired(id)
+            && (self.is_crowded_out(id) || ((self.is_outlived(id) || is_room_needed) && !stands_in()))
     }
 
     /// Whether the swarm has run for as long as the snapshot was to be kept.
@@ -31,7 +46,7 @@ impl Rules<'_> {
     /// A date that has jumped looks just like a swarm that was off. Both leave a gap among the ids of the automatic
     /// snapshots, so the time in such gaps doesn't count. A gap is forgotten with the snapshots around it. In a run that
     /// takes none, a gap is a whole lifetime in which none was ordered.
-    pub fn is_outlived(&self, id: SnapshotId) -> bool {
+    fn is_outlived(&self, id: SnapshotId) -> bool {
         let (catalog, tiers) = (&self.council_state.catalog, self.retention.tiers.iter());
         let every_s = tiers.map(|tier| tier.every_s).min().unwrap_or(self.retention.keep_ordered_s);
         let known = catalog.ended().chain(catalog.snapshots.keys().copied()).map(|other| other.0);
@@ -47,27 +62,63 @@ impl Rules<'_> {
             _ => 0,
         };
         let gaps_s = dates_s.windows(2).map(gap_s).fold(0, u64::saturating_add);
-        self.has_expired(id)
-            && self.retention.expiry_s(id).saturating_add(gaps_s) <= self.now_s
-            && !self.stands_in(id)
+        self.retention.expiry_s(id).saturating_add(gaps_s) <= self.now_s
     }
 
     /// Whether it is the first full snapshot since one that was to be kept for longer, and that was skipped or has holes.
-    fn stands_in(&self, id: SnapshotId) -> bool {
+    /// With `elsewhere`, only those count that the other councils have filled too, and a doubt keeps this one.
+    fn stands_in(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
         let catalog = &self.council_state.catalog;
+        let is_filled = |&(&other, one): &(&SnapshotId, &Manifest)| {
+            let is_in =
+                |all: &Elsewhere| if other == id { &all.maybe_full } else { &all.full }.contains(&other);
+            self.is_full(one) && elsewhere.is_none_or(is_in)
+        };
         self.retention.tiers.iter().any(|tier| {
             let due_s = id.0 - id.0 % tier.every_s;
             let mut since = catalog.snapshots.range(SnapshotId(due_s)..);
             catalog.since_s() <= Some(due_s)
                 && self.now_s < due_s.saturating_add(tier.keep_s)
-                && since.find(|(_, one)| self.is_full(one)).is_some_and(|(&first, _)| first == id)
+                && since.find(is_filled).is_some_and(|(&first, _)| first == id)
         })
+    }
+
+    /// The id under which a stand-in is to be taken, if a review has left one wanting and the tiers give none soon.
+    fn stand_in_due(&self) -> Option<SnapshotId> {
+        let (catalog, spare) = (&self.council_state.catalog, self.retention.spare_id(self.now_s)?);
+        let is_wanting = |due: SnapshotId| {
+            catalog.since_s() <= Some(due.0)
+                && !catalog.snapshots.range(due..).any(|(&id, one)| self.is_full(one) && !self.is_future(id))
+        };
+        (catalog.reviewed_s().is_some() && self.retention.due(self.now_s).any(is_wanting)).then_some(spare)
+    }
+
+    /// Whether the catalog needs the date before anything else can be done with it.
+    pub fn needs_dating(&self) -> bool {
+        let (catalog, is_future) = (&self.council_state.catalog, |date_s| self.is_future(SnapshotId(date_s)));
+        catalog.since_s().is_none_or(is_future)
+            || catalog.reviewed_s().is_some_and(is_future)
+            || catalog.awaits_reopening()
+    }
+
+    /// An order whose date has yet to come when a review is dated. Most calendars are then behind, so the review's date
+    /// won't cover it, though it may have been taken and forgotten. Voters with old disks may hear of it only afterwards.
+    pub fn order_to_close(&self) -> Option<SnapshotId> {
+        let (catalog, id) = (&self.council_state.catalog, self.orders.snapshot?);
+        let is_recent = |date_s: u64| self.now_s < date_s.saturating_add(TAKING_S);
+        let is_ahead = (self.needs_dating() && id.0 > self.now_s)
+            || (catalog.reviewed_s().is_some_and(is_recent) && self.is_future(id));
+        (is_ahead && !catalog.ended().any(|ended| ended == id)).then_some(id)
     }
 
     /// Whether a review has ended the taking of it. The run's last snapshot has no other id to move to, and nothing is
     /// learned after it is due.
     fn is_closed(&self, id: SnapshotId) -> bool {
         self.orders.last != Some(id) && self.council_state.catalog.may_have_forgotten(id)
+    }
+
+    pub fn may_await_saves(&self, id: SnapshotId) -> bool {
+        self.orders.last == Some(id) && self.now_s < id.0.saturating_add(LAST_SAVES_AWAITED_S)
     }
 
     pub fn is_taking(&self, id: SnapshotId) -> bool {
@@ -86,7 +137,7 @@ impl Rules<'_> {
     }
 
     /// Whether keeping it could keep later ones from being taken, for want of places in the catalog.
-    pub fn is_crowded_out(&self, id: SnapshotId) -> bool {
+    fn is_crowded_out(&self, id: SnapshotId) -> bool {
         let all = self.council_state.catalog.snapshots.keys();
         let is_rival = |&&other: &&SnapshotId| {
             other > id && self.retention.is_ordered(other) == self.retention.is_ordered(id)
@@ -128,8 +179,9 @@ impl Rules<'_> {
 
     /// The snapshots that are due and may begin, oldest first.
     ///
-    /// One that was missed while the council was down is taken late, unless a review followed. A later
-    /// snapshot shows that the council was not down. The run's last one may wait for its saves.
+    /// One that was missed while the council was down is taken late, unless a later snapshot shows that it was not down.
+    /// A council that has had a review takes none late, since its calendars may have been behind then. The run's last one
+    /// may wait for its saves.
     pub fn due(&self) -> Vec<SnapshotId> {
         let (catalog, orders) = (&self.council_state.catalog, self.orders);
         let has_room = |id| {
@@ -140,9 +192,12 @@ impl Rules<'_> {
             };
             catalog.snapshots.keys().filter(counts).count() < SNAPSHOTS_MAX
         };
-        let is_missed =
-            |id: SnapshotId| self.later(SnapshotId(id.0.saturating_add(TAKING_S))).next().is_some();
-        let mut ids: Vec<_> = orders.snapshot.into_iter().chain(self.retention.due(self.now_s)).collect();
+        let is_missed = |id: SnapshotId| {
+            let late = SnapshotId(id.0.saturating_add(TAKING_S));
+            self.later(late).next().is_some() || (catalog.reviewed_s().is_some() && self.now_s >= late.0)
+        };
+        let automatic = self.retention.due(self.now_s).chain(self.stand_in_due());
+        let mut ids: Vec<_> = orders.snapshot.into_iter().chain(automatic).collect();
         ids.retain(|&id| has_room(id) && !is_missed(id));
         ids.extend(orders.last);
         ids.retain(|&id| {
@@ -184,7 +239,7 @@ mod tests {
             let rules = Rules { council_state: &state, retention: &retention, orders, now_s };
             let expired = state.catalog.snapshots.keys().copied().filter(|&id| rules.has_expired(id));
             let expire = |id| {
-                assert!(rules.is_outlived(id), "{id} is kept on day {}", now_s / 86_400);
+                assert!(rules.is_over(id, None, false), "{id} is kept on day {}", now_s / 86_400);
                 Change::Expire(id)
             };
             let begin = |id| Change::Begin {

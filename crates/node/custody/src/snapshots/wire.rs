@@ -26,7 +26,7 @@ pub struct Keep {
     pub vouchers: Vec<Voucher>,
     /// Copies that no other member has. The member is to show their vouchers.
     pub unproven: Vec<Item>,
-    /// For a member without room: copies that it could do without, each with other holders.
+    /// Copies that the member could do without: strays, and if it has no room, those that others hold, each with those.
     pub surplus: Vec<(Item, Vec<PeerId>)>,
     pub contacts: Vec<Contact>,
     /// A hash of the holdings that the leader knows of, so that they needn't be sent again.
@@ -156,7 +156,7 @@ pub struct AskContents {
 pub struct Contents {
     /// For each, whether all of the council's parts are entered.
     pub is_full: BTreeMap<SnapshotId, bool>,
-    /// The last to expire.
+    /// The last to expire or to be closed.
     pub ended: BTreeSet<SnapshotId>,
 }
 

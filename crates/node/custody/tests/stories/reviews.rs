@@ -105,6 +105,22 @@ fn a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers() {
     }
 }
 
+#[test]
+fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
+    for is_last in [false, true] {
+        run(241, async |bed| {
+            let (mut swarm, part, saved, away) = remembered_by_one(bed, false).await;
+            let id = swarm.config.retention.ordered_id(swarm.snapshots().await.now_s);
+            *if is_last { &mut swarm.orders.last } else { &mut swarm.orders.snapshot } = Some(id);
+            swarm.spread_orders();
+            swarm.wait(if is_last { 630 } else { 60 }).await;
+            swarm.restart(away[0]).await;
+            swarm.fill_snapshot(id, 120).await;
+            assert!(swarm.read_snapshot(id).await[&part].version >= saved, "it has an older save");
+        });
+    }
+}
+
 /// Every older member but a learner goes back, and the newcomers that hold a part's last save are away. Returns the part,
 /// the save and those holders.
 async fn remembered_on_newcomers(bed: Testbed) -> (Swarm, PartId, Option<Version>, Vec<usize>) {

@@ -36,8 +36,11 @@ async fn assert_gives_the_same(
     let (machine, archive) = (swarm.machine(node), &swarm.life(node).archive);
     let reader = machine.run(archive.open_snapshot(id)).await.unwrap().unwrap();
     for (&part, state) in before {
-        let fetched = machine.run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
-        assert!(fetched.as_ref() == surviving.contains(&part).then_some(state), "the id gives other weights");
+        let fetched = machine.run(reader.fetch(part, 2000)).await.unwrap().ok();
+        assert!(
+            fetched == surviving.contains(&part).then(|| Some(state.clone())),
+            "the id gives other weights"
+        );
     }
 }
 
@@ -235,7 +238,7 @@ fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() 
         let snapshot = swarm.take_snapshot().await;
         swarm.save_all(30).await;
         let voters = swarm.voters();
-        let disks = copy_disks(&swarm, &voters);
+        let (disks, thrown_away) = (copy_disks(&swarm, &voters), last_saves(&swarm));
         swarm.sign_rollback(&snapshot, false);
         swarm.spread_orders();
         let has_gone_back = |swarm: &Swarm| swarm.parts().all(|part| swarm.history(part).rollbacks == 1);
@@ -248,7 +251,24 @@ fn a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again() 
         swarm.settle(150).await;
         swarm.save_all(40).await;
         assert_eq!(swarm.snapshots().await.rolled_back, [(1, 26)].into());
+        for (part, thrown_away) in swarm.parts().zip(thrown_away) {
+            let descends = |from| swarm.history(part).descends(swarm.saved(part), from);
+            assert!(descends(snapshot.1[&part].version) && !descends(thrown_away.unwrap()), "{part:?}");
+        }
     });
+}
+
+/// Restarts the owner of any of the parts whose last save is on the voters alone, until there is none.
+async fn save_beyond(swarm: &mut Swarm, parts: &[PartId], voters: &[usize]) {
+    for _ in 0..10 {
+        let is_enclosed = |&&part: &&PartId| swarm.holders(part).iter().all(|holder| voters.contains(holder));
+        let Some(owner) = parts.iter().find(is_enclosed).map(|&part| swarm.owner(part)) else { return };
+        swarm.kill(&[owner]);
+        swarm.wait(15).await;
+        swarm.restart(owner).await;
+        swarm.serve_all(60).await;
+        swarm.save_all(40).await;
+    }
 }
 
 /// The saves since the order have fewer steps than the recorded one, as those of a founder's second council have.
@@ -283,6 +303,7 @@ fn a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_r
                 swarm.serve_all(120).await;
             }
             swarm.save_all(40).await;
+            save_beyond(&mut swarm, &given_up, &voters).await;
             forget_the_voters_saves(&swarm, &voters);
             let saves = last_saves(&swarm);
             go_back(&mut swarm, &disks).await;

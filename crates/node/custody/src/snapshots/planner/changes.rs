@@ -9,22 +9,19 @@ use crate::snapshots::wire::Proposal;
 use crate::snapshots::{CHANGES_MAX, Change, Header, Item, Rollback, SnapshotId};
 use crate::state_machine::{Copies, PartRecord};
 
-/// The run's last snapshot waits this long for steps that are not saved. An owner may claim to have some for ever.
-const LAST_SAVES_AWAITED_S: u64 = 24 * 3600;
-
 impl Planner {
     /// The changes of the catalog that are due. Another replica must second them.
     pub fn plan_changes(&self, view: &View<'_>) -> Vec<Proposal> {
         let unwitnessed = |change| Proposal { change, witness: None };
-        let is_open = view.catalog().since_s().is_some_and(|since_s| !view.is_future(SnapshotId(since_s)));
-        let is_misdated =
-            view.catalog().reviewed_s().is_some_and(|date_s| view.is_future(SnapshotId(date_s)));
-        if !is_open || is_misdated || view.catalog().awaits_reopening() {
-            let now_s = view.now_s;
-            return [Change::Reopen { now_s }, Change::Open { now_s }].map(unwitnessed).into();
+        let (closed, now_s) = (view.order_to_close().map(Change::Close).into_iter(), view.now_s);
+        if view.needs_dating() {
+            return closed
+                .chain([Change::Reopen { now_s }, Change::Open { now_s }])
+                .map(unwitnessed)
+                .collect();
         }
-        let expired = self.expired(view).into_iter().map(Change::Expire);
-        let mut proposals: Vec<_> = expired.chain(self.begun(view)).map(unwitnessed).collect();
+        let ended = closed.chain(self.expired(view).into_iter().map(Change::Expire));
+        let mut proposals: Vec<_> = ended.chain(self.begun(view)).map(unwitnessed).collect();
         let asked = self.asked.iter().map(|(&(id, part), &label)| Item { id, part, label });
         proposals.extend(asked.filter(|item| view.lacks(item)).filter_map(|item| self.entry(view, item)));
         let is_asked = |one: &Proposal| matches!(one.change, Change::Enter(item) if self.asked.contains_key(&(item.id, item.part)));
@@ -62,9 +59,10 @@ impl Planner {
         // Before the first save, an automatic one would only fill the disks with initial weights.
         let has_saved = records.values().any(|record| record.saved.is_some());
         let awaits_saves = |id: SnapshotId| {
-            view.orders.last == Some(id)
-                && view.now_s < id.0.saturating_add(LAST_SAVES_AWAITED_S)
-                && (!view.knows_members() || self.members.values().any(|holder| holder.status.has_unsaved))
+            view.may_await_saves(id)
+                && (!view.knows_members()
+                    || records.values().any(PartRecord::is_in_review)
+                    || self.members.values().any(|holder| holder.status.has_unsaved))
         };
         // An owner may have learned something that it has yet to save, so it is asked for a save.
         let is_unsaved =

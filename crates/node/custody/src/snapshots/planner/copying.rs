@@ -88,10 +88,9 @@ impl Planner {
             let every = if holder.holdings.is_some() { AUDIT_EVERY } else { SAVE_RETRY };
             holder.answered.is_none_or(|answered| view.time_as_leader >= answered + every)
         };
-        let full =
-            self.members.iter().filter(|(_, one)| !one.has_room && one.pending.is_none() && is_due(one));
+        let due = self.members.iter().filter(|(_, one)| one.pending.is_none() && is_due(one));
         let mut surplus: BTreeMap<_, _> =
-            full.map(|(&peer, one)| (peer, self.surplus(view, peer, one))).collect();
+            due.map(|(&peer, one)| (peer, self.surplus(view, peer, one))).collect();
         let mut unproven = self.unproven(view);
         let call = |(&peer, holder): (&PeerId, &mut SnapshotHolder)| {
             let items = plan.requests.remove(&peer).unwrap_or_default().items;
@@ -133,9 +132,10 @@ impl Planner {
         for (&id, manifest) in taken.filter(|(_, manifest)| manifest.ordered || !only_ordered) {
             for (&part, record) in records.iter().filter(|&(&part, _)| manifest.lacks(part)) {
                 // Only the founder has an import, and its uplink is needed for the owners' fetches. The part is taken
-                // once its first owner has saved it.
+                // once its first owner has saved it. One that is in review may have a later save than the record's.
                 let is_wanted = !self.asked.contains_key(&(id, part))
                     && !record.is_imported()
+                    && !record.in_census
                     && !self.awaits_rollback(view, part, record);
                 let Some(saved) = record.saved.as_ref().filter(|_| is_wanted) else { continue };
                 let item = Item { id, part, label: saved.label };
@@ -164,12 +164,15 @@ impl Planner {
         }
     }
 
-    /// The member's copies that no snapshot needs. A lying leader may have filled every disk with them.
+    /// The member's copies that no snapshot needs. A lying leader may have filled every disk with them. One that has room
+    /// drops only strays, which a council that forgot the snapshot would take for its parts.
     fn surplus(&self, view: &View<'_>, peer: PeerId, holder: &SnapshotHolder) -> Vec<(Item, Vec<PeerId>)> {
         let spare = |&item: &Item| {
             if view.catalog().snapshots.get(&item.id)?.item(item.part)? != item {
-                return Some((item, Vec::new()));
+                return (!holder.has_room || view.catalog().has_witnessed(item.id))
+                    .then(|| (item, Vec::new()));
             }
+            (!holder.has_room).then_some(())?;
             let mut before: Vec<_> = self.stayers(&item).collect();
             before.sort_by_cached_key(|&other| item.rank(other));
             before.truncate(SNAPSHOT_COPIES);

@@ -29,6 +29,7 @@ impl Planner {
                 records.get(part).into_iter().flat_map(|one| &one.saved).flat_map(|one| &one.holders);
             !holders.any(|holder| self.members.contains_key(holder))
         };
+        let is_room_needed = view.is_last_one_short() && self.members.values().any(|one| !one.has_room);
         let may_go = |&(&id, manifest): &(&SnapshotId, &Manifest)| {
             let has_last_copies = || {
                 let mut waiting = manifest.labels.keys().filter(|part| is_out_of_reach(part));
@@ -41,10 +42,7 @@ impl Planner {
                     || view.is_newest_full(id)
                     || has_last_copies()
             };
-            let needs_its_room =
-                || view.is_last_one_short() && self.members.values().any(|one| !one.has_room);
-            view.has_expired(id)
-                && (view.is_outlived(id) || view.is_crowded_out(id) || needs_its_room())
+            view.is_over(id, view.elsewhere, is_room_needed)
                 && (view.later(id).any(is_successor) || (view.knows_members() && !is_needed()))
         };
         catalog.snapshots.iter().filter(may_go).map(|(&id, _)| id).collect()

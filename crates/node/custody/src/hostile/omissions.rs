@@ -1,0 +1,136 @@
+//! A leader leaves undone what its council's snapshots need besides being taken, or dies halfway.
+
+use std::time::Duration;
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::{Testbed, run};
+
+use super::last_resort::{council_state, list, order_snapshot, spread_orders};
+use super::neglect::leader_of;
+use super::swarm::Swarm;
+use crate::snapshots::Item;
+use crate::snapshots::wire::Keep;
+use crate::state_machine::Command;
+use crate::{SnapshotId, Tier};
+
+async fn resting(bed: Testbed, councils: u16, tiers: &[(u64, u64)]) -> Swarm {
+    let mut swarm = Swarm::new(bed, 12);
+    (swarm.invite_only, swarm.config.councils) = (true, councils);
+    swarm.config.retention.tiers = tiers.iter().map(|&(every_s, keep_s)| Tier { every_s, keep_s }).collect();
+    swarm.grow(16).await;
+    swarm.serve_all(60).await;
+    swarm.train(true);
+    swarm.wait(60).await;
+    swarm.rest().await;
+    swarm
+}
+
+async fn has_complete(swarm: &Swarm, ids_s: std::ops::Range<u64>) -> bool {
+    list(swarm).await.snapshots.iter().any(|one| ids_s.contains(&one.id.0) && one.is_complete())
+}
+
+#[test]
+fn snapshots_go_on_although_a_leader_never_dates_its_review() {
+    run(470, async |bed| {
+        let swarm = resting(bed, 1, &[(60, 60)]).await;
+        let ((liar, replica), began_s) = (leader_of(&swarm, 0), list(&swarm).await.now_s);
+        let _neglect = replica.change_no_snapshots();
+        swarm.machine(liar).run(replica.propose(vec![Command::Doubt { epoch: 1000 }])).await;
+        swarm.wait(420).await;
+        assert!(has_complete(&swarm, began_s + 60..u64::MAX).await);
+    });
+}
+
+#[test]
+fn a_leader_puts_off_the_last_snapshot_for_no_longer_than_an_owner_can() {
+    run(471, async |bed| {
+        let mut swarm = resting(bed, 1, &[]).await;
+        let ((liar, replica), id) = (leader_of(&swarm, 0), SnapshotId(list(&swarm).await.now_s));
+        let _neglect = replica.change_no_snapshots();
+        swarm.orders.last = Some(id);
+        spread_orders(&swarm);
+        swarm.wait(240).await;
+        assert_eq!(leader_of(&swarm, 0).0, liar);
+        swarm.up().into_iter().for_each(|node| swarm.machine(node).set_clock(86_400.0, 0.0));
+        swarm.wait(300).await;
+        assert!(has_complete(&swarm, id.0..id.0 + 1).await);
+    });
+}
+
+#[test]
+fn every_council_keeps_the_same_stand_in_when_only_one_has_skipped_a_snapshot() {
+    run(472, async |bed| {
+        let swarm = resting(bed, 2, &[(30, 30), (86_400, 86_400)]).await;
+        let now_s = list(&swarm).await.now_s;
+        let due_s = (now_s + 100).next_multiple_of(86_400);
+        swarm
+            .up()
+            .into_iter()
+            .for_each(|node| swarm.machine(node).set_clock((due_s - now_s - 60) as f64, 0.0));
+        swarm.wait(50).await;
+        let (leader, replica) = leader_of(&swarm, 1);
+        let blackout = replica.change_no_snapshots();
+        swarm.wait(20).await;
+        swarm.machine(leader).run(replica.propose(vec![Command::Doubt { epoch: 1000 }])).await;
+        drop(blackout);
+        swarm.wait(300).await;
+        assert!(!has_complete(&swarm, due_s..due_s + 1).await);
+        assert!(has_complete(&swarm, due_s..due_s + 121).await);
+        assert!(!has_complete(&swarm, due_s + 121..due_s + 200).await);
+    });
+}
+
+/// A leader has copies made and dies before it enters them, and the next takes later saves.
+#[test]
+fn holders_that_have_room_drop_the_stray_copies_that_a_leader_has_left() {
+    run(473, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        let (leader, replica) = leader_of(&swarm, 0);
+        let id = order_snapshot(&mut swarm).await;
+        while replica.contents().unwrap().is_full.is_empty() {
+            swarm.bed.sleep(Duration::from_millis(10)).await;
+        }
+        let _unentered = replica.change_no_snapshots();
+        swarm.save_all(40).await;
+        swarm.save_all(40).await;
+        let held = |swarm: &Swarm| -> Vec<Item> {
+            let of = |node| swarm.life(node).custody.member().holder.snapshots.items();
+            swarm.up().into_iter().flat_map(of).filter(|item| item.id == id).collect()
+        };
+        swarm.kill(&[leader]);
+        let before = held(&swarm);
+        swarm.wait(90).await;
+        let entered = Vec::from_iter(council_state(&swarm).catalog.snapshots[&id].items());
+        assert!(before.iter().any(|item| !entered.contains(item)));
+        assert!(held(&swarm).iter().all(|item| entered.contains(item)), "a stray is left");
+        assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete() && one.copies >= 5));
+    });
+}
+
+/// An honest leader may need hours for it on slow links, and only the leader knows where the copies are.
+#[test]
+#[should_panic(expected = "the copies are not made again")]
+fn known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that() {
+    run(474, async |bed| {
+        let mut swarm = resting(bed, 1, &[]).await;
+        let id = order_snapshot(&mut swarm).await;
+        swarm.wait(40).await;
+        let liar = leader_of(&swarm, 0).0;
+        // As if it asked for no copy.
+        for node in swarm.up() {
+            let (member, liar) = (swarm.life(node).custody.member(), swarm.life(liar).net.id());
+            swarm.life(node).net.serve(move |from, mut keep: Keep| {
+                keep.items.retain(|_| from != liar);
+                let member = member.clone();
+                async move { member.holder.keep_snapshot_items(from, keep).await }
+            });
+        }
+        let holds = |&node: &usize| {
+            swarm.life(node).custody.member().holder.snapshots.holds_any(|part| part == PartId(0))
+        };
+        let others = Vec::from_iter(swarm.up().into_iter().filter(holds).filter(|&node| node != liar));
+        swarm.kill(&others[..2]);
+        swarm.wait(600).await;
+        assert!(list(&swarm).await.get(id).unwrap().copies >= 5, "the copies are not made again");
+    });
+}
