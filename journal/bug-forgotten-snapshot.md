@@ -37,12 +37,30 @@ So that this skips no day's or week's snapshot, the first full one after a skipp
 `an_id_that_every_disk_has_forgotten_is_not_taken_again` and `a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_the_same_weights`.
 `a_snapshot_is_kept_for_as_long_as_one_that_fell_due_in_a_blackout_would_have_been` has the stand-in, and `a_snapshot_is_ordered_again_when_a_blackout_interrupts_it` the order.
 
-**Cost.** A snapshot that a blackout interrupts keeps its holes, and one that falls due in a blackout is skipped. If only some of a run's councils had the
-blackout, a daily or weekly one then has no complete stand-in. The council's state, its commands and the list of snapshots have new variants and fields.
+**Cost.** A snapshot that a blackout interrupts keeps its holes, and one that falls due in a blackout is skipped. The council's state, its commands and the list of snapshots have new variants and fields.
 
-**What is left.** The run's last snapshot is exempt. Every member works its id out from the curve, so a council can't move it, and with the fence a blackout
-at the end would leave the run without one (`the_last_snapshot_is_taken_although_it_fell_due_in_a_blackout`). Nothing is learned after it is due, so it
-gets other weights only if a part's last save is passed over too: `known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it`.
-The fence is a date, so it is too early if most calendars are behind during the review. The leader's wait is then all there is. And if an election had left
-stray copies of a part, a council that has forgotten which it entered takes those when only their holders run. To enter nothing would lose every forgotten snapshot:
-`known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy`.
+**Tried against it.** Six real processes of 1.0.0-rc.1, and six of 7fe0a998, took automatic and ordered snapshots, were killed, and came back as this release.
+Each snapshot exported to the same weights and versions, then and after a rollback and a second blackout, and new ones were taken.
+
+The stand-ins had [three faults](bug-nights.md), and [a stray copy](bug-stray-copies.md) could be inherited. These two failed too:
+
+- After the leader's 75 s, a snapshot took the recorded save of a part that was still waiting for a later one, and was called complete. No part in review is taken
+  now, and the run's last snapshot waits for such a part as it does for unsaved steps: `no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one`.
+- If most calendars were behind in the review, the fence was too early, and a forgotten id was taken again once they were put right. The council now closes a standing
+  order whose date has yet to come (`Change::Close`), and one that has had a review takes no snapshot more than ten minutes late:
+  `a_forgotten_id_is_not_taken_again_when_calendars_that_were_behind_in_the_review_are_put_right`.
+
+So a part that waits in a review leaves a hole, or puts the last snapshot off by up to a day. And a snapshot that is missed in a long partition gets a stand-in.
+
+## What is left
+
+**The run's last snapshot is exempt.** Every member works its id out from the curve, so a council can't move it. Nothing is learned after it is due, and one that is
+inherited takes no new saves. So it gets other weights only if no member runs that has any of it, and the last saves are passed over too:
+`known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it`.
+
+We tried the fence on it. That test then passed, and `the_last_snapshot_is_taken_although_it_fell_due_in_a_blackout` failed: the run had none. Every disk and calendar
+says the same in the two, so no rule that keeps the id passes both. Another id would have to be agreed by all councils, after `status` had named the first. We undid it, since a
+swarm is often switched off when its run ends.
+
+**A date that comes twice.** If the calendars stay behind, or are put right within ten minutes of a forgotten automatic snapshot, and none of its holders runs, nothing
+shows that it was ever due: `known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time`.

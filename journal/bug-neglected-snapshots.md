@@ -24,7 +24,14 @@ a snapshot has been due for three minutes and not begun, or has lacked a part fo
 
 `a_snapshot_is_taken_although_its_leader_neglects_it` failed before, and `an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_away` guards the other side.
 An honest leader that needs over three minutes may cost an election, two an hour at most. A liar can still spoil a snapshot by declaring a doubt, as an honest leader
-must after a blackout: `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt`. By reading it can also put off the run's last one, and nobody watches whether it makes more copies. `snapshots` shows each of those, and the last complete one stays.
+must after a blackout: `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt`. `snapshots` shows that, and the last complete one stays.
+
+**Tried against it.** A leader that never dated its review stopped all snapshots and stayed, since none was then due. And it could put off the run's last for ever. Followers now stand against
+both, the second after the day for which any owner can delay it. `snapshots_go_on_although_a_leader_never_dates_its_review` and
+`a_leader_puts_off_the_last_snapshot_for_no_longer_than_an_owner_can` failed before.
+
+Nobody watches whether a leader makes more copies: `known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that`. We didn't try that. Only the leader knows where they are, an honest one
+may need hours on slow links, and each election begins its count of them again.
 
 ## A chain that is too long
 

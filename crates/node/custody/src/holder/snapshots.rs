@@ -33,7 +33,17 @@ impl CopyHolder {
     pub async fn keep_snapshot_items(&self, from: PeerId, request: Keep) -> Option<Kept> {
         let (
             context,
-            Keep { council, headers, mut items, vouchers, mut unproven, mut surplus, contacts, known },
+            Keep {
+                council,
+                headers,
+                mut items,
+                vouchers,
+                mut entered,
+                mut unproven,
+                mut surplus,
+                contacts,
+                known,
+            },
         ) = (&self.context, request);
         let lock = self.snapshot_copying.get(usize::from(council));
         let _copying = lock.filter(|_| context.directory.leader(council) == Some(from))?.try_lock().ok()?;
@@ -55,6 +65,13 @@ impl CopyHolder {
         if !surplus.is_empty() {
             self.drop_surplus(council, from, &headers, surplus).await;
         }
+        entered.truncate(SAVE_BATCH_PARTS_MAX);
+        let marking = async {
+            if !entered.is_empty() {
+                let standings = self.standings(council, from, &headers, entered).await;
+                self.snapshots.mark(|item| standings.get(item) == Some(&Standing::Entered)).await;
+            }
+        };
         let asked = items.iter().map(|&(item, _)| item).collect();
         let standings = self.standings(council, from, &headers, asked).map(Arc::new).shared();
         let mut jobs = Vec::new();
@@ -65,7 +82,7 @@ impl CopyHolder {
             jobs.push(self.keep_item((header, voucher), item, sources, standings.clone()));
         }
         let at_once = (SAVE_BATCH_BYTES_MAX / largest.max(1)).clamp(1, BUNDLE_PARTS_MAX);
-        futures::stream::iter(jobs).buffer_unordered(at_once).count().await;
+        join(marking, futures::stream::iter(jobs).buffer_unordered(at_once).count()).await;
         let holdings = self.snapshots.holdings(is_the_councils);
         unproven.truncate(SAVE_BATCH_PARTS_MAX);
         Some(Kept {
@@ -112,11 +129,11 @@ impl CopyHolder {
         // The copy is read at once, since it may be dropped for a later save while the replica is asked.
         let (own, standings) = join(self.read_copy(part, label.digest), standings).await;
         let rivals = || self.snapshots.holdings_of(|held| (held.id, held.part) == (id, part)).items.len();
-        match standings.get(&item) {
-            Some(Standing::Entered) => {}
-            Some(Standing::Wanted) if rivals() < UNENTERED_MAX => {}
+        let standing = match standings.get(&item) {
+            Some(Standing::Entered) => Standing::Entered,
+            Some(Standing::Wanted) if rivals() < UNENTERED_MAX => Standing::Wanted,
             _ => return,
-        }
+        };
         holders.truncate(2 * HOLDERS_MAX);
         let checkpoint = match own {
             Some(bytes) => {
@@ -130,7 +147,7 @@ impl CopyHolder {
             }
         };
         if let Some(checkpoint) = checkpoint {
-            self.snapshots.put(header.clone(), checkpoint, voucher.cloned()).await;
+            self.snapshots.put(header.clone(), checkpoint, voucher.cloned(), standing).await;
         }
     }
 

@@ -13,7 +13,7 @@ use super::swarm::Swarm;
 use crate::replica::Replica;
 use crate::snapshots::Change;
 use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{AskContents, Contents, List, Proposal, Second};
+use crate::snapshots::wire::{AskContents, Contents, List, Proposal, Second, Standing};
 use crate::state_machine::Command;
 use crate::wire::{AskHeld, Held};
 use crate::{SnapshotId, Tier};
@@ -84,10 +84,20 @@ fn known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt() {
     });
 }
 
-/// Nobody lies. The strays are put in place by hand, as a leader leaves them that dies before it has entered them.
+#[test]
+fn a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy() {
+    forget_all_but_strays(Standing::Wanted);
+}
+
+/// Such a file is just like that of a copy that was entered.
 #[test]
 #[should_panic(expected = "the id gives other weights")]
-fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy() {
+fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_of_an_earlier_release() {
+    forget_all_but_strays(Standing::Entered);
+}
+
+/// Nobody lies. The strays are put in place by hand, as a leader leaves them that dies before it has entered them.
+fn forget_all_but_strays(written_as: Standing) {
     run(457, async |bed| {
         let mut swarm = Swarm::invited(bed, 12, 12).await;
         swarm.rest().await;
@@ -104,7 +114,10 @@ fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy() {
         }
         for node in 0..3 {
             let (member, stray) = (swarm.life(node).custody.member(), forgery(part, Default::default()));
-            swarm.machine(node).run(member.holder.snapshots.put(header.clone(), stray, None)).await;
+            swarm
+                .machine(node)
+                .run(member.holder.snapshots.put(header.clone(), stray, None, written_as))
+                .await;
         }
         swarm.wait(120).await;
         let read = async { swarm.life(0).archive.open_snapshot(id).await?.fetch(part, 2000).await };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 
-use super::last_resort::{council_state, list, order_snapshot, spread_orders};
+use super::last_resort::{council_state, export, list, order_snapshot, spread_orders};
 use super::neglect::leader_of;
 use super::swarm::Swarm;
 use crate::snapshots::Item;
@@ -104,6 +104,44 @@ fn holders_that_have_room_drop_the_stray_copies_that_a_leader_has_left() {
         assert!(before.iter().any(|item| !entered.contains(item)));
         assert!(held(&swarm).iter().all(|item| entered.contains(item)), "a stray is left");
         assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete() && one.copies >= 5));
+    });
+}
+
+/// The voters go back to before the snapshot, and the others to when they had only the first leader's copies.
+#[test]
+fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_holders_have_restarted() {
+    run(475, async |bed| {
+        let mut swarm = Swarm::invited(bed, 16, 12).await;
+        let everyone = swarm.up();
+        let (logs, saves) =
+            (everyone.iter().map(|&node| swarm.machine(node).disk().snapshot()), swarm.parts());
+        let (logs, saves) = (Vec::from_iter(logs), Vec::from_iter(saves.map(|part| swarm.saved(part))));
+        let (voters, replica) = (swarm.voters(), leader_of(&swarm, 0).1);
+        let id = order_snapshot(&mut swarm).await;
+        while replica.contents().unwrap().is_full.is_empty() {
+            swarm.bed.sleep(Duration::from_millis(10)).await;
+        }
+        let _unentered = replica.change_no_snapshots();
+        swarm.save_all(40).await;
+        let mut disks = Vec::from_iter(everyone.iter().map(|&node| swarm.machine(node).disk().snapshot()));
+        swarm.save_all(40).await;
+        swarm.kill(&voters[..1]);
+        swarm.wait(90).await;
+        let before = export(&swarm, id).await.unwrap();
+        swarm.kill(&swarm.up());
+        voters.iter().for_each(|&voter| disks[voter] = logs[voter].clone());
+        swarm.histories.lock().values_mut().zip(saves).for_each(|(history, saved)| history.saved = saved);
+        for (&node, disk) in everyone.iter().zip(&disks) {
+            swarm.machine(node).disk().restore(disk);
+            swarm.restart(node).await;
+        }
+        swarm.wait(120).await;
+        assert!(list(&swarm).await.get(id).is_some(), "the strays were not found");
+        for (part, state) in before {
+            let read = async { swarm.life(0).archive.open_snapshot(id).await?.fetch(part, 2000).await };
+            let after = swarm.machine(0).run(read).await.unwrap();
+            assert!(after.is_err() || after == Ok(Some(state)), "the id gives other weights");
+        }
     });
 }
 

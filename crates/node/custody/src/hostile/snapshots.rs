@@ -39,7 +39,7 @@ fn claim_to_hold(swarm: &Swarm, liar: usize, headers: Vec<Header>, items: Vec<It
         Some(if item.part.0.is_multiple_of(2) { own } else { made_up_voucher(swarm, liar, entries) })
     };
     let vouchers: Vec<_> = items.iter().filter_map(vouch).collect();
-    let holdings = move || Holdings { headers: headers.clone(), items: items.clone() };
+    let holdings = move || Holdings { headers: headers.clone(), items: items.clone(), ..Holdings::default() };
     let (net, kept) = (&swarm.life(liar).net, holdings.clone());
     net.serve(move |_, _: AskHeld| std::future::ready(Held { holdings: holdings(), ..Held::default() }));
     net.serve(move |_, _: Keep| {

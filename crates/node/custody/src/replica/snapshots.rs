@@ -87,7 +87,7 @@ impl Replica {
             let bytes = items.iter().map(|(item, _)| config.checkpoint_bytes_of(item.part)).sum();
             let named = items.iter().chain(&call.keep.surplus).flat_map(|(_, peers)| peers);
             let mut sources: BTreeSet<_> = named.copied().collect();
-            if !(items.is_empty() && call.keep.surplus.is_empty()) {
+            if !(items.is_empty() && call.keep.surplus.is_empty() && call.keep.entered.is_empty()) {
                 sources.extend(
                     self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED),
                 );

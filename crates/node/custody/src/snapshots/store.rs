@@ -11,7 +11,7 @@ use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::wire::Holdings;
+use super::wire::{Holdings, Standing};
 use super::{Header, Item};
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::CheckpointStore;
@@ -20,6 +20,10 @@ use crate::receipt::Voucher;
 
 const PREFIX: &str = "snapshot-";
 const FORMAT: Format<SnapshotFile> = Format::new("snapshot", 1);
+/// A copy that is made before its council has entered it ends in the first, and the second is appended once it has. Any other
+/// ending counts as entered, since earlier releases wrote neither.
+const UNENTERED: &[u8] = b"entered?";
+const ENTERED: &[u8] = b"!";
 
 pub struct SnapshotStore {
     world: World,
@@ -33,6 +37,7 @@ struct FileEntry {
     /// `None` while it is being written.
     holds: Option<(Header, Item)>,
     voucher: Option<Voucher>,
+    is_unentered: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +47,8 @@ struct SnapshotFile {
     /// The word of the leader that asked for the copy. It follows the rest, and files of 1.0.0-rc.1 end without it.
     #[serde(skip)]
     voucher: Option<Voucher>,
+    #[serde(skip)]
+    is_unentered: bool,
 }
 
 pub fn is_snapshot_file(name: &str) -> bool {
@@ -58,7 +65,7 @@ impl SnapshotFile {
         let (version, body) = FORMAT.split(content).ok()?;
         let parse = |body: &[u8]| {
             let (file, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-            Some(Self { voucher: decode(rest), ..file })
+            Some(Self { voucher: decode(rest), is_unentered: rest.ends_with(UNENTERED), ..file })
         };
         let file = FORMAT.read_body(version, body, parse).ok();
         file.filter(|file| file.name() == name && file.checkpoint.is_intact())
@@ -67,11 +74,13 @@ impl SnapshotFile {
     fn to_bytes(&self) -> Bytes {
         let mut content = FORMAT.encode(self);
         content.extend(self.voucher.iter().flat_map(encode));
+        content.extend(UNENTERED.iter().filter(|_| self.is_unentered));
         content.into()
     }
 
     fn entry(&self, bytes: u64) -> FileEntry {
-        FileEntry { bytes, holds: Some(self.summary()), voucher: self.voucher.clone() }
+        let (voucher, is_unentered) = (self.voucher.clone(), self.is_unentered);
+        FileEntry { bytes, holds: Some(self.summary()), voucher, is_unentered }
     }
 
     /// It ends in a hash, which vouches for the header as the digest does for the checkpoint.
@@ -110,9 +119,10 @@ impl SnapshotStore {
 
     pub fn holdings_of(&self, wanted: impl Fn(&Item) -> bool) -> Holdings {
         let mut holdings = Holdings::default();
-        for (header, item) in self.files.lock().values().flat_map(|entry| &entry.holds) {
-            if wanted(item) {
+        for FileEntry { holds, is_unentered, .. } in self.files.lock().values() {
+            if let Some((header, item)) = holds.as_ref().filter(|(_, item)| wanted(item)) {
                 holdings.items.push(*item);
+                holdings.unentered.extend(is_unentered.then_some(*item));
                 if !holdings.headers.contains(header) {
                     holdings.headers.push(header.clone());
                 }
@@ -128,15 +138,21 @@ impl SnapshotStore {
     }
 
     /// Syncs a checkpoint, which must be intact, if there is room for it.
-    pub async fn put(&self, header: Header, checkpoint: Checkpoint, voucher: Option<Voucher>) {
-        let file = SnapshotFile { header, checkpoint, voucher };
+    pub async fn put(
+        &self,
+        header: Header,
+        checkpoint: Checkpoint,
+        voucher: Option<Voucher>,
+        standing: Standing,
+    ) {
+        let file = SnapshotFile { header, checkpoint, voucher, is_unentered: standing != Standing::Entered };
         let (name, content) = (file.name(), file.to_bytes());
         let bytes = content.len() as u64;
         if self.files.lock().contains_key(&name) || !self.store.has_room_for_snapshot(bytes) {
             return;
         }
         // Its room is taken before the write, since several may be under way.
-        self.enter(name.clone(), Some(FileEntry { bytes, holds: None, voucher: None }));
+        self.enter(name.clone(), Some(FileEntry { bytes, holds: None, voucher: None, is_unentered: true }));
         match self.world.disk().replace(&name, content).await {
             Ok(()) => self.enter(name, Some(file.entry(bytes))),
             Err(error) => {
@@ -145,6 +161,28 @@ impl SnapshotStore {
                 self.enter(name, None);
             }
         }
+    }
+
+    /// Notes on the disk that the council has entered these copies.
+    pub async fn mark(&self, is_entered: impl Fn(&Item) -> bool) {
+        let disk = self.world.disk();
+        for name in self.names(|entry, item| entry.is_unentered && is_entered(item)) {
+            let is_marked =
+                disk.append(&name, ENTERED.into()).await.is_ok() && disk.sync(&name).await.is_ok();
+            if let Some(entry) = self.files.lock().get_mut(&name) {
+                entry.is_unentered &= !is_marked;
+                continue;
+            }
+            // It was dropped meanwhile, so the append may have begun a new file.
+            if disk.read(&name).await.is_ok_and(|content| content.as_deref() == Some(ENTERED)) {
+                disk.remove(&name).await.unwrap_or_default();
+            }
+        }
+    }
+
+    fn names(&self, is_wanted: impl Fn(&FileEntry, &Item) -> bool) -> Vec<String> {
+        let fits = |entry: &FileEntry| entry.holds.as_ref().is_some_and(|(_, item)| is_wanted(entry, item));
+        self.files.lock().iter().filter(|(_, entry)| fits(entry)).map(|(name, _)| name.clone()).collect()
     }
 
     pub fn has(&self, part: PartId, digest: Digest) -> bool {
@@ -169,15 +207,7 @@ impl SnapshotStore {
     }
 
     pub async fn remove(&self, may_go: impl Fn(&Item) -> bool) {
-        let is_due = |entry: &FileEntry| entry.holds.as_ref().is_some_and(|(_, item)| may_go(item));
-        let names: Vec<String> = self
-            .files
-            .lock()
-            .iter()
-            .filter(|(_, entry)| is_due(entry))
-            .map(|(name, _)| name.clone())
-            .collect();
-        for name in names {
+        for name in self.names(|_, item| may_go(item)) {
             if self.world.disk().remove(&name).await.is_ok() {
                 self.enter(name, None);
             }

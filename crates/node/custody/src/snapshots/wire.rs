@@ -24,6 +24,8 @@ pub struct Keep {
     pub items: Vec<(Item, Vec<PeerId>)>,
     /// The leader's, one for each item.
     pub vouchers: Vec<Voucher>,
+    /// Copies that the member has yet to mark as entered, and may now.
+    pub entered: Vec<Item>,
     /// Copies that no other member has. The member is to show their vouchers.
     pub unproven: Vec<Item>,
     /// Copies that the member could do without: strays, and if it has no room, those that others hold, each with those.
@@ -46,6 +48,8 @@ pub struct Kept {
 pub struct Holdings {
     pub headers: Vec<Header>,
     pub items: Vec<Item>,
+    /// Those of which it has yet to hear that the council has entered them. They may be strays.
+    pub unentered: BTreeSet<Item>,
 }
 
 impl Holdings {
@@ -54,7 +58,7 @@ impl Holdings {
     }
 
     pub fn hash(&self) -> [u8; 16] {
-        let hash = blake3::hash(&crate::codec::encode(&self.items));
+        let hash = blake3::hash(&crate::codec::encode(&(&self.items, &self.unentered)));
         std::array::from_fn(|byte| hash.as_bytes()[byte])
     }
 }

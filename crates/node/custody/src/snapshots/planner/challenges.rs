@@ -28,10 +28,6 @@ impl Planner {
     /// One checkpoint of a snapshot, and all who say that they have it. Members take turns, however many copies they have.
     pub fn plan_challenge(&mut self, view: &View<'_>, rng: &mut Rng) -> Option<(Item, Vec<PeerId>)> {
         self.failures.retain(|_, failures| view.time_as_leader < failures.last + FORGIVEN_AFTER);
-        let is_entered = |item: &Item| {
-            view.catalog().snapshots.get(&item.id).and_then(|manifest| manifest.item(item.part))
-                == Some(*item)
-        };
         let fresh = self
             .failures
             .iter_mut()
@@ -40,7 +36,7 @@ impl Planner {
             self.members.iter().filter(|&(&peer, one)| !one.items().is_empty() && self.is_reliable(peer));
         let peer = fresh.or_else(|| holders.map(|(&peer, _)| peer).choose(rng))?;
         let items = self.members.get(&peer)?.items().iter();
-        let &item = items.filter(|item| is_entered(item) && self.counts(peer, item)).choose(rng)?;
+        let &item = items.filter(|item| view.has_entered(item) && self.counts(peer, item)).choose(rng)?;
         Some((item, self.holders_of(&item).collect()))
     }
 

@@ -98,20 +98,25 @@ impl Planner {
             let unproven = unproven.remove(&peer).unwrap_or_default();
             let is_rested =
                 holder.answered.is_none_or(|answered| view.time_as_leader >= answered + SAVE_RETRY);
-            let is_wanted = !items.is_empty() || is_due(holder) || (is_rested && !unproven.is_empty());
+            let entered = holder.unentered().filter(|item| view.has_entered(item));
+            let entered: Vec<_> = entered.take(SAVE_BATCH_PARTS_MAX).collect();
+            let is_wanted = !items.is_empty()
+                || is_due(holder)
+                || (is_rested && !(unproven.is_empty() && entered.is_empty()));
             if holder.pending.is_some() || !is_wanted {
                 return None;
             }
             holder.unproven.clone_from(&unproven);
             holder.pending = Some(items.iter().map(|&(item, _)| item).collect());
-            let ids: BTreeSet<_> = items.iter().chain(&surplus).map(|(item, _)| item.id).collect();
+            let named = items.iter().chain(&surplus).map(|(item, _)| item).chain(&entered);
+            let ids: BTreeSet<_> = named.map(|item| item.id).collect();
             let headers =
                 ids.iter().filter_map(|id| Some(catalog.snapshots.get(id)?.header.clone())).collect();
             let known = holder.holdings.as_ref().map(|&(_, hash)| hash);
             Some(DueCall {
                 peer,
                 life: holder.status.life,
-                keep: Keep { headers, items, unproven, surplus, known, ..Keep::default() },
+                keep: Keep { headers, items, entered, unproven, surplus, known, ..Keep::default() },
             })
         };
         self.members.iter_mut().filter_map(call).collect()

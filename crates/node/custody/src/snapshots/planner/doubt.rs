@@ -55,7 +55,7 @@ impl Planner {
         }
         let Some(since) = self.doubt.since else { return };
         let is_forgotten = |item: &Item| {
-            view.lacks(item)
+            self.may_inherit(view, item)
                 || !(view.catalog().snapshots.contains_key(&item.id) || view.has_expired(item.id))
         };
         let is_whole = view.knows_members()

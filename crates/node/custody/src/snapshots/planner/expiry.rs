@@ -22,7 +22,7 @@ impl Planner {
         };
         // A lone holder may be lying.
         let is_successor = |manifest: &Manifest| {
-            is_complete(manifest) && manifest.items().all(|item| self.holders_of(&item).count() >= 2)
+            is_complete(manifest) && manifest.items().all(|item| self.sure_holders(&item).count() >= 2)
         };
         let is_out_of_reach = |part: &PartId| {
             let mut holders =

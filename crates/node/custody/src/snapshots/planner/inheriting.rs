@@ -56,6 +56,11 @@ impl Planner {
         believed.into_iter().map(|(&header, _)| (header.id, header)).collect()
     }
 
+    /// A council that may have entered another checkpoint and forgotten it takes only one that it is known to have entered.
+    pub(super) fn may_inherit(&self, view: &View<'_>, item: &Item) -> bool {
+        view.lacks(item) && (view.catalog().has_witnessed(item.id) || self.is_surely_held(item))
+    }
+
     pub(super) fn inherited(&self, view: &View<'_>) -> Vec<Proposal> {
         if !view.knows_members() {
             return Vec::new();
@@ -81,7 +86,7 @@ impl Planner {
             }
         }
         let mut rivals = BTreeMap::<_, Vec<(usize, Item)>>::new();
-        for (item, holders) in self.holders.iter().filter(|(item, _)| view.lacks(item)) {
+        for (item, holders) in self.holders.iter().filter(|(item, _)| self.may_inherit(view, item)) {
             rivals.entry((item.id, item.part)).or_default().push((holders.len(), *item));
         }
         // A leader that died while it took a snapshot may have left a stray copy, which nobody repaired.

@@ -54,8 +54,8 @@ impl Planner {
         let copies = || {
             manifest
                 .items()
-                .filter(|item| self.holders.contains_key(item))
-                .map(|item| self.holders_of(&item).filter(|&peer| self.counts(peer, &item)).count().max(1))
+                .filter(|item| self.is_surely_held(item))
+                .map(|item| self.sure_holders(&item).filter(|&peer| self.counts(peer, &item)).count().max(1))
         };
         Summary {
             id: manifest.header.id,

@@ -80,6 +80,10 @@ impl View<'_> {
             && self.catalog().snapshots.get(&item.id).is_some_and(|manifest| manifest.lacks(item.part))
     }
 
+    fn has_entered(&self, item: &Item) -> bool {
+        self.catalog().snapshots.get(&item.id).and_then(|manifest| manifest.item(item.part)) == Some(*item)
+    }
+
     /// Whether another replica would take this member's word that it has a copy. The leader's own would be no second.
     fn may_witness(&self, peer: PeerId, id: SnapshotId) -> bool {
         peer != self.me
@@ -114,6 +118,10 @@ struct SnapshotHolder {
 impl SnapshotHolder {
     fn items(&self) -> &[Item] {
         self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.items)
+    }
+
+    fn unentered(&self) -> impl Iterator<Item = Item> {
+        self.holdings.iter().flat_map(|(holdings, _)| &holdings.unentered).copied()
     }
 
     fn headers(&self) -> &[Header] {
@@ -198,6 +206,18 @@ impl Planner {
 
     fn holders_of(&self, item: &Item) -> impl Iterator<Item = PeerId> {
         self.holders.get(item).into_iter().flatten().copied()
+    }
+
+    /// The holders whose disks say that the council has entered it. Only their copies would outlast a loss of the catalog.
+    fn sure_holders(&self, item: &Item) -> impl Iterator<Item = PeerId> {
+        self.holders_of(item).filter(move |peer| {
+            let holdings = self.members.get(peer).and_then(|holder| holder.holdings.as_ref());
+            holdings.is_some_and(|(holdings, _)| !holdings.unentered.contains(item))
+        })
+    }
+
+    fn is_surely_held(&self, item: &Item) -> bool {
+        self.sure_holders(item).next().is_some()
     }
 
     /// As many as a reader or an owner is told of.

@@ -1,0 +1,20 @@
+# A stray copy was inherited into a forgotten snapshot
+
+**How it showed.** A leader had holders keep a part's save, and died before it was entered. The next leader entered a later one. When the voters then went back to before the snapshot,
+and only the first copies were within reach, the council entered those, and the id gave other weights.
+
+**Cause.** A copy didn't say whether it had been entered, and a holder that had room never dropped a stray.
+
+**Fix.** A copy that is made before its entry ends in a mark that says so. Once another replica has confirmed the entry, the holder appends a byte and syncs it. A council
+that may have forgotten the snapshot inherits only a checkpoint that some holder has marked so. Only marked copies are listed, so a snapshot that has been called complete can be inherited.
+
+Holders that have room now drop strays too, as long as the council that took the snapshot has not been reviewed since.
+
+**Tests.** Each failed without its fix. `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy` first showed it, with strays that are put in place by hand.
+`the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_holders_have_restarted` has a leader leave them, as does `holders_that_have_room_drop_the_stray_copies_that_a_leader_has_left`.
+
+**Cost.** For each snapshot, a holder gets one more call and makes one, and syncs each file once more. The snapshot is called complete a second or two later. Copies that a blackout
+leaves unentered are no longer used. Two calls have a new field.
+
+**What is left.** Earlier releases wrote no mark. Their copies count as entered, or none of their snapshots would outlast `order recover`:
+`known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_of_an_earlier_release`.
