@@ -7,6 +7,8 @@ skipped. A swarm that is off at midnight UTC has only stand-ins for its daily an
 - A stand-in's own date has passed. So it was dropped for room as soon as an ordered snapshot had a hole and any member's disk was full.
 - If only one council skipped a snapshot, the others kept their shares of that one and dropped the stand-in, so neither was complete.
 
+**Cause.** A stand-in was only a rule of thinning, and each council applied it to its own share.
+
 **Fix.** In a run whose tiers are all slower than an hour, the full hours are ids for stand-ins, and one is taken only if a review has left it wanting. A stand-in
 keeps its room for as long as the snapshot that it replaces would have. A council also keeps the first that *every* council has filled (`snapshots/rules.rs`).
 

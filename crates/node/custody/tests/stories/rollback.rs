@@ -220,7 +220,7 @@ fn after_a_partial_rollback_that_part_stays_as_it_is() {
 fn a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again() {
     run(166, async |bed| {
         let mut swarm = Swarm::new(bed, 12);
-        swarm.config.councils = 2;
+        (swarm.config.councils, swarm.councils_may_overlap) = (2, true);
         let mut swarm = swarm.trained_by(8).await;
         let snapshot = swarm.take_snapshot().await;
         swarm.save_all(30).await;
