@@ -12,3 +12,5 @@ so that older logs are applied as they were.
 The check's run depended on the instant of a kill, and was not repeated.
 
 **Cost.** The warning and those copies stay until `order discard`.
+
+**Tried against it.** Only by reading. The leader submits the two commands together, so its death can't come between them.

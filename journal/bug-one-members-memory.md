@@ -72,3 +72,8 @@ So the part waits: `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_u
 We tried wanting a second witness, in both. The census then ignored the liar, but in `a_census_waits_for_a_save_that_only_one_voter_remembers` a part went on from an older copy. So
 did one in the review of `a_part_waits_for_a_save_that_only_a_learner_or_a_late_voter_remembers`. We undid it. To keep each owner's signature in the council's state would tell
 most lies apart, but not an owner's own, nor a memory from an audit or from an older folder, which a liar could always claim to have.
+
+**Tried against it.** We looked for evidence that a true witness already has, and found none that it has always. The owner signs each save with its holders, but a replica drops that
+entry when it compacts its log, and one that was sent a whole state never had it. The chain shows only a change of replicas. A holder's own signature is nothing in an open run, where the liar
+makes the holder's key. And whatever an honest witness may lack, a liar may leave out. So each save would need a signature of its own, kept in the council's state with its owner's
+certificate. That changes the formats of both, and we didn't try it. To wait only for voters' memories would pass the liar's test, by passing over a learner's true save again.

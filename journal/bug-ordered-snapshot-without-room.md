@@ -10,3 +10,5 @@ A later automatic one no longer hides that it needs room.
 **Test.** `expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, which first showed it, failed before and passes on its twenty seeds.
 
 **Cost.** An automatic snapshot may be five minutes late.
+
+**Tried against it.** The room was also taken from [snapshots that stand in for daily ones](bug-nights.md), which is mended.

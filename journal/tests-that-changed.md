@@ -193,3 +193,22 @@ Someone who wrote neither the tests nor the remedies of 0f8c2a16 compared each w
 
 **Changed since, and yet to be read by someone else.** `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` checked that its piece was gone by cutting the power, which
 brings back files that were deleted earlier. It failed so, with no copy before the cut, one after it, and seven nodes warning. It now counts that very piece's files without a cut. Its seed and its 300 s are the same.
+
+## The third batch
+
+Someone who wrote neither the tests of forgotten snapshots nor their fixes read these.
+
+| test | reading |
+| --- | --- |
+| The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | The old ones were wrong: only other weights could complete a snapshot that had lost every copy of a part. The new ones have the same seeds and limits, and compare bytes. They let a lost part pass for one at its initial weights, and now want an error. |
+| `a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again` | The old one was wrong about a part whose saves since the rollback are on no disk. But the new one checked nothing of that part's weights. Every part must now descend from the snapshot, and not from the save that was thrown away. |
+| `a_review_waits_for_no_holder_that_a_learner_makes_up`, and the unit test of one member's memory | They weren't wrong, and it is a loss that the first now fails. It has its seed, workload and assertion. The fix stays because [the old bug was worse](bug-one-members-memory.md#what-is-left). |
+| `expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, and the test of a liar's ban | The first has only lost its prefix, and the second has gained a case. |
+
+That reader changed these, which are **yet to be read by someone else.**
+
+| test | change |
+| --- | --- |
+| `a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return` | On one other seed it failed its own precondition: a part's last save was on the voters alone. Only then, that part's owner is now restarted until it isn't. No assertion or limit has changed. |
+| `a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again` | Its set-up wanted all eight nodes to own a part, which two councils that place five experts each don't promise. That failed on two of 16 seeds, and then on its own. It now sets `councils_may_overlap`. The story itself is the same. |
+| `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy` | It has lost its prefix. Its strays are written as a holder now writes them. With files of an earlier release it is still an expected failure. |
