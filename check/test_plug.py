@@ -30,12 +30,14 @@ class Planted(test_strict.Record):
         self.breaks("P31")
 
     def test_a_node_stays_alone(self):
-        self.tell(peers=2)
+        self.tell(peers=2, state="hosting")
         self.add("finish", 119)
         self.breaks()
         self.status["peers"] = 0
         fault = self.add("fault", 50, "d", kind="moved")
         self.breaks("P27")
+        with patch.dict(self.status, state="resting"):
+            self.breaks()
         fault["t"] = 100
         self.breaks()
 

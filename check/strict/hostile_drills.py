@@ -48,6 +48,12 @@ def liars(bench):
         hostile_rules.liar(partial(bench.need, "P65"), history, report)
 
 
+def patient(bench):
+    """An owner spoils its parts by no more at each save than training could. Needs a build with the attacks."""
+    history, report = _lab(bench, "patient", [(40, "patient_wreck", "busiest_hosts")], train_s=150, train_share=0.4)
+    hostile_rules.liar(partial(bench.need, "P65"), history, report)
+
+
 def lone_accuser(bench):
     """A host answers with noise, and the only trainer is its only accuser. Needs a build with the attacks."""
     history, report = _lab(bench, "garbage", [(20, "garbage", "busiest_hosts")], train_s=170, train_share=0.1)
@@ -173,4 +179,4 @@ def forgeries(bench):
     bench.need("P63", runs[0] == "run" and "other" not in runs, "another's run file is taken by nobody", runs)
 
 
-ALL = (liars, lone_accuser, greed, false_text, forgeries)
+ALL = (liars, patient, lone_accuser, greed, false_text, forgeries)

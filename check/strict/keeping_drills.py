@@ -18,6 +18,8 @@ from strict.power import Disk
 
 #: "In 32 bits its logits are within 0.0001 of `hivemesh generate --logits`."
 LOGITS_ERROR_MAX = 1e-4
+#: An import keeps a byte for each weight.
+IMPORT_ERROR_MAX = 0.03
 
 
 def _pushed(invite, part, pushers, seconds=25):
@@ -204,9 +206,89 @@ def pulled_plug(bench):
             told = bench.run("generate", mount / "model", "--prompt", "The", "--tokens", 1)
             whole = told.returncode == 0 and all(path.stat().st_size for path in (mount / "model").glob("[!.]*"))
             bench.need("P43", whole, "a power cut leaves one whole export", done, told.stderr)
+        # The moment that a random cut seldom finds: the drafts have just been made. The next export goes on from them.
+        for _ in range(3):
+            disk.sync()
+            process, journal = bench.spawn(*export), mount / "model" / "unfinished-export" / "journal"
+            while process.poll() is None and not (journal.exists() and journal.stat().st_size):
+                time.sleep(0.001)
+            time.sleep(0.02)
+            process.send_signal(signal.SIGSTOP)
+            disk.cut(), process.kill(), process.communicate(), disk.restore()
+            bench.must(*export)
+            told = bench.run("generate", mount / "model", "--prompt", "The", "--tokens", 1)
+            bench.need("P43", told.returncode == 0, "an export that goes on after a power cut is whole", told.stderr)
     finally:
         bench.close()
         subprocess.run(["umount", "-l", mount], check=False)
 
 
-ALL = (outvoted, loads, other_versions, beside, snapshot_share, pulled_plug)
+def _most_changed(model, source):
+    """The largest change of any matrix, as a share of its size."""
+    from numpy.linalg import norm
+
+    from exporter import matrices
+
+    new = matrices(model)
+    return max((float(norm(new[name] - old) / (norm(old) or 1)), name) for name, old in matrices(source).items())
+
+
+def imported_plug(bench):
+    """Plugs are pulled while a founder sends an imported model out, and it dies when told that all is out. Needs root.
+
+    Nobody trains, so the export must be the one that was imported. Needs the Python client.
+    """
+    first, source, early = bench.swarm(4), bench.out / "source", bench.out / "early"
+    bench.must("export", early, "--dtype", "f32", "--dir", first[1].folder)
+    time.sleep(25)
+    bench.must("export", source, "--dtype", "f32", "--dir", first[1].folder)
+    bench.close()
+    bench.need("P45", _most_changed(early, source)[0] > IMPORT_ERROR_MAX, "a less trained model is told from this one")
+    key, draw = bench.out / "again", random.Random(bench.options.seed)
+    nodes, disks = [bench.init("--from", source, key=key), *(LocalNode(bench, f"again{i}") for i in range(5))], {}
+    founder = nodes[0]
+
+    def pull(victims):
+        for node in victims:
+            node.process.send_signal(signal.SIGSTOP)
+        for node in victims:
+            disks[node].cut(), node.kill(), disks[node].restore()
+
+    def start(node):
+        words = ["--key", key, "--found", "--upload-mbps", 1] if node is founder else [invite]
+        node.start(*words, "--host-only")
+
+    try:
+        for node in nodes:
+            node.folder.mkdir()
+            disks[node], node.folder = Disk(node.folder), node.folder / "node"
+        start(founder)
+        wait(lambda: "Founded" in founder.log.read_text(), 60)
+        invite, victims = (key / "invite.txt").read_text().strip(), [founder]
+        pull(victims)
+        for node in nodes:
+            start(node)
+        for _ in range(4):
+            time.sleep(draw.uniform(2, 9))
+            print("the founder says:", founder.status().get("troubles"))
+            pull(victims := draw.choice((nodes, draw.sample(nodes, 3), [founder])))
+            for node in victims:
+                start(node)
+
+        def is_out():
+            return founder.hosts() and "import" not in str(founder.status().get("troubles", "import"))
+
+        bench.need("P45", wait(is_out, 200), "the import comes to an end", founder.status().get("troubles"))
+        pull(nodes)
+        folders = [node.folder for node in nodes[1:]]
+        told = bench.run("export", model := bench.out / "model", "--dtype", "f32", "--from-folders", *folders)
+        if bench.need("P45", told.returncode == 0, "the others' folders then have every part", told.stderr):
+            changed = _most_changed(model, source)
+            bench.need("P45", changed[0] < IMPORT_ERROR_MAX, "they have the imported weights", changed)
+    finally:
+        bench.close()
+        for disk in disks.values():
+            subprocess.run(["umount", "-l", disk.path], check=False)
+
+
+ALL = (imported_plug, outvoted, loads, other_versions, beside, snapshot_share, pulled_plug)

@@ -47,7 +47,8 @@ def way_back_to_peers(judge):
     for e in judge.ev["finish"]:
         last = {s["host"]: s for s in judge.ev["status"] if e["t"] - 5 < s["t"] <= e["t"]}
         for host, status in last.items():
-            if not judge.faults_on(host, e["t"] - FINDS_ITS_WAY_S, e["t"]):
+            # One that rests at a limit is meant to use no network.
+            if status["state"] != "resting" and not judge.faults_on(host, e["t"] - FINDS_ITS_WAY_S, e["t"]):
                 judge.need("P27", status["peers"], "a node is still alone, long after its fault", host)
 
 

@@ -5,7 +5,6 @@ import os
 import struct
 import subprocess
 import tempfile
-import time
 from pathlib import Path
 
 #: EXT4_IOC_SHUTDOWN, and its flag to write nothing more, not even the journal.
@@ -22,10 +21,14 @@ def build_shim(folder):
     return shim
 
 
+def _new_image():
+    """In memory, so that a sync takes no longer when the machine's own disk is busy."""
+    return tempfile.NamedTemporaryFile(dir="/dev/shm")
+
+
 class Disk:
     def __init__(self, path):
-        # In memory, so that a sync takes no longer when the machine's own disk is busy.
-        self.path, self.image = path, tempfile.NamedTemporaryFile(dir="/dev/shm")  # noqa: SIM115
+        self.path, self.image = path, _new_image()
         self.image.truncate(2**30)
         subprocess.run(["mkfs.ext4", "-q", "-J", "size=16", self.image.name], check=True)
         self.mount()
@@ -47,9 +50,9 @@ class Disk:
             os.close(handle)
 
     def restore(self):
-        """A `status` may still have a file open."""
-        for _ in range(100):
-            if not subprocess.run(["umount", self.path], capture_output=True).returncode:
-                return self.mount()
-            time.sleep(0.1)
-        raise RuntimeError(f"{self.path} stays busy")
+        """Mounts a copy, since whoever has a file open or has copied the mounts keeps the dead disk in use."""
+        subprocess.run(["umount", "--lazy", self.path], check=True)
+        dead, self.image = self.image, _new_image()
+        subprocess.run(["cp", "--sparse=always", dead.name, self.image.name], check=True)
+        dead.close()
+        self.mount()
