@@ -16,3 +16,15 @@ We weighed a rule for the leader, that a copy from after a leap needs two member
 seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` fails without the rule for audits.
 
 **Cost.** One more small file, on members that have left a second council. `order recover` still takes the highest versions from members that have not left it, as `status` says during a split.
+
+**Tried against it.** Two more ways led to the second council's weights.
+
+- *`export --from-folders`* took the log with the highest term, and without a log the highest versions. It now leaves out disowned copies and a second council's logs. Folders from both halves of a split that
+  is still open are refused, and those of the later half are named. Tests: `the_folders_of_a_second_council_are_told_from_the_first_ones` and the one before it.
+- *A member that slept through the merge* showed its copies to a census. Members now name the disowned copies that they hold, and a census passes over a part's epoch that two of them name. A liar's word is not enough, nor can it make
+  others disown anything, which takes the same witnesses as a merge. `a_census_takes_nothing_from_a_member_of_the_second_council_that_slept_through_the_merge` failed before. That costs one more list in a search's reply.
+
+**What is left.** If fewer than two of a copy's other holders have seen the merge, the census hears what it would from one liar and the honest holders of a true save, which it must take.
+`known_bug_a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge` shows it.
+
+By reading, a true save from before the two parted is hidden from a member's leaving until its next audit. A census needs two of its holders in that state to pass it over.

@@ -19,6 +19,11 @@ in the second before its council grows, if two of its first members never return
 **Tried against it.** The list only grew, so two visitors that had passed by, without the council's growing, kept a lone founder from ever resuming. While the founder leads alone, it now strikes out
 those that are gone and have neither a save nor a replica. `a_founder_whose_visitors_never_made_its_council_grow_resumes_alone` fails without that.
 
+A write to the organiser's folder that hangs held up the first growth with no word of why. `status` now says so after 10 s: `a_founder_says_so_while_it_waits_for_the_organisers_folder`, which failed before.
+
+On real processes a lone founder, a swarm of two and one of three all resumed after a kill, the last also on folders of 7fe0a998. A founder to which three had shrunk hosted again within 120 s, as before these fixes.
+A last member without the key waited, said why, and went on after `order recover`. Each export that followed had all the saves, as had those from the last node's folder.
+
 **What is left.** An old member that missed the growth says just what it would if there had been none. To wait for more of them would stop every swarm whose members have left for good, and would
 still miss one that grew on newcomers alone. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` shows it, and that second council does give way.
 The same holds if the organiser's folder lacks its note of a later growth, because it couldn't be written or the node died first.

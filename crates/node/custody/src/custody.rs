@@ -233,6 +233,12 @@ impl Custody {
             troubles
                 .push("this node can't write to its disk, so it holds no new copies; free some space".into());
         }
+        if self.0.is_stuck_noting() {
+            troubles.push(
+                "a write to the organiser's folder has yet to end, and the run's first saves and voters wait for it; check \
+                 that folder's drive".into(),
+            );
+        }
         troubles.extend(memberships.iter().find_map(|one| owner.save_trouble(one.council)));
         troubles.extend(owner.part_troubles());
         for membership in memberships.iter() {
@@ -276,7 +282,8 @@ impl Custody {
             if membership.replica().is_some_and(|replica| replica.lacks_company()) {
                 troubles.push(format!(
                     "council {council} has been recovered, but has under three members, so it may be this node that is cut \
-                     off; its parts wait until more have joined"
+                     off; its parts wait until more have joined, and giving the order again won't help. If the others are gone for \
+                     good, start more nodes, or stop these and use `hivemesh export --from-folders`"
                 ));
             }
             if self.is_split(council) {

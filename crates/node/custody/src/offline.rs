@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use hivemesh_ids::{PartId, Version};
+use hivemesh_trust::Chain;
 use hivemesh_world::Disk;
 
 use crate::PartState;
@@ -15,6 +16,7 @@ use crate::checkpoint::{Checkpoint, Label};
 use crate::checkpoint_store::{Bundle, is_checkpoint_file};
 use crate::config::council_of;
 use crate::consensus::PersistentState;
+use crate::membership::{Disowners, Epochs, epoch_of, peek_disowned, peek_fence};
 use crate::replica;
 use crate::snapshots::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
@@ -41,6 +43,79 @@ pub struct OfflineArchive {
     logs: BTreeMap<u16, ReplayedLog>,
     /// The last save of each part, by the latest generation whose log has one.
     newest_recorded: BTreeMap<PartId, Version>,
+    split_off: BTreeSet<usize>,
+}
+
+struct FoundCopy {
+    part: PartId,
+    label: Label,
+    /// The save that its council had confirmed when it was made, if that is known.
+    last_save: Option<Version>,
+    disk: usize,
+    file: Arc<str>,
+}
+
+/// What the disks have of one council, apart from copies.
+#[derive(Default)]
+struct CouncilFiles {
+    /// None is known to be of a second council.
+    logs: Vec<PersistentState<CouncilState>>,
+    /// For each disk.
+    disowned: Vec<Epochs>,
+    /// The disks whose nodes still followed a second council, if others followed the first.
+    split_off: BTreeSet<usize>,
+}
+
+impl CouncilFiles {
+    async fn read(disks: &[Arc<dyn Disk>], council: u16) -> io::Result<Self> {
+        let (mut files, mut followed, mut logs) = (Self::default(), Vec::<(usize, Chain)>::new(), Vec::new());
+        for (number, disk) in disks.iter().enumerate() {
+            let fence = peek_fence(&**disk, council).await?;
+            if let Some(log) = replica::peek(&**disk, council).await? {
+                let chain = log.clone().replay().map(|(.., state)| state.authority.chain);
+                let is_left = |own: &Chain| fence.as_ref().is_some_and(|fence| own.gives_way_to(fence));
+                followed.extend(chain.clone().filter(|own| !is_left(own)).map(|chain| (number, chain)));
+                logs.push((log, chain));
+            }
+            followed.extend(fence.map(|chain| (number, chain)));
+            files.disowned.push(peek_disowned(&**disk, council).await?);
+        }
+        let rivals: BTreeMap<_, _> = followed.iter().map(|(_, chain)| (chain.history(), chain)).collect();
+        let is_second = |own: &Chain| rivals.values().any(|rival| own.gives_way_to(rival));
+        logs.retain(|(_, chain)| !chain.as_ref().is_some_and(is_second));
+        files.logs = logs.into_iter().map(|(log, _)| log).collect();
+        // A recovery ends a split.
+        let generation = followed.iter().map(|(_, chain)| chain.scope.generation).max();
+        let second =
+            followed.iter().filter(|(_, own)| Some(own.scope.generation) == generation && is_second(own));
+        files.split_off = second.map(|&(number, _)| number).collect();
+        Ok(files)
+    }
+
+    /// Leaves out a second council's copies. One that a log has as its save is from before the two parted.
+    fn without_disowned(&self, mut copies: Vec<FoundCopy>) -> Vec<FoundCopy> {
+        let is_disowned = |copy: &FoundCopy| self.disowned[copy.disk].contains(&epoch_of(copy.label.version));
+        if !copies.iter().any(is_disowned) {
+            return copies;
+        }
+        let mut disowners = Disowners::default();
+        for copy in copies.iter().filter(|copy| is_disowned(copy)) {
+            disowners.add(copy.disk, copy.part, copy.label.version);
+        }
+        let records = self
+            .logs
+            .iter()
+            .cloned()
+            .filter_map(PersistentState::replay)
+            .flat_map(|(.., state)| state.records);
+        let saves: BTreeSet<_> =
+            records.filter_map(|(part, record)| Some((part, record.saved?.label))).collect();
+        copies.retain(|copy| {
+            !(is_disowned(copy) || disowners.rule_out(copy.part, copy.label.version))
+                || saves.contains(&(copy.part, copy.label))
+        });
+        copies
+    }
 }
 
 /// The most advanced of a council's logs, replayed.
@@ -53,9 +128,9 @@ struct ReplayedLog {
 impl OfflineArchive {
     /// Reads every file once, and keeps only where each copy is.
     pub async fn open(disks: Vec<Arc<dyn Disk>>, councils: u16) -> io::Result<Self> {
-        let (copies, newest_saves, logs, newest_recorded) = Default::default();
-        let mut archive = Self { disks, councils, copies, newest_saves, logs, newest_recorded };
-        let mut confirmed = BTreeMap::<PartId, Version>::new();
+        let (copies, newest_saves, logs, newest_recorded, split_off) = Default::default();
+        let mut archive = Self { disks, councils, copies, newest_saves, logs, newest_recorded, split_off };
+        let mut found = BTreeMap::<u16, Vec<_>>::new();
         for (number, disk) in archive.disks.iter().enumerate() {
             for name in disk
                 .list("")
@@ -65,20 +140,26 @@ impl OfflineArchive {
             {
                 let name = Arc::<str>::from(name);
                 for (Checkpoint { part, label, .. }, last_save) in read_file(&**disk, &name).await {
-                    confirmed.extend(last_save.max(confirmed.get(&part).copied()).map(|save| (part, save)));
-                    archive.copies.entry(part).or_default().insert(label, (number, name.clone()));
-                    if is_checkpoint_file(&name) {
-                        let newest = archive.newest_saves.entry(part).or_insert(label);
-                        *newest = label.max(*newest);
-                    }
+                    let copy = FoundCopy { part, label, last_save, disk: number, file: name.clone() };
+                    found.entry(council_of(part, councils)).or_default().push(copy);
                 }
             }
         }
         for council in 0..councils {
-            let mut images = Vec::new();
-            for disk in &archive.disks {
-                images.extend(replica::peek(&**disk, council).await?);
+            let files = CouncilFiles::read(&archive.disks, council).await?;
+            let mut confirmed = BTreeMap::<PartId, Version>::new();
+            for FoundCopy { part, label, last_save, disk, file } in
+                files.without_disowned(found.remove(&council).unwrap_or_default())
+            {
+                confirmed.extend(last_save.max(confirmed.get(&part).copied()).map(|save| (part, save)));
+                if is_checkpoint_file(&file) {
+                    let newest = archive.newest_saves.entry(part).or_insert(label);
+                    *newest = label.max(*newest);
+                }
+                archive.copies.entry(part).or_default().insert(label, (disk, file));
             }
+            archive.split_off.extend(files.split_off);
+            let mut images = files.logs;
             images.sort_by_key(|image| image.generation);
             while let Some(generation) = images.first().map(|image| image.generation) {
                 let of_generation = images.extract_if(.., |image| image.generation == generation).collect();
@@ -92,6 +173,12 @@ impl OfflineArchive {
             }
         }
         Ok(archive)
+    }
+
+    /// If the disks are from both halves of a council that had split: the places of those from the half that began later. Each
+    /// half has saves of its own, so nothing else that is found can be relied on.
+    pub fn split_off(&self) -> Vec<usize> {
+        self.split_off.iter().copied().collect()
     }
 
     /// The councils of which too few voters' disks were given to be sure which saves were the last, and those that

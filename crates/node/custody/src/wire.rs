@@ -458,6 +458,8 @@ pub struct DiskInventory {
     /// The parts that the last generation said had gone on without a save.
     pub had_lost: Vec<PartId>,
     pub first_council: FirstCouncil,
+    /// The copies that it holds from a second council, which it has left.
+    pub disowned: Vec<(PartId, Version)>,
 }
 
 /// What a member knows of its council's first generation.

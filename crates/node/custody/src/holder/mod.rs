@@ -118,8 +118,10 @@ impl CopyHolder {
             remembered: [self.saves_heard_of(membership.council), membership.remembered_saves()].concat(),
             had_lost: membership.remembered_losses(),
             first_council: membership.first_council(),
+            disowned: Vec::new(),
         };
-        inventory.held.retain(|(_, label)| !membership.is_disowned(label.version));
+        let disowned = inventory.held.extract_if(.., |(_, label)| membership.is_disowned(label.version));
+        inventory.disowned = disowned.map(|(part, label)| (part, label.version)).collect();
         inventory.in_snapshots.retain(|(_, label)| !membership.is_disowned(label.version));
         inventory.remembered.retain(|(_, copies)| !membership.is_disowned(copies.label.version));
         inventory

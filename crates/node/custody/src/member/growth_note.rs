@@ -31,6 +31,11 @@ impl Member {
         self.world().spawn(self.clone().keep_noting(disk));
     }
 
+    /// Whether a write that the first saves and voters wait for takes long.
+    pub fn is_stuck_noting(&self) -> bool {
+        self.noting_since.lock().is_some_and(|since| self.world().since(since) >= RETRY)
+    }
+
     /// Only the note makes that safe. The members that this node meets may all be out of date.
     async fn make_up_for_a_lost_log(self: Arc<Self>, council: u16, met: BTreeSet<PeerId>) {
         let membership = &self.memberships[usize::from(council)];
@@ -78,7 +83,9 @@ impl Member {
             let mut pause = MEMBER_TICK;
             if met != met_written {
                 let was_writable = can_write;
+                *self.noting_since.lock() = Some(self.world().now());
                 can_write = disk.replace(&met_name, MET.encode(&met).into()).await.is_ok();
+                *self.noting_since.lock() = None;
                 if can_write {
                     met_written.clone_from(&met);
                 }

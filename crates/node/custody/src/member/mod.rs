@@ -15,7 +15,7 @@ mod starvation;
 mod successors;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
@@ -45,6 +45,8 @@ pub struct Member {
     /// The named suspects, surest first. A leader relies on them for nothing.
     pub suspects: Mutex<Vec<PeerId>>,
     starvation: Mutex<Starvation>,
+    /// When the write of the first members to the organiser's folder began, while it lasts.
+    noting_since: Mutex<Option<Instant>>,
 }
 
 /// What this node is willing to do, as it tells its leaders.
@@ -64,6 +66,7 @@ impl Member {
             .map(|council| CouncilMembership::new(context.clone(), council))
             .collect();
         Arc::new(Self {
+            noting_since: Mutex::default(),
             owner: PartOwner::new(context.clone(), memberships.clone()),
             holder: CopyHolder::new(context.clone(), memberships.clone(), snapshots),
             preferences: Mutex::new(Preferences {

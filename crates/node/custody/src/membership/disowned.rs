@@ -3,11 +3,12 @@
 //! Its copies are genuine, of the same generation and of higher versions, so to the first council they would look like saves
 //! that it had forgotten. Only those who were there can tell. They keep such copies, but show them to no review or search.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use hivemesh_ids::Version;
+use hivemesh_ids::{PartId, Version};
+use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 
 use super::CouncilMembership;
@@ -17,8 +18,38 @@ pub type Epochs = BTreeSet<(u32, u32)>;
 
 const DISOWNED: Format<Epochs> = Format::new("disowned epochs", 1);
 
-fn epoch_of(version: Version) -> (u32, u32) {
+pub fn epoch_of(version: Version) -> (u32, u32) {
     (version.generation, version.epoch)
+}
+
+fn file_name(council: u16) -> String {
+    format!("mandate-{council}-disowned")
+}
+
+/// Writes nothing.
+pub async fn peek_disowned(disk: &dyn Disk, council: u16) -> io::Result<Epochs> {
+    let file = disk.read(&file_name(council)).await?;
+    Ok(file.and_then(|file| DISOWNED.decode(&file).ok()).unwrap_or_default())
+}
+
+/// Who holds a disowned copy of each part and epoch. A member that slept through the merge still shows its own, and the other
+/// holders of those saves know better. One member's word is not enough, or a liar could hide any save.
+pub struct Disowners<Member>(BTreeMap<(PartId, (u32, u32)), BTreeSet<Member>>);
+
+impl<Member> Default for Disowners<Member> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<Member: Ord> Disowners<Member> {
+    pub fn add(&mut self, member: Member, part: PartId, version: Version) {
+        self.0.entry((part, epoch_of(version))).or_default().insert(member);
+    }
+
+    pub fn rule_out(&self, part: PartId, version: Version) -> bool {
+        self.0.get(&(part, epoch_of(version))).is_some_and(|members| members.len() >= 2)
+    }
 }
 
 impl CouncilMembership {
@@ -41,7 +72,7 @@ impl CouncilMembership {
     }
 
     pub(super) async fn load_disowned(&self) -> io::Result<()> {
-        let epochs = self.world().disk().load(&self.disowned_name(), &DISOWNED).await?;
+        let epochs = self.world().disk().load(&file_name(self.council), &DISOWNED).await?;
         *self.disowned.lock() = epochs;
         Ok(())
     }
@@ -50,11 +81,7 @@ impl CouncilMembership {
         let Some(file) = self.disowned.lock().as_ref().map(|epochs| DISOWNED.encode(epochs)) else {
             return Ok(());
         };
-        self.world().disk().replace(&self.disowned_name(), file.into()).await
-    }
-
-    fn disowned_name(&self) -> String {
-        format!("mandate-{}-disowned", self.council)
+        self.world().disk().replace(&file_name(self.council), file.into()).await
     }
 }
 

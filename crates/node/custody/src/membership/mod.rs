@@ -13,7 +13,8 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
-pub use replica_slot::ReplicaNews;
+pub use disowned::{Disowners, Epochs, epoch_of, peek_disowned};
+pub use replica_slot::{ReplicaNews, peek_fence};
 
 use crate::context::Context;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};

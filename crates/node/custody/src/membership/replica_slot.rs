@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate, Signers};
-use hivemesh_world::Task;
 use hivemesh_world::format::Format;
+use hivemesh_world::{Disk, Task};
 use rand::Rng as _;
 use tokio::sync::OwnedMutexGuard;
 
@@ -178,7 +178,7 @@ impl CouncilMembership {
     /// Starts the replica that the disk has, if it has one.
     pub async fn resume_replica(&self) -> io::Result<()> {
         let (directory, disk) = (&self.context.directory, self.world().disk());
-        if let Some(certificate) = disk.load(&self.fence_name(), &FENCE).await? {
+        if let Some(certificate) = disk.load(&fence_name(self.council), &FENCE).await? {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
@@ -194,7 +194,7 @@ impl CouncilMembership {
     pub async fn found(&self, key: &FoundingKey, imports: &BTreeMap<PartId, Label>) {
         let (council, layout, me) = (self.council, self.context.layout, self.context.id());
         self.note_first_council();
-        let predecessors = self.context.directory.with_chain(council, |chain| chain.signers().peers.clone());
+        let predecessors = self.predecessors();
         let mut state = CouncilState::new(
             key.found(council, layout.councils(), me),
             key.salt(council),
@@ -212,6 +212,16 @@ impl CouncilMembership {
         while !replica.has_written() && !replica.has_stopped() {
             self.world().sleep(Duration::from_millis(5)).await;
         }
+    }
+
+    /// The signers who may still be saving after a recovery, if this node knows them. An earlier recovery that never grew may
+    /// have been cut off too, so its own signers say nothing of that.
+    fn predecessors(&self) -> Option<Vec<PeerId>> {
+        let of_chain = |chain: &Chain| {
+            (chain.scope.generation == 0 || !chain.has_only_its_founder())
+                .then(|| chain.signers().peers.clone())
+        };
+        self.context.directory.with_chain(self.council, of_chain)?.or_else(|| self.replica()?.predecessors())
     }
 
     /// If this node has no log, and the members know of no other voter than itself, it begins again as it would from its
@@ -392,7 +402,7 @@ impl CouncilMembership {
                 let _turn = membership.fence_lock.lock().await;
                 membership.write_disowned().await?;
                 let file = FENCE.encode(&certificate).into();
-                membership.world().disk().replace(&membership.fence_name(), file).await
+                membership.world().disk().replace(&fence_name(council), file).await
             };
             if let Err(error) = write.await {
                 tracing::info!(council, %error, "can't write down a council's leader certificate");
@@ -401,10 +411,15 @@ impl CouncilMembership {
             }
         });
     }
+}
 
-    fn fence_name(&self) -> String {
-        format!("mandate-{}", self.council)
-    }
+fn fence_name(council: u16) -> String {
+    format!("mandate-{council}")
+}
+
+/// The chain that the disk's node last wrote down as its council's. Writes nothing.
+pub async fn peek_fence(disk: &dyn Disk, council: u16) -> io::Result<Option<Chain>> {
+    Ok(disk.read(&fence_name(council)).await?.and_then(|file| Some(FENCE.decode(&file).ok()?.chain)))
 }
 
 fn summary_of(chain: &Chain) -> FenceSummary {

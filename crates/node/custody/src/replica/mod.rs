@@ -273,6 +273,10 @@ impl Replica {
         self.state.lock().raft.replay()
     }
 
+    pub fn predecessors(&self) -> Option<Vec<PeerId>> {
+        self.state.lock().predecessors.clone()
+    }
+
     /// Whether it leads a census that waits for more members.
     pub fn lacks_company(&self) -> bool {
         let ReplicaState { raft, leader_state, .. } = &*self.state.lock();

@@ -12,6 +12,7 @@ use hivemesh_ids::{PartId, PeerId};
 use crate::checkpoint::{Digest, Label};
 use crate::import::IMPORTED;
 use crate::limits::{COPIES_OF_SHARD, HOLDERS_MAX};
+use crate::membership::Disowners;
 use crate::receipt::Voucher;
 use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
 use crate::wire::{DiskInventory, FirstCouncil};
@@ -23,6 +24,7 @@ pub struct SearchResults {
     vouchers: Vec<Voucher>,
     had_lost: BTreeMap<PartId, BTreeSet<PeerId>>,
     first_council: BTreeMap<PeerId, FirstCouncil>,
+    disowners: Disowners<PeerId>,
 }
 
 /// Who says what of one checkpoint.
@@ -39,11 +41,10 @@ struct CopyEvidence {
 
 impl SearchResults {
     /// Only for a member that has answered. A chain in its answer must have been verified.
-    pub fn add(
-        &mut self,
-        member: PeerId,
-        DiskInventory { held, vouchers, in_snapshots, remembered, had_lost, first_council }: DiskInventory,
-    ) {
+    pub fn add(&mut self, member: PeerId, inventory: DiskInventory) {
+        let DiskInventory { held, vouchers, in_snapshots, remembered, had_lost, first_council, disowned } =
+            inventory;
+        disowned.into_iter().for_each(|(part, version)| self.disowners.add(member, part, version));
         self.first_council.insert(member, first_council);
         had_lost.into_iter().for_each(|part| _ = self.had_lost.entry(part).or_default().insert(member));
         let mut vouched = BTreeMap::<Digest, usize>::new();
@@ -149,6 +150,8 @@ impl SearchResults {
         let mut newest_first: Vec<_> = self.parts.get(&part).into_iter().flatten().collect();
         newest_first.retain(|(label, _)| {
             (label.version.generation, label.version.epoch) <= (generation, record.epoch)
+                && (!self.disowners.rule_out(part, label.version)
+                    || record.saved_digest() == Some(label.digest))
                 && (label.rollback <= ordered || !record.given_up)
                 && (record.given_up
                     || !record.is_just_rolled_back()

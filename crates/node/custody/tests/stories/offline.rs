@@ -10,7 +10,7 @@ use hivemesh_world::Disk;
 
 use crate::swarm::Swarm;
 
-async fn open(swarm: &Swarm, nodes: impl IntoIterator<Item = usize>) -> OfflineArchive {
+pub async fn open(swarm: &Swarm, nodes: impl IntoIterator<Item = usize>) -> OfflineArchive {
     let disk = |node| Arc::new(swarm.machine(node).disk().clone()) as Arc<dyn Disk>;
     OfflineArchive::open(nodes.into_iter().map(disk).collect(), swarm.config.councils).await.unwrap()
 }

@@ -446,6 +446,30 @@ fn an_organiser_that_is_cut_off_and_recovers_the_council_loses_no_save() {
     }
 }
 
+/// Nothing seems to come of the first order, so it is given again, on the same node or on its neighbour.
+#[test]
+fn an_organiser_that_is_cut_off_and_gives_the_order_twice_loses_no_save() {
+    for (side, again_on) in [(&[11][..], 11), (&[10, 11], 10)] {
+        run(287, async |bed| {
+            let swarm = Swarm::training(bed, 12, 24).await;
+            swarm.isolate(side);
+            for (node, generation) in [(11, 1), (again_on, 2)] {
+                swarm.wait(50).await;
+                swarm.recover(node, &swarm.organiser, generation).await.unwrap();
+            }
+            swarm.wait(150).await;
+            swarm.bed.heal();
+            let is_new = |swarm: &Swarm, part| swarm.saved(part).is_some_and(|saved| saved.generation == 2);
+            swarm
+                .until("all are saved anew", 180, |swarm| swarm.parts().all(|part| is_new(swarm, part)))
+                .await;
+            swarm.wait(40).await;
+            assert_eq!(swarm.losses(), 0);
+            assert!(swarm.parts().all(|part| swarm.history(part).accounts_for_every_save()));
+        });
+    }
+}
+
 #[test]
 fn the_last_of_three_members_hosts_again_after_the_order() {
     run(281, async |bed| {

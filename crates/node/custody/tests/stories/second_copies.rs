@@ -3,9 +3,11 @@
 
 use std::time::Duration;
 
+use hivemesh_custody::FoundOnDisk;
 use hivemesh_ids::Version;
 use hivemesh_testbed::{Testbed, run};
 
+use crate::offline::open;
 use crate::stale::split_with;
 use crate::swarm::Swarm;
 
@@ -79,4 +81,85 @@ fn a_census_after_a_merge_takes_nothing_of_the_second_council() {
         swarm.recover(1, &swarm.organiser, 1).await.unwrap();
         assert_goes_on_from(&swarm, true_saves).await;
     });
+}
+
+/// The halves merge while these members of the second are switched off. Then every node stops.
+async fn merged_without(bed: Testbed, sleepers: &[usize]) -> (Swarm, Vec<Version>) {
+    let (swarm, true_saves) = overtaken(bed).await;
+    swarm.kill(sleepers);
+    swarm.bed.heal();
+    swarm.wait(150).await;
+    swarm.settle(180).await;
+    swarm.kill(&swarm.up());
+    (swarm, true_saves)
+}
+
+async fn recover_with(bed: Testbed, sleepers: &[usize]) {
+    let (mut swarm, true_saves) = merged_without(bed, sleepers).await;
+    for node in (0..11).filter(|node| !sleepers.contains(node)) {
+        swarm.restart(node).await;
+    }
+    swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+    for &node in sleepers {
+        swarm.restart(node).await;
+    }
+    assert_goes_on_from(&swarm, true_saves).await;
+}
+
+#[test]
+fn a_census_takes_nothing_from_a_member_of_the_second_council_that_slept_through_the_merge() {
+    run(282, async |bed| recover_with(bed, &[10]).await);
+}
+
+/// One member's word against a save is what a liar would give.
+#[test]
+#[should_panic(expected = "has gone on from the second council's copy")]
+fn known_bug_a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge() {
+    run(283, async |bed| recover_with(bed, &[8, 9, 10]).await);
+}
+
+/// The swarm stops for good after the merge, or in the middle of a census, when no log says which saves were the last.
+#[test]
+fn the_folders_of_a_swarm_that_has_merged_give_nothing_of_the_second_council() {
+    for is_in_census in [false, true] {
+        run(284, async |bed| {
+            let (mut swarm, true_saves) = merged_without(bed, &[]).await;
+            if is_in_census {
+                swarm.restart(1).await;
+                swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+                swarm.kill(&[1]);
+            }
+            for nodes in [Vec::from_iter(0..11), vec![0, 1, 8, 9, 10], vec![0, 8, 9, 10], vec![10]] {
+                let archive = open(&swarm, nodes.clone()).await;
+                assert!(archive.split_off().is_empty());
+                for (part, &save) in swarm.parts().zip(&true_saves) {
+                    let found = archive.fetch(part).await.map(|state| state.version);
+                    assert!(found <= Some(save), "{nodes:?} give the second council's {part:?}");
+                    assert!(nodes.len() < 11 || archive.find(part) == FoundOnDisk::Saved(save));
+                }
+            }
+        });
+    }
+}
+
+/// The swarm stops before the halves meet, or this long after the second has lost its leader.
+#[test]
+fn the_folders_of_a_second_council_are_told_from_the_first_ones() {
+    for after_ms in [None, Some(0), Some(1500)] {
+        run(285, async |bed| {
+            let (swarm, true_saves) = overtaken(bed).await;
+            if let Some(after_ms) = after_ms {
+                swarm.bed.heal();
+                swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
+                swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            }
+            swarm.kill(&swarm.up());
+            let second = open(&swarm, 0..11).await.split_off();
+            assert!(after_ms.is_some() || second == [0, 8, 9, 10]);
+            let archive = open(&swarm, (0..11).filter(|node| !second.contains(node))).await;
+            for (part, save) in swarm.parts().zip(true_saves) {
+                assert_eq!(archive.find(part), FoundOnDisk::Saved(save), "after {after_ms:?} ms");
+            }
+        });
+    }
 }

@@ -193,8 +193,8 @@ fn a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners() {
     });
 }
 
-/// Each sync takes 15 s.
-struct SlowDrive(SimDisk, World);
+/// Each sync takes this many seconds.
+struct SlowDrive(SimDisk, World, u64);
 
 #[async_trait]
 impl Disk for SlowDrive {
@@ -211,7 +211,7 @@ impl Disk for SlowDrive {
     }
 
     async fn sync(&self, name: &str) -> io::Result<()> {
-        self.1.sleep(Duration::from_secs(15)).await;
+        self.1.sleep(Duration::from_secs(self.2)).await;
         self.0.sync(name).await
     }
 
@@ -235,7 +235,7 @@ async fn with_a_slow_folder(bed: Testbed, is_time: impl Fn(&Swarm) -> bool) -> (
     swarm.organiser_folder = None;
     swarm.grow(1).await;
     let Life { custody, net, .. } = swarm.life(0);
-    let drive = Arc::new(SlowDrive(folder.clone(), net.world().clone()));
+    let drive = Arc::new(SlowDrive(folder.clone(), net.world().clone(), 15));
     swarm.machine(0).run(async { custody.keep_growth_note(drive) }).await;
     swarm.organiser_folder = Some(folder);
     swarm.serve_all(10).await;
@@ -307,4 +307,22 @@ fn a_founder_whose_visitors_never_made_its_council_grow_resumes_alone() {
         })
     });
     assert!(were_noted.contains(&true), "the second visitor always came too late");
+}
+
+#[test]
+fn a_founder_says_so_while_it_waits_for_the_organisers_folder() {
+    run(286, async |bed| {
+        let mut swarm = Swarm::new(bed, 8);
+        swarm.organiser_folder = None;
+        swarm.grow(1).await;
+        let Life { custody, net, .. } = swarm.life(0);
+        let drive = Arc::new(SlowDrive(SimDisk::apart(), net.world().clone(), 100));
+        swarm.machine(0).run(async { custody.keep_growth_note(drive) }).await;
+        swarm.grow(4).await;
+        swarm.wait(60).await;
+        assert_eq!(swarm.voters(), [0]);
+        assert!(swarm.has_trouble(0, "a write to the organiser's folder"));
+        swarm.wait(600).await;
+        assert!(swarm.voters().len() > 1 && !swarm.has_trouble(0, "organiser's folder"));
+    });
 }

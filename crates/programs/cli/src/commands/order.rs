@@ -234,7 +234,8 @@ fn recover(folder: &OrganiserFolder, target: &Target, council: u16) -> Result<()
     let () = control
         .post("recover", &FoundingKey::recovery(folder.organiser()?.identity(), council, generation))?;
     println!(
-        "Council {council} is re-founded in generation {generation}, from the newest copies that exist."
+        "Council {council} is re-founded in generation {generation}, from the newest copies that exist. With under \
+         three members it may wait for more; `hivemesh status` says."
     );
     Ok(())
 }

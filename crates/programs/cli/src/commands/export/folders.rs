@@ -48,6 +48,15 @@ impl FolderSource {
         let folders =
             Self { run, disks, archive: archive.context("can't read the folders")?, reading: Mutex::new(()) };
 
+        let split_off =
+            folders.archive.split_off().into_iter().map(|place| dirs[place].display().to_string());
+        let split_off: Vec<_> = split_off.collect();
+        ensure!(
+            split_off.is_empty(),
+            "these folders are from both halves of a council that had split, and each half has its own saves; leave out those \
+             of the half that seems to have begun again from an old disk, or give them alone: {}",
+            split_off.join(", ")
+        );
         let missing =
             folders.parts().filter(|&part| matches!(folders.archive.find(part), FoundOnDisk::Missing { .. }));
         let missing: Vec<_> = missing.map(|part| folders.run.model.part_name(part)).collect();
