@@ -30,6 +30,9 @@ must after a blackout: `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_
 both, the second after the day for which any owner can delay it. `snapshots_go_on_although_a_leader_never_dates_its_review` and
 `a_leader_puts_off_the_last_snapshot_for_no_longer_than_an_owner_can` failed before.
 
+We found no needless election. Ten members with 24 parts of 2 MB had every part taken within 30 s on 10 Mbps, and within 90 s on 2 Mbps, also with six full disks. That is half of what followers allow.
+On 2 Mbps the lead did pass on, but within the first minute, so not by this rule.
+
 Nobody watches whether a leader makes more copies: `known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that`. We didn't try that. Only the leader knows where they are, an honest one
 may need hours on slow links, and each election begins its count of them again.
 

@@ -13,7 +13,7 @@ Holders that have room now drop strays too, as long as the council that took the
 **Tests.** Each failed without its fix. `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy` first showed it, with strays that are put in place by hand.
 `the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_holders_have_restarted` has a leader leave them, as does `holders_that_have_room_drop_the_stray_copies_that_a_leader_has_left`.
 
-**Cost.** For each snapshot, a holder gets one more call and makes one, and syncs each file once more. The snapshot is called complete a second or two later. Copies that a blackout
+**Cost.** For each snapshot, a holder gets one more call and makes one, and syncs each file once more. The snapshot is called complete a second or two later, or a fetch later on a slow link. Copies that a blackout
 leaves unentered are no longer used. Two calls have a new field.
 
 **What is left.** Earlier releases wrote no mark. Their copies count as entered, or none of their snapshots would outlast `order recover`:
