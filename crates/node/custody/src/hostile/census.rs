@@ -257,14 +257,16 @@ fn a_census_takes_no_import_from_a_member_that_shows_the_founders_chain() {
         swarm.wait(30).await;
         let has_replica = |&node: &usize| node != 1 && !swarm.life(node).custody.status().replicas.is_empty();
         swarm.kill(&Vec::from_iter(swarm.up().into_iter().filter(has_replica).chain([0])));
-        // Only two may be left, and a census of so few decides nothing.
-        swarm.grow(1).await;
         let organiser = swarm.up()[1];
         swarm.recover(organiser, &swarm.organiser, 1).await.unwrap();
-        swarm.wait(90).await;
-        let replica = swarm.life(organiser).custody.member().memberships[0].replica().unwrap();
-        for (part, record) in replica.council_state().unwrap().records {
-            assert_ne!(record.saved_digest(), Some(forgery(part, crate::IMPORTED).label.digest));
+        // Only two may be left, and a census of so few asks nobody until a third has come.
+        for newcomers in [0, 1] {
+            swarm.grow(newcomers).await;
+            swarm.wait(90).await;
+            let replica = swarm.life(organiser).custody.member().memberships[0].replica().unwrap();
+            for (part, record) in replica.council_state().unwrap().records {
+                assert_ne!(record.saved_digest(), Some(forgery(part, crate::IMPORTED).label.digest));
+            }
         }
         assert!(has_lied.load(Relaxed));
     });
