@@ -12,3 +12,5 @@ The first three tests failed before, and all pass.
 **Cost.** A named suspect may lead for 20 s when nobody else has been elected for 20 s. A lying signer can still keep a
 restarted council of under four from electing, [until it is banned](bug-a-leaders-last-acts.md). A voter whose disk has gone back to just before a promotion was held back
 for only a minute, and [now waits for its learners](bug-sole-voters.md).
+
+**Tried against it.** On real processes a lone founder, a swarm of two and one of three elected again after a kill of every node. [The waits of sole voters](bug-sole-voters.md) have the rest.

@@ -9,7 +9,7 @@ from the copies on that one disk, while the true council kept saving. When the l
 the third member has come. By then the old council has heard of it and stopped, and its last saves are found.
 
 **Tests.** `an_organiser_that_is_cut_off_and_recovers_the_council_loses_no_save` failed before, and passes on six seeds. `the_last_of_three_members_hosts_again_after_the_order` has the exception.
-`a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` could leave just two members, so its liar was no longer asked. A third now joins, and its assertions are the same.
+`a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` could leave just two members, so its liar was no longer asked. It is now checked as it was, and again after a third has joined.
 
 **Cost.** One or two survivors of a larger council host nothing after the order, until a third member joins. `status` says so. A cut that leaves three on each side is [still a known issue](bug-census-forgets.md).
 

@@ -87,6 +87,8 @@ A pure client doesn't ask, and may follow either half until `order recover`. [Cl
 
 That split stays, as `known_bug_two_councils_merge_although_the_founders_clock_was_a_day_ahead`. The second half could give way on its witnesses' dates alone. But it hears just what a true council
 would whose rival's members had clocks that were behind, and that one must stay. A split that is reported loses nothing.
+We tried that rule, and undid it. The expected failure then passed. But when the second half's newcomers had clocks a day behind, the true council gave way, and none of its 16 parts
+went on from its saves. Without the rule all 16 did, and the halves stayed split.
 
 We also tried the two rules that would close what is left, and undid both.
 

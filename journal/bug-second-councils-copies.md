@@ -20,7 +20,7 @@ seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_fir
 **Tried against it.** Two more ways led to the second council's weights.
 
 - *`export --from-folders`* took the log with the highest term, and without a log the highest versions. It now leaves out disowned copies and a second council's logs. Folders from both halves of a split that
-  is still open are refused, and those of the later half are named. Tests: `the_folders_of_a_second_council_are_told_from_the_first_ones` and the one before it.
+  is still open are refused, and those of the later half are named. Tests: `the_folders_of_a_second_council_are_told_from_the_first_ones` and the one before it, which both fail without that.
 - *A member that slept through the merge* showed its copies to a census. Members now name the disowned copies that they hold, and a census passes over a part's epoch that two of them name. A liar's word is not enough, nor can it make
   others disown anything, which takes the same witnesses as a merge. `a_census_takes_nothing_from_a_member_of_the_second_council_that_slept_through_the_merge` failed before. That costs one more list in a search's reply.
 

@@ -212,3 +212,10 @@ That reader changed these, which are **yet to be read by someone else.**
 | `a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return` | On one other seed it failed its own precondition: a part's last save was on the voters alone. Only then, that part's owner is now restarted until it isn't. No assertion or limit has changed. |
 | `a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again` | Its set-up wanted all eight nodes to own a part, which two councils that place five experts each don't promise. That failed on two of 16 seeds, and then on its own. It now sets `councils_may_overlap`. The story itself is the same. |
 | `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy` | It has lost its prefix. Its strays are written as a holder now writes them. With files of an earlier release it is still an expected failure. |
+
+Someone who wrote neither the fixes of second councils and lone censuses nor their tests read these.
+
+| test | reading |
+| --- | --- |
+| `a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` | It wasn't wrong, but its proof that the liar was asked needs a census of two to search, which now [waits](bug-recovered-alone.md). A third member had been added before the order, so the original case was no longer run. The reader put that case back, with its 90 s and its check of every part. The third joins afterwards, and the parts are checked again. Only the proof that the liar was asked comes later than it did. |
+| `known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered` | As strict. Its body moved into a function, with the same seed, members, cut, waits and assertion. |
