@@ -272,4 +272,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A full disk counted as a restart](bug-full-disk-restart.md): a voter that had forgotten nothing came back unsure.
 - [An owner that saved nothing more](bug-unsaving-owner.md): it kept its parts until it was banned.
 - [Work that waited for a suspended council was dropped](bug-council-stood-still.md): its owner claimed time that the leader's clock had not seen.
+- [A handover that no holder took dropped its steps](bug-handover-without-holders.md): after 45 s, though its owner was alive and had them.
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.

@@ -11,3 +11,8 @@ in which the leader's clock had stood still. So it claimed more than the leader 
 **Test.** `work_that_waited_for_a_council_whose_clocks_stood_still_is_saved_in_the_end` dropped six steps before.
 
 **Cost.** If a leader comes back in the same term with its clock running, work that has moved further than 2 minutes of training explain is held back for longer than it need be.
+
+**Tried against it.** Killing the leader 4 s after the voters wake, whether or not its own clock had run, and 30 suspensions of 30 s, dropped nothing. But voters whose clocks stood still for 4 or 6 s at a time, and ran for
+a second or less, broke it. Each poll vouched for 5 s, so the owner counted several times what the leader had seen. It dropped 11 steps, and once accused the leader.
+A poll now vouches only for the 2 s until the next is due. `work_that_waited_for_a_council_whose_clocks_keep_stopping_is_saved_in_the_end` has both cases.
+That costs a longer wait for held-back work under a leader that polls slowly. Nobody else has yet tried to break this second fix.

@@ -17,14 +17,14 @@ use super::part::{PartPhase, SavedCheckpoint};
 use super::setback::Hindrance;
 use super::{CouncilParts, PartOwner};
 use crate::checkpoint::Checkpoint;
-use crate::limits::{COPIES_PER_SENDER_AND_PART_MAX, LEADER_MISSED};
+use crate::limits::{COPIES_PER_SENDER_AND_PART_MAX, POLL_EVERY};
 
 /// A holder keeps every attempt since the last save, because any of them could still be committed. So after this many
 /// the owner sends the last one again, instead of filling its holders' quotas with new ones.
 const ATTEMPTS_MAX: u32 = 2;
 const _: () = assert!((ATTEMPTS_MAX as usize) < COPIES_PER_SENDER_AND_PART_MAX);
-/// A part that is frozen for a handover, and still can't be saved after this long, is given back unsaved. One that
-/// is held back is not, since that passes.
+/// A part that is frozen for a handover, and is still damaged after this long, is given back unsaved. Any other
+/// hindrance may pass, and meanwhile the part answers forward calls.
 const FROZEN_MAX: Duration = Duration::from_secs(45);
 
 impl PartOwner {
@@ -105,7 +105,10 @@ impl PartOwner {
     pub fn refresh(self: &Arc<Self>, council: u16) {
         self.update_leases(council);
         let (now, rank) = (self.world().now(), self.context.directory.rank(council));
-        let counted_max = if self.membership(council).is_led() { LEADER_MISSED } else { Duration::ZERO };
+        // A poll vouches only for the time until the next is due. After that the leader's clock may be standing still.
+        let membership = self.membership(council);
+        let is_vouched_for = membership.is_led() && membership.silence() < POLL_EVERY;
+        let counted_max = if is_vouched_for { POLL_EVERY } else { Duration::ZERO };
         let CouncilParts { parts, led, .. } = &mut *self.council(council);
         let so_far =
             led.filter(|&(known, ..)| Some(known) == rank).map_or(Duration::ZERO, |(_, time, last)| {
@@ -125,7 +128,7 @@ impl PartOwner {
         }
     }
 
-    /// A repair that fails must not make such a part look hopeless, or it would be given back without its steps.
+    /// A repair that fails must not make such a part look hopeless, or a node that leaves would not wait for it.
     fn is_frozen_and_held_back(&self, draft: &Draft) -> bool {
         self.with_part(draft.part(), draft.version(), |owned| {
             matches!(owned.phase, PartPhase::Frozen(_)) && owned.hindrance() == Some(Hindrance::HeldBack)
@@ -149,7 +152,7 @@ impl PartOwner {
         failed: &BTreeMap<PartId, Hindrance>,
         is_leaving: bool,
     ) -> Vec<(PartId, Version)> {
-        // A frozen part learns nothing, so in the end it goes as it would in a crash: from its last save. A node that
+        // A damaged part will never be saved, so in the end it goes as it would in a crash: from its last save. A node that
         // leaves keeps trying instead, since it must not say that it has handed over steps that it dropped.
         let is_given_up = |job: &SaveJob, why: Hindrance| {
             let overdue = self.with_part(job.part, job.epoch_start, |owned| {
@@ -158,7 +161,7 @@ impl PartOwner {
                 (is_long_frozen || is_released).then_some(owned.unsaved_since.is_some())
             });
             let Some(drops_steps) = overdue.flatten() else { return false };
-            let may_go = !drops_steps || !(is_leaving || why == Hindrance::HeldBack);
+            let may_go = !drops_steps || (why == Hindrance::Damaged && !is_leaving);
             if may_go && drops_steps {
                 self.note_given_back_unsaved(job.part);
             }

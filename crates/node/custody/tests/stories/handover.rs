@@ -174,3 +174,44 @@ fn trained_shards_move_to_a_faster_link_one_at_a_time() {
         assert!((3..=5).contains(&(swarm.epochs() - epochs)), "{} moves", swarm.epochs() - epochs);
     });
 }
+
+/// Every holder refuses a part from the moment at which its owner has stopped it for a handover. Returns that owner.
+async fn refusing_a_handover(bed: hivemesh_testbed::Testbed) -> (Swarm, usize) {
+    let swarm = Swarm::training(bed, 16, 18).await;
+    swarm.settle(60).await;
+    let (part, owner) = swarm.ordinary_part();
+    swarm.life(owner).custody.set_parts_max(Some(0));
+    let is_stopped = async {
+        while swarm.served().contains_key(&part) {
+            swarm.bed.sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    swarm.bed.within(crate::swarm::seconds(60), is_stopped).await.unwrap();
+    for node in swarm.up().into_iter().filter(|&node| node != owner) {
+        *swarm.life(node).host.rejecting.lock() = Some(part);
+    }
+    (swarm, owner)
+}
+
+#[test]
+fn a_handover_that_no_holder_takes_for_minutes_drops_no_steps() {
+    run(940, async |bed| {
+        let (swarm, owner) = refusing_a_handover(bed).await;
+        swarm.wait(300).await;
+        let has_said = swarm.has_trouble(owner, "has been unsaved");
+        swarm.up().into_iter().for_each(|node| *swarm.life(node).host.rejecting.lock() = None);
+        swarm.until("it has handed over", 60, |swarm| owned(swarm, owner) == 0).await;
+        swarm.serve_all(30).await;
+        swarm.save_all(60).await;
+        assert_eq!((steps_dropped(&swarm), has_said), (0, true));
+    });
+}
+
+#[test]
+fn a_node_that_leaves_during_such_a_handover_keeps_its_steps_and_says_so() {
+    run(941, async |bed| {
+        let (swarm, owner) = refusing_a_handover(bed).await;
+        let left = swarm.machine(owner).run(swarm.life(owner).custody.hand_over()).await.unwrap();
+        assert_eq!((left.needs_folder, left.unsaved_parts, steps_dropped(&swarm)), (true, 1, 0));
+    });
+}

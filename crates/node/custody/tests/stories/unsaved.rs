@@ -1,6 +1,7 @@
 //! Work that can't be saved at once. It is saved in the end, it holds up nothing else, and people are told.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
@@ -176,6 +177,33 @@ fn work_that_waited_for_a_council_whose_clocks_stood_still_is_saved_in_the_end()
         assert_eq!(swarm.history(part).steps_dropped(), 0, "honest work was dropped");
         swarm.assert_no_leader_is_accused();
     });
+}
+
+/// The voters' clocks stand still for seconds at a time, so the owner is polled all the while.
+#[test]
+fn work_that_waited_for_a_council_whose_clocks_keep_stopping_is_saved_in_the_end() {
+    for (rounds, stopped_ms, running_ms) in [(200, 4000, 1000), (130, 6000, 600)] {
+        run(935, async |bed| {
+            let swarm = Swarm::training(bed, 16, 18).await;
+            swarm.wait(60).await;
+            let voters = swarm.voters();
+            let mut owned = swarm.parts().map(|part| (part, swarm.owner(part)));
+            let (part, owner) = owned.find(|(_, owner)| !voters.contains(owner)).unwrap();
+            let step = swarm.stray((part, owner), 10.0).await;
+            for _ in 0..rounds {
+                voters.iter().for_each(|&voter| swarm.machine(voter).pause(true));
+                swarm.bed.sleep(Duration::from_millis(stopped_ms)).await;
+                voters.iter().for_each(|&voter| swarm.machine(voter).resume());
+                swarm.bed.sleep(Duration::from_millis(running_ms)).await;
+            }
+            let is_over = |swarm: &Swarm| {
+                swarm.saved(part).unwrap().step >= step || swarm.history(part).steps_dropped() > 0
+            };
+            swarm.until("its last step is saved", 900, is_over).await;
+            assert_eq!(swarm.history(part).steps_dropped(), 0, "honest work was dropped");
+            swarm.assert_no_leader_is_accused();
+        });
+    }
 }
 
 #[test]
