@@ -15,3 +15,4 @@ would have left, and it promises nothing more until the file has been written af
 **Tried against it.** By reading, the next replica sends no vote or acknowledgement before its file is whole, and can't campaign until then. But while the disk is full, the replica is stopped for nearly all
 the time, and a census or a review heard nothing of its log. So after `order recover` a part went on from an older copy, although that voter knew of the last save.
 The node now answers from the stopped replica's state. `a_census_waits_for_a_save_that_only_a_voter_with_a_full_disk_remembers` failed before on three seeds of five.
+Someone else read that change and found no fault, but tried no new story.

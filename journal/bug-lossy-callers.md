@@ -53,3 +53,6 @@ link. When its own link collapses there is no such witness, so it still learns t
 They can't do more than one can to a node that is polled, as every member is. In 56 mixes of 2 to 4 callers behind 0.2 to 2 Mbps, with round trips of 20 to 1,000 ms, the estimate stayed at its floor of about 5 Mbps or
 above in all but two, where four callers took it to 4. `two_callers_that_lose_a_little_do_not_lower_the_uplink_of_a_node_that_is_polled` passes with no change.
 A node that heard from nobody else at all fell to between 1.3 and 1.9 Mbps in 4 mixes of 16. It then has nobody else to send to, and two honest callers must be believed in the same way.
+
+**Tried against the choke of holders,** on links with queues of only 3 to 25 ms, where a full uplink shows no delay. An owner whose uplink fell to 1 or 3 Mbps learned that with the same estimates as without the fix, on three seeds each.
+Eight honest nodes took 30 to 71 s for a round of 2 MB saves, and 30 to 69 s without it.

@@ -10,7 +10,7 @@ unsaved for a minute, and for which it has room itself. If the part has no owner
 looks at the same one again. After eight such looks it tells the other voters, and stands for election. They refuse that leader their votes for an hour, unless
 nobody else is elected within 20 s. Trainers now complain to four followers too, which do the same if the owner stays for well past the time in which an honest leader moves it.
 
-Voters heed two such notices in an hour, and only one from each, so a liar can't use them up. They don't watch a council that is gathering, or in a review or a census.
+Voters heed two such notices in an hour, and only one from each. They don't watch a council that is gathering, or in a review or a census.
 
 **Tests.** `a_shard_moves_though_its_leader_ignores_complaints` was an expected failure. `a_leader_that_gives_out_no_parts_is_replaced` has the attack of
 another, which wanted the liar accused, and found no part served after five minutes. It now wants every part served by then, the liar unable to take the lead back, and nobody accused.
@@ -23,3 +23,15 @@ cause two needless elections an hour, if that part is not being saved. A lying v
 
 **Still open: a review that never ends.** An honest leader may wait for as long, on the word of a witness that only it has heard. If an election took that from it, and the witness had gone
 meanwhile, the part would go on from an older save. We prefer the stall: `known_bug_a_leader_that_never_ends_a_review_is_replaced`.
+
+## Tried against it
+
+With the election switched off, all four tests of a neglectful leader fail.
+
+No honest leader was unseated in 15 minutes of a pause, at round trips of 1 s with two nodes in five behind routers. Nor was one in eight swarms of one to three councils that had too little room, or
+while up to nine voters were slow and flooded. The first two kinds are kept in `stories/honest_leaders.rs`. Imports were only read, not tried.
+Councils of four and five whose barred voter had the longest log, and was needed, had a leader again after 28 s: `a_small_council_soon_elects_its_unseated_leader_if_nobody_else_can_win`.
+
+**Still open: a liar can use up the notices.** It gives one itself, and has an honest voter give the other by denying its own part. If it then takes the lead and neglects the parts, it is not barred until the hour is over:
+`known_bug_a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices`. We made no attempt in code. Such a denial looks the same as a leader's grant to a member that doesn't exist,
+so the liar could use up a larger number too, and without a limit it could have every honest voter barred.

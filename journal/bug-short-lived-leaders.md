@@ -28,3 +28,6 @@ A lying leader can arrange that, but could take those parts itself. Leaders that
 
 **Tried against it** with former leaders that are alive. In `a_swarm_outlasts_leaders_that_go_one_after_another_and_come_back`, ten leaders in turn are killed or paused, 5 to 12 s into their terms,
 and each returns a term or two later. On 40 seeds no save was lost, and every swarm settled.
+
+**Tried against the count of silences,** at round trips of 1 s with two nodes in five behind routers. In 8 stories of 30 or 80 nodes a second leader died 4 to 8.5 s into its term. In 8 more the leader died as ten members came back from
+3 to 6 s of silence. In 4 of 20 to 60 nodes, on such links or nearer ones, every voter was told that all members had long been silent, as by a liar, and the leader died. No live owner lost a step in any.

@@ -203,6 +203,8 @@ Someone who wrote neither the tests of forgotten snapshots nor their fixes read 
 | The two tests of a half-forgotten snapshot, and `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights` | The old ones were wrong: only other weights could complete a snapshot that had lost every copy of a part. The new ones have the same seeds and limits, and compare bytes. They let a lost part pass for one at its initial weights, and now want an error. |
 | `a_rollback_that_every_voter_has_forgotten_is_neither_undone_nor_made_again` | The old one was wrong about a part whose saves since the rollback are on no disk. But the new one checked nothing of that part's weights. Every part must now descend from the snapshot, and not from the save that was thrown away. |
 | `a_review_waits_for_no_holder_that_a_learner_makes_up`, and the unit test of one member's memory | They weren't wrong, and it is a loss that the first now fails. It has its seed, workload and assertion. The fix stays because [the old bug was worse](bug-one-members-memory.md#what-is-left). |
+| `a_leader_that_gives_out_no_parts_is_replaced` (read by someone else again, as were the next) | It was `known_bug_a_leader_that_gives_out_no_parts_is_accused`, and has its seed, attack and 300 s. The old one wanted no part served and the leader accused, which would accuse an honest leader without room too. The new one no longer wants that, but wants every part served and saved, and the liar kept from the lead. It fails without the fix. |
+| `honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end`, `a_shard_moves_though_its_leader_ignores_complaints`, and the tests of a dead member under short-lived leaders and of a leader with a backlog | They have only lost their prefixes, and the last prints its times. No test was removed or loosened when the taking of unsaved parts by force was undone. |
 | `expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, and the test of a liar's ban | The first has only lost its prefix, and the second has gained a case. |
 
 That reader changed these, which are **yet to be read by someone else.**

@@ -288,6 +288,67 @@ fn a_leader_that_gives_all_parts_to_a_member_that_does_not_exist_is_replaced() {
     run(78, async |bed| neglect(bed, |by, parts| Command::Assign { by, to, parts }).await);
 }
 
+/// Each voter hears that `by` stands against the leader, which the leader itself is not told.
+async fn give_notice(swarm: &Swarm, by: usize) {
+    let (voters, id) = (swarm.voters(), |node: usize| swarm.life(node).net.id());
+    for &voter in &voters[1..] {
+        let replica = swarm.life(voter).custody.member().memberships[0].replica().unwrap();
+        swarm.machine(voter).run(async { replica.hear_unseat(id(by), id(voters[0])).unwrap() }).await;
+    }
+}
+
+/// It gives one of the hour's two notices itself, and has an honest voter give the other by denying its own part.
+#[test]
+#[should_panic(expected = "the neglectful leader is not barred")]
+fn known_bug_a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices() {
+    run(81, async |bed| {
+        let swarm = Swarm::training(bed, 9, 11).await;
+        swarm.wait(30).await;
+        swarm.settle(60).await;
+        let (leader, (_, liar)) = (swarm.voters()[0], swarm.ordinary_part());
+        give_notice(&swarm, liar).await;
+        swarm.life(liar).host.is_idle.store(true, std::sync::atomic::Ordering::Relaxed);
+        swarm.life(liar).net.serve(|_, _: crate::wire::AskGiven| std::future::ready(false));
+        let has_changed = |swarm: &Swarm| swarm.leaders().iter().any(|(node, _)| *node != leader);
+        swarm.until("a needless election is over", 400, has_changed).await;
+        swarm.rest().await;
+        let usurper = Usurper::new(&swarm.life(liar).custody.member()).unwrap();
+        assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(true));
+        swarm.wait(10).await;
+        let _held = usurper.plan_nothing();
+        let records = super::last_resort::council_state(&swarm).records;
+        let parts = records.into_iter().map(|(part, record)| (part, record.epoch)).collect();
+        swarm.machine(liar).run(usurper.propose(vec![Command::Unassign { parts }])).await;
+        swarm.wait(40).await;
+        assert!(swarm.served().is_empty());
+        swarm.wait(260).await;
+        let leads = swarm.machine(liar).run(usurper.take_the_lead()).await.unwrap();
+        assert!(!leads, "the neglectful leader is not barred");
+    });
+}
+
+/// The barred voter is needed for a majority, and may have the longest log.
+#[test]
+fn a_small_council_soon_elects_its_unseated_leader_if_nobody_else_can_win() {
+    for (nodes, gone) in [(3, 1), (4, 1), (5, 2)] {
+        run(82, async |bed| {
+            let swarm = Swarm::training(bed, nodes, 8).await;
+            swarm.wait(60).await;
+            let voters = swarm.voters();
+            give_notice(&swarm, voters[1]).await;
+            let usurper = Usurper::new(&swarm.life(voters[0]).custody.member()).unwrap();
+            swarm.isolate(&voters[..1]);
+            swarm.kill(&voters[nodes - gone..]);
+            swarm.machine(voters[0]).run(usurper.propose(Vec::new())).await;
+            swarm.wait(5).await;
+            swarm.bed.heal();
+            swarm.until("it has a leader", 60, |swarm| !swarm.leaders().is_empty()).await;
+            swarm.serve_all(60).await;
+            assert_eq!(swarm.losses(), 0);
+        });
+    }
+}
+
 /// It neither polls the other owners nor gives their parts away.
 #[test]
 fn a_leader_that_hears_only_its_replicas_is_replaced() {

@@ -17,7 +17,7 @@ const LIFTED_AFTER: Duration = VOTER_HEARD_WITHIN;
 /// It falls again once a suspect has led for this long.
 const LEAD_MAX: Duration = Duration::from_secs(20);
 const UNSEATED_FOR: Duration = Duration::from_secs(3600);
-/// In that time, and each by another voter. So a liar can't use them up, and followers who are wrong cost little.
+/// In that time, and each by another voter. So a liar's own notices can't use them up, and followers who are wrong cost little.
 const UNSEATED_MAX: usize = 2;
 
 pub struct BarredSuspects {
