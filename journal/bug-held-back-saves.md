@@ -31,7 +31,19 @@ stayed short of copies. Such a part now sends its save again after each refusal,
 `a_part_that_is_to_move_is_repaired_while_holders_refuse_its_newest_work`. Twenty random stories mixed held-back, damaged and
 refused checkpoints with deaths, leaves, partitions and blackouts. No version had two hashes, and no save fell or was lost.
 
-**Still open: a young expert that moves very far.** From Python, 80 honest steps on features that are not centred were made in seconds, and stayed unsaved for 90 s, 213 s and 332 s when the last save
-had 16, 11 and 3 steps. All were kept in the end, and `leave` waited for them. Such an expert has moved by seven times its size or more. A holder sees only the two checkpoints, so any bound that lets that
-through at once lets noise of that size through too, and the steps' number is the owner's word. Saving the checkpoints in between would mend it, but the owner would have to keep them all, and we didn't build that.
-`known_bug_a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` shows it.
+## A young expert that moves very far
+
+**How it showed.** From Python, 80 honest steps on features that are not centred were made in seconds, and stayed unsaved for 90 s, 213 s and 332 s when the last save
+had 16, 11 and 3 steps. All were kept in the end, and `leave` waited for them.
+
+**The cause.** Such an expert has moved by seven times its size or more. A holder sees only the two checkpoints, so any bound that lets that through at once lets noise of that size through too.
+
+**The fix.** The host keeps a *waypoint* each time that an expert's size doubles, until a later version is saved. An owner whose newest work is held back saves the latest waypoint that is within the bound,
+and goes on from there. Holders and leaders check each as they do any save, so a liar can save nothing that it couldn't before.
+
+**Tests.** `a_young_expert_that_has_grown_many_times_over_is_saved_within_85_s` has whole nodes. Its last step was saved after 147 s, and now after 20 s. The story beside it has the owner leave. Both fail without the fix.
+With 600 steps, or an expert of 128 by 128, the last step was saved within 6 s of being made.
+On real processes the two cases from Python now pass: the expert was saved after 32 s, and in the other `leave` returned within 23 s with every step.
+
+**Cost.** A pass over an expert's weights at each step, and up to six checkpoints in memory between two saves. They count against the node's limit, and without room none is kept, so that the work waits as before.
+Shards have no waypoints.

@@ -60,6 +60,14 @@ pub trait PartHost: Send + Sync + 'static {
     /// The part's present checkpoint. One version always gives the same weights.
     async fn checkpoint(&self, part: PartId) -> Option<PartState>;
 
+    /// Earlier checkpoints of this epoch, oldest first, by way of which one that has moved too far can be saved.
+    fn waypoints(&self, _: PartId) -> Vec<PartState> {
+        Vec::new()
+    }
+
+    /// The council has recorded this version, so no waypoint up to it is needed.
+    fn note_saved(&self, _: PartId, _: Version) {}
+
     /// Whether `install` would take this state. Only such a state may replace a saved one. It reads
     /// every byte, so call it away from the network's thread.
     fn verify(&self, part: PartId, state: &PartState) -> bool;

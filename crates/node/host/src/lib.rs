@@ -19,6 +19,7 @@ mod reported_tokens;
 mod serve;
 mod tickets;
 mod turnaround;
+mod waypoints;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};

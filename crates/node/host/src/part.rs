@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use hivemesh_custody::PartState;
 use hivemesh_ids::{CallId, Fingerprint, PartId, PeerId, Version};
-use hivemesh_model::{Bits, Delta, Quantized, RowGradients, StepTiming, TrainablePart};
+use hivemesh_model::{Bits, Delta, Quantized, RowGradients, SizeMark, StepTiming, TrainablePart};
 use hivemesh_protocol::STALENESS_MAX;
 use hivemesh_protocol::calls::{
     Accepted, BackwardItem, ForwardInput, InputGradient, OutputBody, Payload, Refusal,
@@ -21,6 +21,7 @@ use crate::batcher::Batcher;
 use crate::delta_log::DeltaLog;
 use crate::tickets::TicketRecord;
 use crate::turnaround::Turnaround;
+use crate::waypoints::Waypoints;
 
 /// Gradients beyond this many in one step are refused: two from each of the callers that we plan for.
 const PENDING_GRADIENTS_MAX: usize = 8192;
@@ -43,6 +44,7 @@ pub struct Part {
     pub work: Notify,
     pub forwards: Batcher<QueuedForward, ForwardResult>,
     pub backwards: Batcher<QueuedBackward, Accepted>,
+    pub waypoints: Mutex<Waypoints>,
     _memory: Reservation,
 }
 
@@ -111,6 +113,7 @@ pub struct TrainingState {
     pending_visits: u64,
     turnaround: Turnaround,
     stepped_at: Instant,
+    size_mark: Option<SizeMark>,
 }
 
 /// What the organiser has set for the whole run.
@@ -146,6 +149,7 @@ impl Part {
             recent_bytes: 0.0,
         };
         let state = TrainingState {
+            size_mark: SizeMark::of(&trainable),
             trainable,
             version,
             weights,
@@ -163,6 +167,7 @@ impl Part {
             work: Notify::new(),
             forwards: Batcher::default(),
             backwards: Batcher::default(),
+            waypoints: Mutex::default(),
             _memory: memory,
         }
     }
@@ -225,6 +230,11 @@ impl Part {
         if let (Some(log), Some(before)) = (&mut state.log, before) {
             log.push(Delta::between(&before, state.trainable.quantized()), state.weights);
             world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));
+        }
+
+        if state.size_mark.as_mut().is_some_and(|mark| mark.has_doubled(&state.trainable)) {
+            let checkpoint = state.checkpoint();
+            self.waypoints.lock().keep(checkpoint, world.memory());
         }
 
         let visits = std::mem::take(&mut state.pending_visits);

@@ -84,6 +84,14 @@ impl PartHost for Host {
         self.take_checkpoint(id).await
     }
 
+    fn waypoints(&self, id: PartId) -> Vec<PartState> {
+        self.held(id).map(|part| part.waypoints.lock().all()).unwrap_or_default()
+    }
+
+    fn note_saved(&self, id: PartId, version: Version) {
+        self.held(id).into_iter().for_each(|part| part.waypoints.lock().drop_up_to(version));
+    }
+
     fn verify(&self, id: PartId, state: &PartState) -> bool {
         id.0 < self.spec.parts() && self.spec.verify(id, &state.bytes) == Ok(state.weights)
     }

@@ -73,7 +73,7 @@ pub use model::Model;
 pub use moe::ExpertRows;
 pub use optimizer::StepTiming;
 pub use pass::Pass;
-pub use plausibility::Served;
+pub use plausibility::{Served, SizeMark};
 pub use power_sgd::{ErrorFeedback, ShardGradient};
 pub use precision::RowPrecision;
 pub use quantized::{Bits, DequantizeError, MAGNITUDE_MAX, Quantized};

@@ -9,7 +9,7 @@ use crate::hyperparameters::{self, Hyperparameters, WEIGHT_DECAY};
 use crate::layout::Weight;
 use crate::matrix::{dot, root_mean_square};
 use crate::optimizer::Age;
-use crate::{Bits, ModelSpec, Quantized};
+use crate::{Bits, ModelSpec, Quantized, TrainablePart};
 
 /// Preconditioning seldom makes a step more than this many times as long as its learning rate.
 const STEP_LENGTH_USUAL: f32 = 3.0;
@@ -72,6 +72,25 @@ impl Served {
             Some(Quantized::new(&rows, spec.expert_width, Bits::Eight))
         };
         Some(Self::Expert { input: trim(input)?, output: trim(output)? })
+    }
+}
+
+/// The least size that an expert has had since it last doubled. Until it doubles again it is within [`GROWTH_MAX`], or
+/// nearly, of every checkpoint that it has had meanwhile.
+pub struct SizeMark(f32);
+
+impl SizeMark {
+    /// `None` for a shard, whose matrices differ too much in size to be measured together.
+    pub fn of(part: &TrainablePart) -> Option<Self> {
+        part.is_expert().then(|| Self(root_mean_square(part.weights())))
+    }
+
+    /// If so, it counts from here.
+    pub fn has_doubled(&mut self, part: &TrainablePart) -> bool {
+        let size = root_mean_square(part.weights());
+        let has_doubled = size > 2.0 * self.0;
+        self.0 = if has_doubled { size } else { self.0.min(size) };
+        has_doubled
     }
 }
 
@@ -250,7 +269,7 @@ mod tests {
     use rand::Rng as _;
 
     use super::*;
-    use crate::{StepTiming, TrainablePart};
+    use crate::StepTiming;
 
     const PART: PartId = PartId(0);
 
@@ -292,15 +311,17 @@ mod tests {
         }
     }
 
-    /// It has moved by seven times its size, which a holder can't tell from noise. See `journal/bug-held-back-saves.md`.
+    /// It has moved by seven times its size, which a holder can't tell from noise. So it is saved by way of a checkpoint
+    /// from each doubling, and those saves share the time. See `journal/bug-held-back-saves.md`.
     #[test]
-    #[should_panic(expected = "honest work is held back")]
-    fn known_bug_a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s() {
+    fn a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s() {
         let spec = Arc::new(ModelSpec::tiny());
         let mut expert = TrainablePart::initial(&spec, PART);
         let mut rng = spec.rng("features", 0);
         // Features that are not centred, and a target that is a hundred times their spread.
+        let mut mark = SizeMark::of(&expert).unwrap();
         let mut learn = |steps: usize| {
+            let mut way = Vec::new();
             for _ in 0..steps {
                 let z = Vec::from_iter((0..256 * spec.expert_width).map(|_| rng.random_range(-1.7..1.7_f32)));
                 let x = Vec::from_iter(z.iter().map(|z| 1.0 + 0.1 * z));
@@ -309,12 +330,18 @@ mod tests {
                 expert.backward(&x, &error);
                 let elapsed = Duration::from_millis(100);
                 expert.step(StepTiming { elapsed, planned: None, rate_scale: 1.0, staleness: 0.0 });
+                way.extend(mark.has_doubled(&expert).then(|| expert.checkpoint()));
             }
-            expert.checkpoint()
+            way.push(expert.checkpoint());
+            way
         };
-        let (base, next) = (learn(3), learn(80));
-        let movement = spec.movement(PART, Some(&base), &next, 85.0, 1.0).unwrap();
-        assert!(movement <= 0.9, "honest work is held back, at {movement} of the bound");
+        let (mut base, way) = (learn(3).pop().unwrap(), learn(80));
+        assert!(spec.movement(PART, Some(&base), way.last().unwrap(), 85.0, 1.0).unwrap() > 1.0);
+        for next in &way {
+            let movement = spec.movement(PART, Some(&base), next, 85.0 / way.len() as f32, 1.0).unwrap();
+            assert!(movement <= 0.9, "honest work is held back, at {movement} of the bound");
+            base.clone_from(next);
+        }
     }
 
     fn noise_for(spec: &ModelSpec, checkpoint: &[u8]) -> Checkpoint {

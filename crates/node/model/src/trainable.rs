@@ -89,6 +89,10 @@ impl TrainablePart {
         self.served.encode()
     }
 
+    pub(crate) fn is_expert(&self) -> bool {
+        self.spec.is_expert(self.served.part)
+    }
+
     pub fn fingerprint(&self) -> Fingerprint {
         self.fingerprint
     }

@@ -35,6 +35,8 @@ pub struct Draft {
     pub is_behind: bool,
     /// It is the last save, which is being sent to more holders.
     pub is_resent: bool,
+    /// It is from the way to work that is held back.
+    pub is_waypoint: bool,
     /// Its part's save has fewer than three live copies.
     pub is_urgent: bool,
     /// It claims a rate that holders who have only just joined don't believe yet.
@@ -68,11 +70,52 @@ impl PartOwner {
         {
             return (Some(draft), None);
         }
-        match self.draft_newest(job).await.transpose() {
+        let newest = self.draft_newest(job).await.transpose();
+        if matches!(newest, Err(Hindrance::HeldBack))
+            && !job.is_repair
+            && let Some(draft) = self.draft_waypoint(job).await
+        {
+            return (Some(draft), Some(Hindrance::HeldBack));
+        }
+        match newest {
             Ok(draft) => (draft, None),
             Err(why) if job.may_resend => (self.draft_saved(job).await, Some(why)),
             Err(why) => (None, Some(why)),
         }
+    }
+
+    /// The latest of the host's waypoints that holders will believe with the least claim. A greater one would use up the
+    /// time for which the newest work has waited.
+    async fn draft_waypoint(&self, job: &SaveJob) -> Option<Draft> {
+        let (part, epoch, taken) = (job.part, job.epoch_start, self.world().now());
+        let (base, base_taken, submitted, rollback) = self.with_part(part, epoch, |owned| {
+            let base = owned.saved.as_ref().map(|saved| saved.checkpoint.bytes.clone());
+            let base_taken = owned.saved_taken.filter(|_| owned.to_repeat.is_none())?;
+            Some((base, base_taken, owned.submitted, owned.last_rollback()))
+        })??;
+        let (host, rollback) = (self.context.host.clone(), self.ordered(rollback));
+        let mut waypoints = host.waypoints(part);
+        waypoints.retain(|state| epoch.same_epoch(state.version) && Some(state.version) > submitted);
+        let bytes = waypoints.last()?.bytes.len();
+        let training = self.claims(part, taken.saturating_duration_since(base_taken))[0];
+        let encode = move || {
+            let base = base.as_deref();
+            let is_near =
+                |state: &PartState| host.movement(part, base, &state.bytes, training) <= MOVEMENT_SENT_MAX;
+            let state = waypoints.into_iter().rfind(is_near)?;
+            let checkpoint =
+                Some(Checkpoint::new(part, state, rollback)).filter(|one| one.is_sound(&*host))?;
+            let delta = host.diff(part, base, &checkpoint.bytes).filter(|delta| delta.len() < bytes);
+            Some((checkpoint, delta.map(Bytes::from)))
+        };
+        let (checkpoint, delta) = hashing(self.world(), bytes, encode).await?;
+        let cost = SaveCost {
+            sent_bytes: delta.as_ref().map_or(bytes, Bytes::len),
+            work: self.world().since(taken),
+        };
+        let draft =
+            self.with_part(part, epoch, |owned| Draft::next(owned, job, checkpoint, delta, cost, taken))?;
+        Some(Draft { training, is_behind: true, is_waypoint: true, ..draft })
     }
 
     /// The last save again, under the next serial. It needs nothing of the host, and holders that have it are sent
@@ -236,6 +279,7 @@ impl Draft {
             taken,
             is_behind: false,
             is_resent: false,
+            is_waypoint: false,
             is_urgent: job.is_urgent,
             is_stretched: false,
             refusals: owned.refusals(),

@@ -180,10 +180,12 @@ impl PartOwner {
     fn note_saved(&self, draft: &Draft) {
         let Checkpoint { part, label, .. } = draft.copy.checkpoint;
         let has_stepped = self.context.host.version(part).is_some_and(|version| version > label.version);
+        self.context.host.note_saved(part, label.version);
         self.with_part(part, label.version, |owned| {
             if !draft.is_resent {
-                if let Some(since) =
-                    std::mem::replace(&mut owned.unsaved_since, has_stepped.then_some(draft.taken))
+                if !draft.is_waypoint
+                    && let Some(since) =
+                        std::mem::replace(&mut owned.unsaved_since, has_stepped.then_some(draft.taken))
                 {
                     self.world().meter().observe("unsaved_age_s", self.world().since(since).as_secs_f64());
                 }
