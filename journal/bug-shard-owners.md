@@ -48,6 +48,26 @@ and the liar's own word would have named it. A tighter bound only moves the line
 Nor can hosts spare the victims, since a trainer that lies can send just what a victim would. `known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false` shows it.
 For the same reason one version can still name two sets of weights: a caller could know that only by asking all the others before each answer.
 
+## While nothing is saved
+
+**Tried against it.** The comparison took for granted that saves keep coming. We left two members of three, at ten times the rate. Within two minutes the trainers doubted honest shards, and went back to their old saves.
+Their loss rose from 1.2 bits to 3.0. They also complained, so the shards were handed over without their unsaved steps, again and again. Without a council's majority, a shard stopped learning for as long as that lasted.
+At the usual rate neither happened in ten minutes, but nothing keeps a shard near its save for ever.
+
+Now, when no save can be had, or the leaders say that the members are too few to save, a trainer's reference follows its own copy, twice a minute at most. An answer that jumps is doubted as before.
+`honest_shards_are_trained_while_the_members_are_too_few_to_save` and `honest_shards_are_trained_while_their_council_has_no_majority` fail without that. In the first story the loss now stays near 1.3.
+The price is that an owner can then turn a shard round slowly, since an honest shard moves in the same way (`known_bug_an_owner_cannot_turn_a_shard_round_slowly_while_no_save_can_be_had`).
+An owner that merely stops saving gains nothing by it: its last save can still be had.
+
+An owner that kept sending a trainer the same old weights was never compared with a newer save. While no shard has moved, a trainer now fetches one save a minute, in turn
+(`a_trainer_doubts_a_shard_that_stands_still_while_its_saves_move_away`, which fails without it). That costs a council one more question a minute for each trainer, and with hundreds of shards a round takes hours.
+
+With 39 shards on links of 10 Mbps, at ten times the rate, renewals fell behind, and each trainer doubted about one answer in each step. Every shard still learned, through a trainer's restart and a rollback, and nobody was accused.
+Those shards were small enough to travel whole. Nothing was run at `loom`'s size.
+
+Of 30 new seeds with a liar, 9 of them with `frame`, none named an honest member. Seed 7310012 failed, before these changes too: a patient wrecker took its own expert past the largest number that a checkpoint holds,
+and so could save no more. That attack now stops short of the limit, and the seed passes.
+
 ## Framing through an expert
 
 One of very few trainers can make an expert's outputs unrelated to its save in 20 steps, so that an honest trainer accused the owner. Excusing what so many steps could have done

@@ -12,7 +12,7 @@ use hivemesh_world::Disk;
 use crate::checkpoint_store::CheckpointStore;
 use crate::context::Context;
 use crate::directory::Directory;
-use crate::limits::{CHECKPOINT_BYTES_MAX, LEASE, MEMBER_TICK, MEMBERS_MAX};
+use crate::limits::{CHECKPOINT_BYTES_MAX, COPIES_MIN, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
 use crate::membership::CouncilMembership;
 use crate::scheduler::Notices;
@@ -171,6 +171,14 @@ impl Custody {
     pub fn generation(&self, council: u16) -> u32 {
         let replica = self.0.membership(council).and_then(|membership| membership.replica());
         self.0.context.directory.generation(council).max(replica.map_or(0, |replica| replica.generation))
+    }
+
+    /// Whether the swarm has too few members with room on their disks to save anything, by the word of every leader
+    /// that polls this node.
+    pub fn lacks_holders(&self) -> bool {
+        let own = usize::from(self.0.context.store.is_writable());
+        let mut led = self.0.memberships.iter().filter(|membership| membership.is_led()).peekable();
+        led.peek().is_some() && led.all(|membership| membership.partners().len() + own < COPIES_MIN)
     }
 
     /// Whether some members follow another leader of the council, and the two will never hear each other.

@@ -154,7 +154,7 @@ impl Node {
         let archive =
             Archive::new(net.clone(), dht.clone(), spec.parts(), run.councils(), config.invite.organiser())
                 .sharing(seen.clone());
-        let saves = crate::shards::saved_shards(spec.clone(), archive.clone());
+        let saves = crate::shards::saved_shards(spec.clone(), archive.clone(), custody.clone());
         let trainer =
             batches.map(|batches| Trainer::start_with(client.clone(), batches, config.steps, Some(saves)));
         let suspects =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hivemesh_custody::Archive;
+use hivemesh_custody::{Archive, Custody};
 use hivemesh_model::ModelSpec;
 use hivemesh_train::{SavedShards, Trainer};
 use hivemesh_world::World;
@@ -17,10 +17,15 @@ pub(crate) async fn keep_complaining(world: World, trainer: Trainer, archive: Ar
     }
 }
 
-pub(crate) fn saved_shards(spec: Arc<ModelSpec>, archive: Archive) -> SavedShards {
+pub(crate) fn saved_shards(spec: Arc<ModelSpec>, archive: Archive, custody: Custody) -> SavedShards {
     SavedShards(Arc::new(move |part| {
         let (spec, archive) = (spec.clone(), archive.clone());
+        let is_saving_stopped = custody.lacks_holders();
         Box::pin(async move {
+            // The last save then says nothing of where an honest shard has got to.
+            if is_saving_stopped {
+                return None;
+            }
             let saved = archive.fetch(part, spec.checkpoint_bytes(part)).await.ok()?;
             let weights = spec.weights_in(part, saved.as_ref().map(|saved| &saved.bytes[..])).ok()?;
             Some((saved.map(|saved| saved.version).unwrap_or_default(), weights))

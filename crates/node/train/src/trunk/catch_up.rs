@@ -40,6 +40,8 @@ const SAVE_ASKED_EVERY: Duration = Duration::from_secs(10);
 /// Saves that only renew a reference take this much of the link, and a question to a council at most so often.
 const REFERENCE_BYTES_PER_S: f64 = DELTA_BYTES_PER_S / 20.0;
 const REFERENCE_PAUSE_MIN: Duration = Duration::from_secs(5);
+/// An owner could keep sending the weights that it once had. So while none has moved, shards are renewed in turn, this often.
+const UNMOVED_RENEWED_EVERY: Duration = Duration::from_secs(60);
 /// Training goes on without a council. So if a save doesn't come in this time, first answers are believed for as long
 /// again, and compared with their saves later.
 const REFERENCE_PATIENCE: Duration = Duration::from_secs(20);
@@ -207,14 +209,22 @@ impl CatchUp {
     /// So that an honest shard seldom gets so far from its reference that it is doubted.
     async fn renew_references(self: Arc<Self>) {
         let (world, shards) = (self.exchange.client.world(), &self.exchange.shards);
+        let mut in_turn = shards.iter().cycle().skip(self.exchange.draw() % shards.len().max(1));
+        let mut turn_came = world.now();
         loop {
             let moved =
                 shards.iter().filter_map(|(&part, shard)| Some((shard.copy.lock().moved_since?, part)));
             let mut pause = REFERENCE_PAUSE_MIN;
-            if let Some((_, part)) = moved.min() {
+            let mut due = moved.min().map(|(_, part)| part);
+            if due.is_none() && world.since(turn_came) >= UNMOVED_RENEWED_EVERY {
+                let is_in_use = |(_, shard): &(_, &ShardState)| shard.copy.lock().updated > turn_came;
+                due = in_turn.next().filter(is_in_use).map(|(&part, _)| part);
+                turn_came = world.now();
+            }
+            if let Some(part) = due {
                 let shard = &shards[&part];
                 // One that can't be had goes to the back of the line.
-                shard.copy.lock().moved_since = Some(world.now());
+                shard.copy.lock().moved_since.iter_mut().for_each(|since| *since = world.now());
                 self.fetch_reference(part, shard, REFERENCE_PATIENCE).await;
                 pause =
                     pause.max(Duration::from_secs_f64(shard.whole_bytes() as f64 / REFERENCE_BYTES_PER_S));
@@ -280,7 +290,10 @@ impl CatchUp {
         patience: Duration,
     ) -> Option<(Version, Quantized)> {
         let (world, SavedShards(fetch)) = (self.exchange.client.world(), self.exchange.saves.as_ref()?);
-        let (version, weights) = world.within(patience, fetch(part)).await??;
+        let Some((version, weights)) = world.within(patience, fetch(part)).await.flatten() else {
+            shard.copy.lock().follow_own_copy(self.exchange.draw(), world.now());
+            return None;
+        };
         world.meter().count("shard_saves_fetched", "", 1);
         shard.copy.lock().set_reference(&weights, version, self.exchange.draw());
         Some((version, weights))

@@ -31,12 +31,16 @@ pub struct ShardCopy {
     is_unknown: bool,
     /// Since when the answers have been far enough from the reference to want a newer one.
     pub moved_since: Option<Instant>,
+    /// When the copy itself last became the reference.
+    followed_at: Option<Instant>,
 }
 
 /// An answer has jumped if it differs from the copy by this many times the copy's size. Unrelated weights give 1.4.
 const JUMP_MIN: f32 = 1.2;
 /// Honest weights can change so between versions that are further apart.
 const JUMP_WITHIN_STEPS: u64 = 128;
+/// While there are no saves to go by, the reference follows the copy no more often than this.
+const FOLLOWED_EVERY: Duration = Duration::from_secs(30);
 /// An owner that has answered no pull in this time is complained of. It is longer than a failover.
 const UNANSWERED_MAX: Duration = Duration::from_secs(60);
 
@@ -58,6 +62,7 @@ impl ShardCopy {
             reference: Reference::new(&weights, Version::default(), draw),
             is_unknown: true,
             moved_since: None,
+            followed_at: None,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
             spare_ticket: None,
@@ -100,6 +105,16 @@ impl ShardCopy {
     pub fn set_reference(&mut self, weights: &Quantized, version: Version, draw: usize) {
         (self.reference, self.is_unknown, self.moved_since) =
             (Reference::new(weights, version, draw), false, None);
+    }
+
+    /// For when no save can be had. Training goes on then, and an honest shard would leave any old reference behind.
+    pub fn follow_own_copy(&mut self, draw: usize, now: Instant) {
+        if let Some(version) = self.confirmed()
+            && self.followed_at.is_none_or(|then| now >= then + FOLLOWED_EVERY)
+        {
+            (self.reference, self.followed_at) =
+                (Reference::new(&self.held.weights, version, draw), Some(now));
+        }
     }
 
     /// Whether the answer can't be judged without a newer reference. If it begins an epoch, the copy is given up, since
@@ -234,6 +249,24 @@ mod tests {
             }
             copy.take_saved(saved.version, &CachedShard::new(weights(1).into()), now);
             assert_eq!(*copy.fall_back().0, weights(1));
+        }
+    }
+
+    /// An honest shard must be believed then, and moves in the same way. See `journal/bug-shard-owners.md`.
+    #[test]
+    #[should_panic(expected = "it trains on false weights")]
+    fn known_bug_an_owner_cannot_turn_a_shard_round_slowly_while_no_save_can_be_had() {
+        let (began, mut copy) = (Instant::now(), ShardCopy::initial(weights(1).into(), Instant::now(), 0));
+        copy.set_reference(&weights(1), answer(100).version, 0);
+        for call in 1..200_u8 {
+            let (weight, now) = (1.0 - 0.01 * f32::from(call), began + Duration::from_secs(call.into()));
+            let lie =
+                Answer { output: Quantized::new(&[weight], 1, Bits::Eight), ..answer(100 + u64::from(call)) };
+            if !copy.doubts(&lie, 0, now) {
+                assert!(weight > 0.0, "it trains on false weights");
+                copy.take_answer(lie, now);
+            }
+            copy.follow_own_copy(0, now);
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hivemesh_custody::PartHost;
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_model::{ModelSpec, Quantized};
 use hivemesh_protocol::trunk::Borrow;
 use hivemesh_testbed::Testbed;
@@ -244,6 +244,27 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
 #[test]
 fn a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save() {
     a_newcomer_doubts_a_shard_whose_save_has_negated(|_, _| true);
+}
+
+/// As when its owner keeps sending this trainer old weights, and saves what the others teach it.
+#[test]
+fn a_trainer_doubts_a_shard_that_stands_still_while_its_saves_move_away() {
+    hivemesh_testbed::run(14, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
+        swarm.members.iter().for_each(|member| member.host.set_rate_scale(0.0));
+        let saves = SavedShards(Arc::new(|part| {
+            let served = small_spec().weights_in(part, None).unwrap();
+            let far = Quantized::new(&vec![9.0; served.width()], served.width(), served.bits());
+            Box::pin(std::future::ready(Some((Version { generation: 0, epoch: 1, step: 500 }, far))))
+        }));
+        let (client, text) = (swarm.members[HOSTS].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
+        let trainer =
+            Trainer::start_with(client, text, TrainConfig { step_tokens_max: Some(128) }, Some(saves));
+        trainer.set_running(true);
+        until_training(&bed, &trainer).await;
+        bed.sleep(seconds(90)).await;
+        assert!(trainer.take_jumped_shard().is_some(), "it trains on weights that are unlike the save");
+    });
 }
 
 /// Honest steps between two saves can move a shard as far. See `journal/bug-shard-owners.md`.

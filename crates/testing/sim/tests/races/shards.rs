@@ -3,7 +3,7 @@
 use hivemesh_ids::PartId;
 use hivemesh_links::Host;
 use hivemesh_run::Order;
-use hivemesh_scenario::{Role, Roles};
+use hivemesh_scenario::{DiskLeft, Role, Roles};
 use hivemesh_world::Attack;
 
 use crate::harness::{Harness, race_in};
@@ -17,6 +17,26 @@ impl Harness {
         let probe = self.plan().members.iter().find(|member| member.role == Role::Probe).unwrap().host;
         let guest = self.guest(probe).unwrap();
         assert!(self.machine(probe).run(guest.give(self.organiser(), order)).await.unwrap() > 0);
+    }
+
+    /// At the highest rate, shards soon leave their last saves far behind.
+    async fn keeps_training_its_shards(&self, minutes: usize) {
+        let served = || {
+            let nodes = self.nodes().into_iter().filter_map(|host| self.node(host));
+            let mut parts = Vec::from_iter(nodes.flat_map(|node| node.host().status().parts));
+            parts.retain(|one| one.serving && self.shards().contains(&one.part));
+            Vec::from_iter(parts.into_iter().map(|one| (one.part, one.version)))
+        };
+        self.wait(60).await;
+        for _ in 1..minutes {
+            let before = served();
+            self.wait(60).await;
+            assert!(!before.is_empty());
+            for (part, then) in before {
+                let now = served().into_iter().find(|one| one.0 == part).unwrap().1;
+                assert!(now.same_epoch(then) && now.step > then.step, "{part:?} went from {then} to {now}");
+            }
+        }
     }
 
     async fn relieves(&self, mute: Host) {
@@ -45,6 +65,29 @@ fn an_honest_swarm_keeps_its_shards_owners_through_the_highest_rate_and_a_pause(
         swarm.recovers().await;
         assert_eq!(owners(), before);
         assert!(swarm.saved_bits_per_byte().await < bits - 0.1);
+    });
+}
+
+#[test]
+fn honest_shards_are_trained_while_the_members_are_too_few_to_save() {
+    race_in(&["swarm.nodes=3", "swarm.train_share=1.0"], async |swarm| {
+        swarm.wait(60).await;
+        swarm.give(Order::ScaleRate(10.0)).await;
+        swarm.kill(&swarm.voters()[2..], DiskLeft::Own);
+        swarm.keeps_training_its_shards(5).await;
+    });
+}
+
+#[test]
+fn honest_shards_are_trained_while_their_council_has_no_majority() {
+    race_in(&["swarm.nodes=9", "swarm.train_share=1.0"], async |swarm| {
+        swarm.wait(60).await;
+        swarm.give(Order::ScaleRate(10.0)).await;
+        // Trainers go on only with enough experts.
+        let mut hosts = swarm.nodes();
+        hosts.sort_by_key(|&host| swarm.experts().iter().all(|&expert| swarm.owner(expert) != Some(host)));
+        swarm.kill_a_majority(&hosts[..4]);
+        swarm.keeps_training_its_shards(9).await;
     });
 }
 
