@@ -188,6 +188,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Two tests of the commands could choose the same port](bug-ports-of-tests.md)
 - [Orders that were reported as given were lost](bug-lost-orders.md)
 - [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)
+- [After a power cut, an export replaced a good one with a file that had no header](bug-export-without-a-header.md)
 - [`RemoteMoE` returned a wrong gradient, and other faults of the Python client](bug-python-gradients.md)
 - [Held-out text was trained on](bug-held-out-trained-on.md)
 - [A node forgot its limits, or stopped for a full disk or a missing key](bug-starting-and-resting.md)

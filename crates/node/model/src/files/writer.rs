@@ -69,8 +69,12 @@ impl ExportWriter {
             if resumed.is_none() {
                 create_drafts(&drafts, &identity, &layout)?;
             }
-            let draft = |name| File::options().write(true).open(drafts.join(name));
-            let files = layout.files.iter().map(|file| draft(&file.name)).collect::<io::Result<_>>()?;
+            // Every writer puts the headers in, since a power cut may have lost those of the last.
+            let draft = |planned: &tensors::FileEntry| {
+                let mut file = File::options().write(true).open(drafts.join(&planned.name))?;
+                file.write_all(&planned.header).map(|()| file)
+            };
+            let files = layout.files.iter().map(draft).collect::<io::Result<_>>()?;
             Ok((files, File::options().append(true).open(drafts.join(JOURNAL))?))
         };
         let (files, journal) = open().map_err(|source| FileError::Write { path: dir.into(), source })?;
@@ -208,9 +212,8 @@ fn create_drafts(drafts: &Path, identity: &str, layout: &FileLayout) -> io::Resu
     }
     fs::create_dir_all(drafts)?;
     for planned in &layout.files {
-        let mut file = File::create(drafts.join(&planned.name))?;
-        file.write_all(&planned.header)?;
-        file.set_len(planned.header.len() as u64 + planned.data_bytes)?;
+        let length = planned.header.len() as u64 + planned.data_bytes;
+        File::create(drafts.join(&planned.name))?.set_len(length)?;
     }
     write_synced(&drafts.join(JOURNAL), identity.as_bytes())
 }

@@ -94,6 +94,23 @@ fn an_export_that_was_cut_off_goes_on_from_what_it_had_synced() {
     assert!(contents(&folder.path().join("cut")) == contents(&folder.path().join("whole")));
 }
 
+/// A power cut can keep a file's length, and the journal, and lose all that was not synced.
+#[test]
+fn an_export_is_whole_after_a_power_cut_before_its_first_sync() {
+    let (spec, folder) = (small(), tempfile::tempdir().unwrap());
+    let open = |name| ExportWriter::open(&folder.path().join(name), &spec, IN_PIECES, Some("a")).unwrap();
+    open("whole").finish(&[]).unwrap();
+
+    drop(open("cut"));
+    let drafts = folder.path().join("cut/unfinished-export");
+    let mut lost = contents(&drafts);
+    assert!(lost.remove(&OsString::from("journal")).is_some() && !lost.is_empty());
+    lost.iter().for_each(|(name, bytes)| fs::write(drafts.join(name), vec![0; bytes.len()]).unwrap());
+
+    open("cut").finish(&[]).unwrap();
+    assert!(contents(&folder.path().join("cut")) == contents(&folder.path().join("whole")), "it is damaged");
+}
+
 #[test]
 fn an_export_publishes_no_drafts_but_its_own() {
     let (spec, folder) = (small(), tempfile::tempdir().unwrap());
