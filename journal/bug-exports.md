@@ -25,3 +25,6 @@ swarm is gone. It now stays, with a warning. The swap without links was [mended 
 their age: an attempt of a week before would have been mixed with today's saves, and called the last saves. A part is now kept only if its council says that it still is the last save. The progress log
 disowns it before it is overwritten. With `--partial` it stands in for one that can't be had, and is named as older. `a_resumed_export_keeps_only_the_parts_that_are_still_the_last_saves` failed before.
 The cost is that an export of a swarm that trains fetches nearly everything again. One of a snapshot, or of a paused run, goes on from where it was.
+
+**Tried against it.** The Python tests of exports pass with the real native module, and a swarm of real processes. By reading, an export of a swarm that trains never ends if every attempt is cut off sooner than a whole one takes,
+with `--partial` or without. No export can both keep week-old parts and have only the last saves, so the guide sends large exports to a snapshot. The error after a failed fetch no longer says that the next attempt goes on from there.

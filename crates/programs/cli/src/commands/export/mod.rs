@@ -180,7 +180,7 @@ async fn fetch_into(
 ) -> Result<()> {
     let spec = &source.run().model;
     let had = &writer.lock().versions().clone();
-    // Those that it lacks come first, so that attempts which keep failing still add up to a `--partial` export.
+    // Those that it lacks come first, since a `--partial` export can make do with the others if they fail.
     let mut wanted = Vec::from_iter((0..spec.parts()).map(PartId));
     wanted.sort_by_key(|part| had.contains_key(part));
     let progress = ProgressBar::new(spec.parts().into());
@@ -215,7 +215,10 @@ async fn fetch_into(
             Err(error) => Some(format!("can't fetch {name}: {error}")),
         };
         if let Some(failure) = failure {
-            ensure!(partial, "{failure}; run this again later to go on from here, or add --partial");
+            ensure!(
+                partial,
+                "{failure}; run this again later, which keeps the parts that have not been saved since, or add --partial"
+            );
             if had.contains_key(&part) { &mut outcome.older } else { &mut outcome.missed }.push(name);
         }
     }
