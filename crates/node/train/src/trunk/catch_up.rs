@@ -201,9 +201,7 @@ impl CatchUp {
             }
             *self.save_failed_at.lock() = Some(client.world().now());
         }
-        let mut copy = shard.copy.lock();
-        copy.set_reference(&answer.output, Version::default(), draw);
-        copy.moved_since = Some(client.world().now());
+        shard.copy.lock().believe_for_now(&answer.output, draw, client.world().now());
     }
 
     /// So that an honest shard seldom gets so far from its reference that it is doubted.

@@ -21,7 +21,8 @@ pub struct ShardCopy {
     pub asked: Instant,
     /// When it was first and last wanted in vain, since its owner last answered.
     missed: Option<(Instant, Instant)>,
-    /// The owner's last answer was not believed. The shard's saves are followed instead, until an answer is like them.
+    /// The owner's last answer was not believed. The shard's saves are followed instead while they are like the copy,
+    /// until an answer is like them.
     pub is_in_doubt: bool,
     /// The root mean square of the initial weights.
     initial_size: f32,
@@ -31,6 +32,10 @@ pub struct ShardCopy {
     is_unknown: bool,
     /// Since when the answers have been far enough from the reference to want a newer one.
     pub moved_since: Option<Instant>,
+    /// For want of a save, the reference is only what the owner has sent.
+    rests_on_owner: bool,
+    /// The saves have gone far from a copy that an earlier one bore out. It may be they that are false.
+    has_save_left: bool,
     /// When the copy itself last became the reference.
     followed_at: Option<Instant>,
 }
@@ -62,6 +67,8 @@ impl ShardCopy {
             reference: Reference::new(&weights, Version::default(), draw),
             is_unknown: true,
             moved_since: None,
+            rests_on_owner: false,
+            has_save_left: false,
             followed_at: None,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
@@ -105,6 +112,15 @@ impl ShardCopy {
     pub fn set_reference(&mut self, weights: &Quantized, version: Version, draw: usize) {
         (self.reference, self.is_unknown, self.moved_since) =
             (Reference::new(weights, version, draw), false, None);
+        self.has_save_left = !std::mem::take(&mut self.rests_on_owner)
+            && self.version().is_some()
+            && self.reference.distance(&self.held.weights, self.initial_size) > self.reference.distance_max;
+    }
+
+    /// For a first answer whose save can't be had. They are compared later.
+    pub fn believe_for_now(&mut self, weights: &Quantized, draw: usize, now: Instant) {
+        self.set_reference(weights, Version::default(), draw);
+        (self.moved_since, self.rests_on_owner) = (Some(now), true);
     }
 
     /// For when no save can be had. Training goes on then, and an honest shard would leave any old reference behind.
@@ -114,6 +130,7 @@ impl ShardCopy {
         {
             (self.reference, self.followed_at) =
                 (Reference::new(&self.held.weights, version, draw), Some(now));
+            (self.rests_on_owner, self.has_save_left) = (true, false);
         }
     }
 
@@ -137,7 +154,7 @@ impl ShardCopy {
                 ours.step >= YOUNG_STEPS && ours.step.abs_diff(answer.version.step) <= JUMP_WITHIN_STEPS;
             ours.same_epoch(answer.version) && (is_near || self.is_in_doubt)
         };
-        let has_jumped = self.version().is_some_and(is_comparable) && {
+        let has_jumped = !self.has_save_left && self.version().is_some_and(is_comparable) && {
             let (size, difference) = self.held.weights.sample_beside(&answer.output.sample(draw), draw);
             difference > JUMP_MIN * size.max(self.initial_size)
         };
@@ -156,6 +173,7 @@ impl ShardCopy {
             let held = CachedShard { weights: weights.clone(), fingerprint: answer.weights };
             (self.held, self.provenance, self.spare_ticket) = (held, Provenance::Owner(answer.version), None);
             (self.needs_whole, self.is_in_doubt, self.updated, self.asked) = (false, false, now, now);
+            self.has_save_left = false;
         }
         self.missed = None;
         (weights, answer.ticket)
@@ -178,7 +196,7 @@ impl ShardCopy {
     pub fn take_saved(&mut self, version: Version, held: &CachedShard, now: Instant) {
         // An owner that is doubted may have claimed any version.
         let is_better = self.confirmed().is_some() || self.version() < Some(version);
-        if self.provenance == Provenance::Seed || (self.is_in_doubt && is_better) {
+        if self.provenance == Provenance::Seed || (self.is_in_doubt && is_better && !self.has_save_left) {
             (self.held, self.provenance, self.updated) = (held.clone(), Provenance::Lender(version), now);
             self.spare_ticket = None;
         }
@@ -250,6 +268,22 @@ mod tests {
             copy.take_saved(saved.version, &CachedShard::new(weights(1).into()), now);
             assert_eq!(*copy.fall_back().0, weights(1));
         }
+    }
+
+    #[test]
+    fn a_trainer_keeps_its_copy_if_it_is_the_saves_that_turn_round() {
+        let (now, opposite) = (Instant::now(), Quantized::new(&[-1.0], 1, Bits::Eight));
+        let served = |step, output| Answer { output, ..answer(step) };
+        let mut copy = ShardCopy::initial(weights(1).into(), now, 0);
+        copy.set_reference(&weights(1), answer(100).version, 0);
+        copy.take_answer(served(100, weights(1)), now);
+        for step in 101..104 {
+            copy.set_reference(&opposite, answer(step).version, 0);
+            assert!(copy.doubts(&served(step, weights(1)), 0, now));
+            copy.take_saved(answer(step).version, &CachedShard::new(opposite.clone().into()), now);
+            assert_eq!(*copy.fall_back().0, weights(1), "its gradients would be unlike the others'");
+        }
+        assert!(!copy.doubts(&served(104, opposite), 0, now), "the owner serves what it has saved");
     }
 
     /// An honest shard must be believed then, and moves in the same way. See `journal/bug-shard-owners.md`.
