@@ -68,6 +68,13 @@ Those shards were small enough to travel whole. Nothing was run at `loom`'s size
 Of 30 new seeds with a liar, 9 of them with `frame`, none named an honest member. Seed 7310012 failed, before these changes too: a patient wrecker took its own expert past the largest number that a checkpoint holds,
 and so could save no more. That attack now stops short of the limit, and the seed passes.
 
+## When it is the save that lies
+
+A patient wrecker serves true weights and saves false ones. Trainers doubted the answers and trained on the saves, so that an honest one was accused of false gradients:
+`an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` failed in two runs of eight. A trainer in doubt now keeps its own copy if the saves have gone far from that too,
+and believes the owner again once it serves what it saves (`a_trainer_keeps_its_copy_if_it_is_the_saves_that_turn_round`). The story then passed on seeds 1 to 7.
+A newcomer has no copy, and can't tell which of the two is false. It takes the save, as the owner's heir will.
+
 ## Framing through an expert
 
 One of very few trainers can make an expert's outputs unrelated to its save in 20 steps, so that an honest trainer accused the owner. Excusing what so many steps could have done

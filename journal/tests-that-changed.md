@@ -221,3 +221,16 @@ Someone who wrote neither the fixes of second councils and lone censuses nor the
 | --- | --- |
 | `a_census_takes_no_import_from_a_member_that_shows_the_founders_chain` | It wasn't wrong, but its proof that the liar was asked needs a census of two to search, which now [waits](bug-recovered-alone.md). A third member had been added before the order, so the original case was no longer run. The reader put that case back, with its 90 s and its check of every part. The third joins afterwards, and the parts are checked again. Only the proof that the liar was asked comes later than it did. |
 | `known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered` | As strict. Its body moved into a function, with the same seed, members, cut, waits and assertion. |
+
+Someone who wrote neither the tests of large experts, shards and the count nor their fixes read these.
+
+| test | reading |
+| --- | --- |
+| `an_export_is_what_trainers_see_while_an_expert_is_outside_their_filter` | Not as strict. It gained a spot check before it compares, which is another workload, and the old one wasn't wrong. The original is back, line for line, as `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert`. |
+| `the_count_goes_on_when_most_experts_get_room_late` | Stricter. The old one pinned the late trainer's shortfall of 12.5 rows, and this wants none. `a_late_trainers_count_is_exact_when_most_experts_got_room_late` lost only its prefix. |
+| `a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save` | As strict: the same seed, weights, wait and assertion, moved into a function. |
+| `a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie` | Stricter, by an assertion that a liar is not excused. |
+| the simulator's allowance for false weights | Stricter. It no longer excuses the naming of a framed trainer. |
+
+**Changed by that reader, and yet to be read by someone else.** `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` asked that one save pass, which would let noise pass too.
+With the same steps and bound it now has the waypoints share the 85 s, and asserts that one save is still refused. Two new stories on whole nodes hold the time. The `patient_wreck` attack now keeps its weights under 950,000, since no checkpoint holds a million.
