@@ -24,3 +24,8 @@ first race and its fix are gone. Orders share a lock in the folder, which `repla
 **The cost.** `next-organiser.key` has a new version. A replacement that was cut off takes effect even if no member had heard of it, and
 with the standing orders of that time. The order that finishes it may ask for both passphrases. `replace-key` is refused while another order runs
 from the same folder. An order from another copy of the old key is still voided if it comes during a replacement, as a thief's must be.
+
+**Tried against it again.** On real processes `replace-key` was killed at each of its syncs and at every second packet from the 30th on, about 270 times in all. That was in open runs and those with personal invites, with a
+lost key, with two passphrases, with the new key's file cut down to its first version, and with the finishing order killed too. Each time the next order stood on every
+member, or said to run `replace-key` again, which then worked. A ban outlasted them all, and no lock was left. A script has only one `HIVEMESH_PASSPHRASE`, so with two passphrases it can finish
+only what members have already heard of. The same goes for a file of the first version. But [`passphrase` and `invite` took no lock](bug-old-key-written-back.md).

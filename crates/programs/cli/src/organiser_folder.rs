@@ -1,6 +1,6 @@
 //! The folder that `init` makes: `run.toml`, `organiser.key`, `recovery.key`, `invite.txt`, `corpus/` and, with `--from`, `weights/`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -24,6 +24,8 @@ pub const KEY: &str = "organiser.key";
 pub const RECOVERY_KEY: &str = "recovery.key";
 /// The new key, from before any member hears of it until they have confirmed it. Only then does it replace the old.
 const NEXT_KEY: &str = "next-organiser.key";
+/// Held for the whole of a replacement, and shared by all else that uses the key. The new key would undo what that did meanwhile.
+const REPLACING_LOCK: &str = "replacing.lock";
 pub const RUN_FILE: &str = "run.toml";
 pub const INVITE: &str = "invite.txt";
 pub const CORPUS: &str = "corpus";
@@ -134,6 +136,29 @@ impl OrganiserFolder {
         files::write_json(&self.dir.join(KEY), &key)
     }
 
+    /// Nothing else uses the key until this is dropped.
+    pub fn lock_for_replacement(&self) -> Result<File> {
+        files::try_lock(&self.dir.join(REPLACING_LOCK))?
+            .context("another command is using this key; wait for it, or stop it")
+    }
+
+    /// The key isn't replaced until this is dropped. Take it before the key is read.
+    pub fn hold_key(&self) -> Result<Option<File>> {
+        // No key is replaced in a folder that can't be written.
+        let lock = files::try_lock_shared(&self.dir.join(REPLACING_LOCK)).ok();
+        lock.map(|lock| lock.context("another command is replacing this key; wait for it")).transpose()
+    }
+
+    /// The same, for what is of no use if the key is about to give way to another.
+    pub fn hold_settled_key(&self) -> Result<Option<File>> {
+        let lock = self.hold_key()?;
+        ensure!(
+            !self.dir.join(NEXT_KEY).exists(),
+            "a replacement of the key is unfinished, and would undo this; run `order replace-key` again"
+        );
+        Ok(lock)
+    }
+
     /// What a replacement that was cut off has left.
     pub fn next_key(&self) -> Result<Option<NextKeyFile>> {
         files::read_json(&self.dir.join(NEXT_KEY))
@@ -184,15 +209,9 @@ impl OrganiserFolder {
 
     /// Certifies a batch of members under a new issuer, which is on record before anyone can see the batch.
     pub fn certify(&self, members: impl IntoIterator<Item = Identity>, to: &str) -> Result<Vec<MemberKey>> {
+        let _lock = self.hold_settled_key()?;
         let (organiser, issuer) = (self.organiser()?, Identity::from_seed(rand::random()));
-        self.amend(|key| {
-            ensure!(
-                !self.dir.join(NEXT_KEY).exists(),
-                "a replacement of the key is unfinished, so an invite might be void; run `order replace-key` again"
-            );
-            key.issuers.push((issuer.id().to_string(), to.into()));
-            Ok(())
-        })??;
+        self.amend(|key| key.issuers.push((issuer.id().to_string(), to.into())))?;
         Ok(members.into_iter().map(|member| organiser.certify(&issuer, &member)).collect())
     }
 

@@ -17,8 +17,6 @@ use crate::organiser_folder::{CORPUS, KEY, NextKeyFile, OrganiserFolder, RECOVER
 use crate::passphrase::Secret;
 use crate::{files, passphrase, words};
 
-/// Held for the whole of a replacement, and shared by other orders. The new key wouldn't take over one that came meanwhile.
-const REPLACING_LOCK: &str = "replacing.lock";
 /// How often a replacement that was cut off is passed on before the organiser is asked to repeat it.
 const PASSES_MAX: usize = 3;
 /// How every file with a format begins, unlike the corpus's many pieces of tokens.
@@ -55,6 +53,7 @@ pub struct ReplaceArgs {
 
 pub fn set_passphrase(args: PassphraseArgs) -> Result<()> {
     let folder = OrganiserFolder::open(&args.key)?;
+    let _lock = folder.hold_settled_key()?;
     let (organiser, passphrase) = (folder.organiser()?, passphrase::ask_for_new()?);
     folder.store(organiser, &passphrase)?;
     let has = if passphrase.is_empty() { "no passphrase" } else { "the new passphrase" };
@@ -69,8 +68,7 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
     let folder = OrganiserFolder::open_for_recovery(key, invite.clone())?;
     let recovery = read_recovery_key(&args.recovery.clone().unwrap_or(folder.dir.join(RECOVERY_KEY)))?;
     fs::create_dir_all(&folder.dir).map_err(|error| files::unwritable(&folder.dir, error))?;
-    let _lock = files::try_lock(&folder.dir.join(REPLACING_LOCK))?
-        .context("another order is being given with this key; wait for it, or stop it")?;
+    let _lock = folder.lock_for_replacement()?;
     let is_lost = folder.is_key_lost();
     let passphrase = match is_lost {
         true => passphrase::given_new().unwrap_or_default(),
@@ -165,11 +163,7 @@ pub fn replace(key: &Path, target: &Target, args: &ReplaceArgs) -> Result<()> {
 /// whatever the old key has ordered since.
 pub fn settled(key: &Path, target: &Target) -> Result<(OrganiserFolder, Option<File>)> {
     let folder = OrganiserFolder::open(key)?;
-    // No key is replaced in a folder that can't be written.
-    let lock = match files::try_lock_shared(&folder.dir.join(REPLACING_LOCK)) {
-        Ok(lock) => Some(lock.context("another command is replacing this key; wait for it")?),
-        Err(_) => None,
-    };
+    let lock = folder.hold_key()?;
     let unfinished =
         "a replacement of the key was cut off, and can't be finished; run `order replace-key` again";
     let Some(next) = folder.next_key().context(unfinished)? else { return Ok((folder, lock)) };
@@ -183,6 +177,11 @@ pub fn settled(key: &Path, target: &Target) -> Result<(OrganiserFolder, Option<F
 
 /// Succeeds once several members have the new key. Those who lack it let in only the old one's guests.
 fn spread(next: &NextKeyFile, folder: &OrganiserFolder, target: &Target) -> Result<()> {
+    if next.secret.is_encrypted() {
+        eprintln!(
+            "Finishing a replacement of the key. It takes the new passphrase, and then perhaps the old."
+        );
+    }
     let new = Organiser::from_seed(next.secret.open()?);
     let confirm = || {
         order::visit_as(&new, folder, target, async |guest| {

@@ -366,6 +366,25 @@ fn an_order_that_is_given_during_a_replacement_stands_or_is_refused() {
     assert_eq!(nodes[0].json("status")["node"]["rate_scale"] == 2.0, is_given, "the order was lost");
 }
 
+/// Either would else read the old key, and write it over the new one or sign with it.
+#[test]
+fn no_passphrase_is_set_and_no_invite_printed_while_the_key_is_being_replaced() {
+    let workspace = Workspace::new();
+    workspace.init("--invite-only");
+    let are_refused = |words: &str| {
+        for line in ["passphrase --key run", "invite --key run"] {
+            let output = workspace.command(line).env("HIVEMESH_NEW_PASSPHRASE", "new").output().unwrap();
+            assert!(String::from_utf8_lossy(&output.stderr).contains(words), "{line} went ahead");
+        }
+    };
+    let replacing = File::create(workspace.path("run/replacing.lock")).unwrap();
+    replacing.lock().unwrap();
+    are_refused("is replacing this key");
+    replacing.unlock().unwrap();
+    fs::write(workspace.path("run/next-organiser.key"), "").unwrap();
+    are_refused("unfinished");
+}
+
 #[test]
 fn a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned() {
     let workspace = Workspace::new();
