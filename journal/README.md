@@ -185,6 +185,9 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [The issuer of a member that stayed only a moment was forgotten](bug-brief-members-issuer.md)
 - [An order was refused just after `replace-key` was killed](bug-half-spread-replacement.md)
 - [A node near its monthly cap stopped without handing over](bug-handover-at-a-cap.md)
+- [`passphrase` wrote the old key over the new one](bug-old-key-written-back.md)
+- [A handover gave up at once on holders that were silent for a moment](bug-silent-holders.md)
+- [One member's pleas stopped the copying of the text](bug-pleas.md)
 - [Two tests of the commands could choose the same port](bug-ports-of-tests.md)
 - [Orders that were reported as given were lost](bug-lost-orders.md)
 - [An export could be zeros, half replaced, or a mixture across a rollback](bug-exports.md)

@@ -19,4 +19,6 @@ The first test then passed 48 of 48 runs on those cores.
 **Tried against it.** Members left banned issuers out of their answer. So if a thief had banned an issuer that the backup lacked, and its members
 were off, `replace-key --lift-bans` voided it unasked. The command now leaves those out only if it keeps the bans.
 `a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned` failed before. By reading, a thief can also push
-absent issuers out of a member's list with 256 of its own, at each member that it meets.
+absent issuers out of a member's list with 256 of its own, at each member that it meets
+(`known_bug_a_thiefs_issuers_push_no_absent_issuer_out`). No list of bounded length can keep them all: if old entries stayed, the thief would fill it first, and a backup lacks just the
+newest issuers. Another `replace-key --keep-issuer ID` makes the invites good again.

@@ -29,3 +29,10 @@ On virtual time, a corpus of eight caches took a tenth more of the processor to 
 
 **Left.** A member that really has a piece can show it, and then refuse to send it, or delete it until a spot check finds that.
 Liars can hide from volunteers that a piece with no copy left is lost.
+
+**Tried against it.** [The pleas could be abused](bug-pleas.md). Both things that are left were shown, and are expected failures.
+
+- `known_bug_holders_that_show_the_text_and_will_not_send_it_let_no_volunteer_go` takes all three of a piece's other holders. No check can help, since they could send it to the
+  leaver and refuse everybody afterwards.
+- `known_bug_a_liar_does_not_hide_that_the_text_is_lost` takes one liar. Only the warning is missing. Without the piece nobody can check a claim but by fetching it, and a liar
+  that lets the fetch time out looks the same as a true holder with a crowded uplink. A warning for that would often be false, so none was tried.

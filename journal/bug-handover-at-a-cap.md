@@ -14,3 +14,6 @@ But the same stop could also come by surprise. On a period's last day the handov
 the fix both stopped dead, and said to keep their folders. With it both handed over, in 4 and 7 s.
 
 **The cost.** A node may leave three minutes' traffic of its cap unused. With 200 GB at 30 Mbit/s nothing changes.
+
+**Tried against it,** by reading alone. A node that stops dead drops only steps that were never confirmed as saved, as a crash does, and goes on saying that its folder is needed.
+A burst of traffic can end a day early, and the later days get what it left.

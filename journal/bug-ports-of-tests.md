@@ -9,5 +9,4 @@ Once a founder found its port taken.
 race, and it costs nothing.
 
 **The only other failure** was of `a_node_that_has_used_its_days_share_hands_over`, which was new. Its node handed its parts over, but too few
-members confirmed its text in time, and it said so. We take that for starved peers, which a resting node waits only 10 s for. It didn't recur in 20 runs.
-That test now accepts such a warning. `a_node_hands_over_and_waits_outside_its_hours` doesn't, and has not been seen to fail.
+members confirmed its text in time, and it said so. That was [a bug of the handover](bug-silent-holders.md).

@@ -33,7 +33,7 @@ The founding text isn't made again in this way, since `init` cut its end off fir
 `other_text_of_the_same_name_and_length_is_no_repeat` failed before.
 
 **A leaver gave up too soon.** `holders_that_leave_together_wait_until_newcomers_have_the_text` then failed. When one leaver had gone, another
-heard from only two peers in one round, and said at once to keep its folder. It now waits 20 s if it has seen a peer that could make a copy.
+heard from only two peers in one round, and said at once to keep its folder. It now waits if it has seen a peer that could make a copy, or [one that is silent](bug-silent-holders.md).
 
 **Cost.** Two new calls, and a few small ones before a piece is given up. Each time that the organiser's node starts, it reads its text four times over and each holder reads its share, at
 up to 100 MB/s. A volunteer who hands over reads its cache three times, which by that pace is 30 s for a full one of 1 GB.

@@ -95,6 +95,14 @@ fn note<T: Copy + PartialEq>(met: &mut Vec<T>, present: &[T]) -> Option<Vec<T>> 
 }
 
 #[test]
+#[should_panic(expected = "the absent issuer was pushed out")]
+fn known_bug_a_thiefs_issuers_push_no_absent_issuer_out() {
+    let mut met = vec![0];
+    (1..=ISSUERS_MAX).for_each(|thiefs| _ = note(&mut met, &[thiefs]));
+    assert!(met.contains(&0), "the absent issuer was pushed out");
+}
+
+#[test]
 fn golden() {
     hivemesh_testbed::golden::file(&FILE.format);
     hivemesh_testbed::golden::call::<ListIssuers>();

@@ -23,8 +23,8 @@ use crate::transfer::AskToTakeOver;
 const COPY_WAIT: Duration = Duration::from_secs(60);
 /// The same if none has. A full cache may still give up a common piece for a rare one.
 const SWAP_WAIT: Duration = SURVEY_EVERY;
-/// The least, once a peer has been seen that could make a copy. Peers are out of reach for a moment when their relay leaves.
-const RETURN_WAIT: Duration = Duration::from_secs(20);
+/// The same if a member hasn't answered. It seems dead for a moment when it is busy, or when its relay leaves.
+const RETURN_WAIT: Duration = Duration::from_secs(30);
 /// Of the peers that are asked, this many are waited for at once.
 const ASKS_AT_ONCE: usize = 16;
 /// In a large swarm, it also asks the members that are nearest to so many of the pieces that its peers lack.
@@ -48,14 +48,15 @@ impl StoreInner {
         self.is_leaving.store(true, Ordering::Relaxed);
         self.proofs.lock().forget_pieces();
         let world = self.net.world();
-        let (mut fewest, mut since, mut least) = (usize::MAX, world.now(), Duration::ZERO);
+        let (mut fewest, mut since, mut longest) = (usize::MAX, world.now(), Duration::ZERO);
         loop {
             let Shortage { copies_missing, patience } = self.find_shortage().await;
             if copies_missing < fewest && waits_for_all {
                 (fewest, since) = (copies_missing, world.now());
             }
-            least = least.max(patience.min(RETURN_WAIT));
-            if copies_missing == 0 || world.since(since) >= patience.max(least) {
+            // A peer that could make a copy may miss one round.
+            longest = longest.max(patience);
+            if copies_missing == 0 || world.since(since) >= longest {
                 return copies_missing == 0;
             }
             world.sleep(SURVEY_EVERY_URGENT).await;
@@ -63,7 +64,7 @@ impl StoreInner {
     }
 
     async fn find_shortage(&self) -> Shortage {
-        let unknown = Shortage { copies_missing: usize::MAX, patience: SWAP_WAIT };
+        let unknown = Shortage { copies_missing: usize::MAX, patience: RETURN_WAIT };
         let Some(on_disk) = self.cache.on_disk().await else { return unknown };
         let newest = self.named_manifests().into_iter().find(|manifest| on_disk.contains(manifest));
         let is_newest_here = |corpus: &Arc<Corpus>| newest.is_none_or(|newest| newest == corpus.digest);
@@ -123,13 +124,16 @@ impl StoreInner {
                 short.iter().any(|&(piece, _)| has(&peer, piece) && !self.is_shown(id, digest(piece)));
             replies.push(peer);
         }
+        // The silent are not among the peers, and on a short link a fraction of a second makes one so.
+        unanswered += self.dht.met().into_iter().filter(|one| !known.contains(one)).count();
         let lacks_one = |peer: &&Bitfield| short.iter().any(|&(piece, _)| !has(peer, piece));
         let patience = match replies.iter().filter(lacks_one).map(|peer| peer.has_room).max() {
             Some(true) => COPY_WAIT,
             // A challenge that a busy link has lost is repeated.
             _ if awaits_proof => COPY_WAIT,
-            // A peer that has just started may answer the next time.
             None if replies.len() + unanswered < COPIES_TO_LEAVE => Duration::ZERO,
+            // One that is busy, or has just started, may answer the next time.
+            _ if unanswered > 0 => RETURN_WAIT,
             _ => SWAP_WAIT,
         };
         Shortage { copies_missing: short.iter().map(|&(_, missing)| missing).sum(), patience }

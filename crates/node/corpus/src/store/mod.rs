@@ -394,8 +394,11 @@ impl StoreInner {
         if let Some(bytes) = self.ask_mirror(digest, Digest::file_name).await {
             return Some(bytes);
         }
-        let holder = source?;
-        let is_organiser = corpus.availability.lock().organiser() == source;
+        self.ask_holder(corpus, digest, source?).await
+    }
+
+    async fn ask_holder(&self, corpus: &Corpus, digest: Digest, holder: PeerId) -> Option<Bytes> {
+        let is_organiser = corpus.availability.lock().organiser() == Some(holder);
         if is_organiser && self.keeps_only_near(corpus) {
             return self.ask_for_first_copy(holder, digest).await;
         }

@@ -97,6 +97,9 @@ impl StoreInner {
         let can = piece < corpus.manifest.pieces.len()
             && self.originals.is_none()
             && !self.is_leaving()
+            // Pleas come first, so one member that sends nothing could otherwise stop all other copying.
+            && !self.is_doubted(from)
+            && !corpus.in_flight.lock().values().any(|&source| source == from)
             && (self.has_room(&corpus) || self.spare_for(&corpus, piece).is_some());
         let agreed = &mut *corpus.agreed.lock();
         if !can || agreed.contains_key(&from) {

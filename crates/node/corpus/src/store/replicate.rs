@@ -49,13 +49,18 @@ impl StoreInner {
         if self.is_leaving() || !has_room && !corpus.in_flight.lock().is_empty() {
             return None;
         }
-        let (piece, source) = self.next_agreed(corpus).or_else(|| self.most_wanted(corpus, has_room))?;
+        let plea = self.next_agreed(corpus);
+        let (piece, source) = plea.or_else(|| self.most_wanted(corpus, has_room))?;
         if !has_room {
             self.spare_for(corpus, piece)?;
         }
         corpus.in_flight.lock().insert(piece, source);
         let copy = async {
-            let bytes = self.obtain(corpus, piece, Some(source)).await?;
+            // Not from a mirror, or a few bytes of a plea would cost this node and the mirror a whole piece.
+            let bytes = match plea {
+                Some(_) => self.ask_holder(corpus, pieces[piece], source).await?,
+                None => self.obtain(corpus, piece, Some(source)).await?,
+            };
             if !has_room {
                 self.make_room_for(corpus, piece).await?;
             }

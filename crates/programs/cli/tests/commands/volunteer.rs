@@ -128,9 +128,7 @@ fn a_node_that_has_used_its_days_share_hands_over() {
     let (cap_gb, day) = (20e-9 * bytes(&nodes[4].json("status")), chrono::Utc::now().day());
     nodes[4].json(&format!("limits --monthly-gb {cap_gb} --billing-day {day}"));
     nodes[4].until("it rests", |status| status["state"] == "resting");
-    // A resting node waits only 10 s for starved peers to confirm its text. One that stops dead says nothing of that.
-    let (needs_folder, log) = (nodes[4].json("status")["folder_needed"] == true, nodes[4].log());
-    assert!(needs_folder == log.contains("Some of the text") && !log.contains("could not"), "{log}");
+    assert_eq!(nodes[4].json("status")["folder_needed"], false, "{}", nodes[4].log());
 }
 
 #[test]
