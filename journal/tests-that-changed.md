@@ -191,9 +191,6 @@ Someone who wrote neither the tests nor the remedies of 0f8c2a16 compared each w
 | the rule for stalls | It fails exactly what it did before that commit, so it still grants the minute that the original didn't. What it excuses is now printed, and is added after the simulator has looked at its allowances, so it hides nothing else. |
 | `known_bug_honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end` | It was new. It first asserts that its case has come, and only the last assertion has the expected words. |
 
-**Changed since, and yet to be read by someone else.** `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` checked that its piece was gone by cutting the power, which
-brings back files that were deleted earlier. It failed so, with no copy before the cut, one after it, and seven nodes warning. It now counts that very piece's files without a cut. Its seed and its 300 s are the same.
-
 ## The third batch
 
 Someone who wrote neither the tests of forgotten snapshots nor their fixes read these.
@@ -234,3 +231,13 @@ Someone who wrote neither the tests of large experts, shards and the count nor t
 
 **Changed by that reader, and yet to be read by someone else.** `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` asked that one save pass, which would let noise pass too.
 With the same steps and bound it now has the waypoints share the 85 s, and asserts that one save is still refused. Two new stories on whole nodes hold the time. The `patient_wreck` attack now keeps its weights under 950,000, since no checkpoint holds a million.
+
+Someone who wrote neither the tests of the text and the commands nor their fixes read these.
+
+| test | reading |
+| --- | --- |
+| `a_node_that_has_used_its_days_share_hands_over` | It was loosened after one failure, and was not wrong. It is restored, and [the handover is mended](bug-silent-holders.md). |
+| `the_loss_of_a_piece_of_a_corpus_of_eight_caches_is_reported` | The old one was wrong: it checked that its piece was gone by cutting the power, which brings back files that were deleted earlier. It failed so, with no copy before the cut and one after. The new one counts that very piece's files, where any piece did before, and has the same seed, time and demand for a warning. It is as strict. |
+| `volunteers_copy_the_pieces_that_only_liars_claim` | It has only lost its prefix. |
+| `a_ban_outlasts_a_replacement_of_the_key_through_a_node_that_missed_it` | One call became two, with the same arguments. It is as strict. |
+| the commands' choice of ports | It only avoids more ports. |
