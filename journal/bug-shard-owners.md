@@ -85,4 +85,4 @@ over two steps away it looks again, up to six times in all. An owner that never 
 It costs up to three more minutes before such an owner is accused.
 
 **A swing with no liar.** Before the second look took the answer nearest to the save, `an_honest_swarm_keeps_its_shards_owners_through_the_highest_rate_and_a_pause` failed on one seed. At ten times the rate,
-two honest trainers named an honest owner for false saves, and its shard moved. Its saves were 18 s apart, and its expert moved fast. With that look the story passes on six seeds, though they are not the same draws.
+two honest trainers named an honest owner for false saves, and its shard moved. Its saves were 18 s apart, and its expert moved fast. With that look the story passes on six seeds, though they are not the same draws. Someone else ran it on twelve more, and it passed on all.
