@@ -234,8 +234,8 @@ impl CallLayer {
         let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
         let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
         connection.transfers.choke.has_had_long_reply |= is_long_reply;
-        if exchange.side == CallSide::Server && unsent.body_bytes > QUIC_PACKET_BYTES {
-            connection.note_long_reply();
+        if exchange.side == CallSide::Server {
+            connection.note_reply(unsent.body_bytes);
         }
         // QUIC keeps what it is given until the peer acknowledges it. A slice would keep the whole of a long reply, even
         // after the memory budget had taken that back.

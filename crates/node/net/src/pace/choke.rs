@@ -29,6 +29,7 @@ pub struct Choke {
     late_at: Option<Instant>,
     /// An acknowledgement in this second showed none.
     was_prompt: bool,
+    prompt_at: Option<Instant>,
     seconds_without_loss: u32,
 }
 
@@ -39,6 +40,8 @@ pub struct Witnesses {
     pub others_were_late: bool,
     /// So were the packets to a peer that this node chose to dial, and that has not merely come to lose them.
     pub dialled_were_late: bool,
+    /// Some packet has lately met no queue.
+    pub some_were_prompt: bool,
     /// Only one member's packets were late or lost, and it has had long replies. Nothing tells its link from ours.
     pub is_one_caller: bool,
 }
@@ -53,6 +56,7 @@ impl Choke {
             good_seconds: 0,
             late_at: None,
             was_prompt: false,
+            prompt_at: None,
             seconds_without_loss: u32::MAX,
         }
     }
@@ -65,7 +69,7 @@ impl Choke {
         if queued > STANDING_QUEUE {
             self.late_at = Some(now);
         } else {
-            self.was_prompt = true;
+            (self.was_prompt, self.prompt_at) = (true, Some(now));
         }
     }
 
@@ -75,6 +79,7 @@ impl Choke {
     }
 
     pub fn testify(&self, now: Instant, witnesses: &mut Witnesses) {
+        witnesses.some_were_prompt |= self.prompt_at.is_some_and(|then| now < then + LATELY);
         witnesses.some_are_choked |= self.is_on();
         witnesses.others_were_late |= !self.is_on() && self.was_late(now);
     }

@@ -168,7 +168,7 @@ impl Uplink {
         let standing = second().filter_map(|slot| slot.least_queued).min() > Some(STANDING_QUEUE);
         // Next to nothing was sent, or we were cut off. Neither says anything about the rate. But a link that has only
         // collapsed lets a few packets through, and they have all queued.
-        let has_collapsed = standing && witnesses.dialled_were_late;
+        let has_collapsed = standing && witnesses.dialled_were_late && !witnesses.some_were_prompt;
         if tracked < SAMPLE_BYTES_MIN || acked * 30 < tracked && !has_collapsed {
             return false;
         }

@@ -193,9 +193,9 @@ impl Connection {
         !self.path.proof.wait(now, self.route()).is_zero()
     }
 
-    /// QUIC is being given a reply of more than a packet.
-    pub fn note_long_reply(&mut self) {
-        self.path.proof.note_long_reply();
+    /// QUIC is being given a reply of this size.
+    pub fn note_reply(&mut self, bytes: usize) {
+        self.path.proof.note_reply(bytes);
     }
 
     pub fn age(&self, now: Instant) -> Duration {

@@ -13,6 +13,8 @@ use rand::Rng as _;
 use super::Transport;
 use crate::Purpose;
 use crate::handles::ConnectionNumber;
+use crate::limits::QUIC_PACKET_BYTES;
+use crate::pace::LeakyBucket;
 use crate::wire::envelope::{Packet, Route};
 use crate::wire::message::ControlMessage;
 
@@ -22,6 +24,8 @@ const CREDIT_PER_BYTE: f64 = 3.0;
 const FREE_BYTES: f64 = 16_000.0;
 const FREE_BYTES_PER_S: f64 = 1_000.0;
 const CHALLENGE_EVERY: Duration = Duration::from_millis(200);
+/// Answers may be this far ahead of that pace.
+const ANSWERS_BURST: Duration = Duration::from_millis(600);
 
 /// The addresses of a route's next hop and of its end. A NAT may change a port at any time.
 type Hops = (IpAddr, IpAddr);
@@ -48,8 +52,11 @@ pub struct RouteProof {
     challenge: Option<Challenge>,
     /// The peer can draw many bytes only by asking for them, so nothing is held back until it has.
     is_limited: bool,
+    reply_bytes: usize,
     credit_bytes: f64,
     credited_at: Instant,
+    /// The peer's challenges that were answered: those that came by another route than the connection's, and the rest.
+    answers: [LeakyBucket; 2],
 }
 
 struct Challenge {
@@ -64,8 +71,10 @@ impl RouteProof {
             proven: Some(hops(route)),
             challenge: None,
             is_limited: false,
+            reply_bytes: 0,
             credit_bytes: FREE_BYTES,
             credited_at: now,
+            answers: [LeakyBucket::new(now), LeakyBucket::new(now)],
         }
     }
 
@@ -74,8 +83,10 @@ impl RouteProof {
         self.proven.take_if(|proven| route.map(hops) != Some(*proven));
     }
 
-    pub fn note_long_reply(&mut self) {
-        self.is_limited = true;
+    /// One packet can ask for a long reply, or for dozens of short ones.
+    pub fn note_reply(&mut self, bytes: usize) {
+        self.reply_bytes = self.reply_bytes.saturating_add(bytes);
+        self.is_limited |= bytes > QUIC_PACKET_BYTES || self.reply_bytes > FREE_BYTES as usize;
     }
 
     fn covers(&self, route: Route) -> bool {
@@ -121,8 +132,15 @@ impl Transport {
     }
 
     /// The answer goes by this node's own connection, so it proves nothing for someone who has forged our address.
-    pub fn on_challenge(&mut self, from: PeerId, nonce: [u8; 8]) {
-        if let Some(number) = self.peers.get(from).and_then(|peer| peer.connection()) {
+    ///
+    /// Any member can write a challenge in `from`'s name. Answers to a flood of those would leave no stream for other
+    /// control messages, so they are rationed, and in such a way that the true ones keep their share.
+    pub fn on_challenge(&mut self, route: Route, from: PeerId, nonce: [u8; 8]) {
+        let Some(number) = self.peers.get(from).and_then(|peer| peer.connection()) else { return };
+        let Some(path) = self.connections.get_mut(number).map(|known| &mut known.path) else { return };
+        let answers = &mut path.proof.answers[usize::from(route == path.route)];
+        if answers.queue(self.now) < ANSWERS_BURST {
+            answers.charge(self.now, 1, 1.0 / CHALLENGE_EVERY.as_secs_f64());
             self.connections.send_control(number, &ControlMessage::ChallengeAnswer(nonce));
         }
     }

@@ -18,12 +18,23 @@ async fn pester<const CLASS: u8>(
     bed: &Testbed,
     victim: &Node,
     (peers, loops): (usize, usize),
-    (bytes, reply_bytes, limit_s): (usize, usize, f64),
+    call: (usize, usize, f64),
     prepare: impl Fn(&Node),
 ) -> Vec<Node> {
     let peers = nodes(bed, peers);
+    pester_with::<CLASS>(&peers, victim, loops, call, prepare).await;
+    peers
+}
+
+async fn pester_with<const CLASS: u8>(
+    peers: &[Node],
+    victim: &Node,
+    loops: usize,
+    (bytes, reply_bytes, limit_s): (usize, usize, f64),
+    prepare: impl Fn(&Node),
+) {
     join_all(peers.iter().map(|peer| peer.meet(std::slice::from_ref(victim)))).await;
-    for peer in &peers {
+    for peer in peers {
         prepare(peer);
         for _ in 0..loops {
             let (net, victim) = (peer.net.clone(), victim.net.id());
@@ -36,7 +47,6 @@ async fn pester<const CLASS: u8>(
             });
         }
     }
-    peers
 }
 
 #[test]
@@ -360,5 +370,42 @@ fn replies_that_are_never_acknowledged_are_not_kept_without_limit() {
         let kept = hoarders.iter().filter(|(_, net)| host.net.is_connected(net.id())).count();
         assert!((36..=44).contains(&kept), "it keeps 800 KB for each of {kept} keys, and has room for 41");
         assert_eq!(honest.echo::<CALL>(&host, 0, 68_000, s(5.0)).await.err(), None);
+    });
+}
+
+/// Whoever hosts a part or serves the DHT is dialled by many.
+#[test]
+fn dialled_callers_that_lose_nearly_everything_do_not_pass_for_a_collapse_of_the_uplink() {
+    for case in [(4, 50, 19_000), (20, 50, 19_000), (20, 8, 1 << 20)] {
+        dialled_callers_lose_nearly_everything(true, case);
+    }
+}
+
+/// All that it then sees is what it would if its own uplink had collapsed.
+#[test]
+#[should_panic(expected = "it takes its uplink for")]
+fn known_bug_dialled_callers_do_not_lower_the_uplink_of_a_node_that_hears_nobody_else() {
+    for losers in [8, 12, 16, 20] {
+        dialled_callers_lose_nearly_everything(false, (losers, 8, 1 << 20));
+    }
+}
+
+fn dialled_callers_lose_nearly_everything(
+    is_polled: bool,
+    (losers, loops, reply_bytes): (usize, usize, usize),
+) {
+    run(11, |bed| async move {
+        bed.set_links(Links::steady(20.0));
+        let (holder, losers) = (Node::new(&bed), nodes(&bed, losers));
+        holder.machine.set_mbps(20.0, 50.0);
+        let _leader = if is_polled { poller(&bed, &holder).await } else { Vec::new() };
+        holder.meet(&losers).await;
+        let narrow = |loser: &Node| loser.machine.set_mbps(10.0, 0.02);
+        pester_with::<CALL>(&losers, &holder, loops, (0, reply_bytes, 600.0), narrow).await;
+        for _ in 0..60 {
+            bed.sleep(s(1.0)).await;
+            let rate = holder.net.uplink_bytes_per_s();
+            assert!(rate > 500_000, "it takes its uplink for {rate} bytes a second");
+        }
     });
 }

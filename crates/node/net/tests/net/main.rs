@@ -11,6 +11,7 @@ mod greed;
 mod household;
 mod nat;
 mod pacing;
+mod routes;
 mod sleep;
 mod strangers;
 mod support;

@@ -1,0 +1,146 @@
+//! Proofs of a route: what they cost honest peers, and what a liar can do with them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+
+use futures::future::{join, join_all};
+use hivemesh_ids::PeerId;
+use hivemesh_links::Nat;
+use hivemesh_net::{Net, NetConfig};
+use hivemesh_testbed::{Links, run};
+use hivemesh_world::Socket;
+
+use crate::support::*;
+
+/// Both have just drawn long replies, so each is held back while it waits for the other's proof.
+#[test]
+fn long_replies_flow_both_ways_soon_after_each_move_on_lossy_paths() {
+    let kinds = [Nat::Open, Nat::PortRestricted, Nat::Symmetric];
+    let mut slow = Vec::new();
+    for (seed, (one, other)) in (1..).zip(kinds.into_iter().flat_map(|one| kinds.map(|other| (one, other)))) {
+        run(seed, |bed| {
+            let slow = &mut slow;
+            async move {
+                bed.set_links(Links { rtt_ms: 100.0..=400.0, loss: 0.03, ..Links::HOME });
+                let members = nodes(&bed, 4);
+                members[0].meet(&members[1..]).await;
+                let (a, b) =
+                    (join_through(&bed, one, &members).await, join_through(&bed, other, &members).await);
+                bed.sleep(s(15.0)).await;
+                a.learn(&b);
+                b.learn(&a);
+                let fetch = async |from: &Node, to: &Node| from.echo::<BULK>(to, 0, 1 << 20, s(60.0)).await;
+                for mover in [&a, &b, &a] {
+                    let moves = async {
+                        bed.sleep(s(0.3)).await;
+                        mover.machine.change_address();
+                    };
+                    let (outcomes, ()) = join(join(fetch(&a, &b), fetch(&b, &a)), moves).await;
+                    if ![outcomes.0, outcomes.1]
+                        .iter()
+                        .all(|took| took.as_ref().is_ok_and(|&took| took < s(20.0)))
+                    {
+                        slow.push((one, other));
+                    }
+                    bed.sleep(s(20.0)).await;
+                }
+            }
+        });
+    }
+    assert!(slow.is_empty(), "{slow:?}");
+}
+
+/// Once it has been given another machine's socket, its packets leave from there, as forged ones seem to.
+struct Forger {
+    own: Arc<dyn Socket>,
+    victims: OnceLock<Arc<dyn Socket>>,
+    forged_bytes: AtomicUsize,
+}
+
+impl Socket for Forger {
+    fn send(&self, to: SocketAddr, packet: &[u8]) {
+        self.forged_bytes.fetch_add(self.victims.get().map_or(0, |_| packet.len()), Relaxed);
+        self.victims.get().unwrap_or(&self.own).send(to, packet);
+    }
+
+    fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
+        self.own.send_aside(to, packet);
+    }
+
+    fn poll_recv(&self, cx: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<(usize, SocketAddr)>> {
+        self.own.poll_recv(cx, buffer)
+    }
+
+    fn local_addr(&self) -> SocketAddr {
+        self.own.local_addr()
+    }
+}
+
+#[test]
+fn many_short_replies_cannot_be_turned_on_a_forged_address() {
+    run(2, |bed| async move {
+        bed.set_links(Links::steady(300.0));
+        let (host, machine) = (Node::new(&bed), bed.machine());
+        let (world, own) = machine.boot();
+        let socket = Arc::new(Forger { own, victims: OnceLock::new(), forged_bytes: AtomicUsize::new(0) });
+        let config = NetConfig::new(Node::identity_of(&machine), SECRET);
+        let net = Net::start(world.clone(), socket.clone(), config).unwrap();
+        net.dial(host.machine.address(), world.now() + s(10.0)).await.unwrap();
+        let ask = async |reply_bytes| {
+            let request = Echo::<CONTROL> { body: pattern(0), reply_bytes };
+            net.call(host.net.id(), &request, world.now() + s(10.0)).await
+        };
+        // These raise the number of calls that it may make.
+        join_all((0..1000).map(|_| ask(0))).await;
+        bed.sleep(s(2.0)).await;
+
+        socket.victims.get_or_init(|| bed.machine().boot().1);
+        let before = host.machine.sent_bytes() as usize;
+        join_all((0..500).map(|_| ask(1100))).await;
+        let (forged, reflected) =
+            (socket.forged_bytes.load(Relaxed), host.machine.sent_bytes() as usize - before);
+        assert!(reflected > 16_000, "the forgery was not believed at all");
+        assert!(reflected <= 3 * forged + 64_000, "{forged} forged bytes made it send {reflected}");
+    });
+}
+
+/// As any member can write it.
+fn challenge_in_the_name_of(from: PeerId) -> Vec<u8> {
+    let body = postcard::to_stdvec(&(from, [0u8; 8])).expect("an id always encodes");
+    let mac = blake3::keyed_hash(&blake3::derive_key("hivemesh envelope", &SECRET), &body);
+    [&[11], &mac.as_bytes()[..4], &body].concat()
+}
+
+/// Each answer takes one of the few streams that a connection has for all its control messages.
+#[test]
+fn challenges_in_a_peers_name_keep_no_other_message_from_it() {
+    let outcomes = [100.0, 400.0, 700.0, 1000.0].map(|round_trip_ms| {
+        run(3, |bed| async move {
+            bed.set_links(Links::steady(round_trip_ms));
+            let (mover, peers) = (Node::new(&bed), nodes(&bed, 4));
+            mover.meet(&peers).await;
+            bed.sleep(s(10.0)).await;
+            let ((world, socket), challenge) =
+                (bed.machine().boot(), challenge_in_the_name_of(peers[0].net.id()));
+            let machine = mover.machine.clone();
+            world.clone().spawn(async move {
+                loop {
+                    socket.send(machine.address(), &challenge);
+                    world.sleep(s(0.001)).await;
+                }
+            });
+            bed.sleep(s(3.0)).await;
+            mover.machine.change_address();
+            let fetch = mover.echo::<BULK>(&peers[0], 0, 200_000, s(8.0));
+            let fetched = join(fetch, join_all(peers.iter().map(|peer| mover.call(peer)))).await.0;
+            bed.sleep(s(15.0)).await;
+            let knows = |peer: &Node| peer.net.contact_of(mover.net.id()) == Some(mover.net.contact());
+            assert!(knows(&peers[1]));
+            (fetched.is_ok(), knows(&peers[0]))
+        })
+    });
+    assert_eq!(outcomes, [(true, true); 4], "whether it was answered, and its new contact was taken");
+}
