@@ -16,3 +16,4 @@ the third member has come. By then the old council has heard of it and stopped, 
 **Tried against it.** On real processes one or two survivors of five waited as `status` said, and went on when a third joined. But the order had said that all was done, and `export` advised to recover the council.
 Given again, the order ended the wait, since the only signer of the generation before was the organiser's own node. In the story that lost the same 40 saves. A recovery that never grew now hands on its own list of
 the missing, or none. `an_organiser_that_is_cut_off_and_gives_the_order_twice_loses_no_save` failed before. The order now says that it may wait, and `status` names `export --from-folders`, which needs no council.
+On real processes the survivor of five now still waits after a second order. `export` from its swarm still gives its general advice.
