@@ -34,3 +34,5 @@ We had argued that neither could be mended, since one round of alarms and denial
 
 **Its limit.** A person with as many addresses as the node hears honest peers still hides a sleep: `known_bug_one_person_with_many_addresses_hides_no_sleep`. With that, the two sides differ in nothing that the node can see, and personal invites are the remedy.
 Records and leases then run up to 26 s too long, on which no safety rests. [`lookup` is not misled](bug-lookups-left-out-live-hosts.md) if any honest peer's timestamp reaches the client.
+
+**Tried against it,** by reading, for honest members that share an address. An open run used to count all its peers as one, so they have no less say than they had. On real processes, 98 nodes of an open run on one address formed a swarm and hosted every part.

@@ -42,6 +42,11 @@ Packets are lost at random there, so no number of repeats can rule a late join o
 
 **Still open.** Joins that begin in the first seconds can be late: `known_bug_newcomers_reach_an_owner_just_as_its_uplink_collapses`. A second is judged once its acknowledgements are due, and it takes two, or each short outage would cost a node its estimate.
 
+**Tried against it.** A liar can easily get itself dialled. Twenty such callers that lost nearly everything took an estimate of 2.1 MB/s down to 0.17, and honest calls failed; without this fix they could not.
+Now a second passes for a collapse only if no packet to anyone has got through promptly in the last 3 s, and a leader polls more often than that.
+`dialled_callers_that_lose_nearly_everything_do_not_pass_for_a_collapse_of_the_uplink` is that case, and the test of a true collapse passes with eight other shifts of its seeds.
+A node that hears nobody else for 3 s can still be misled, since it sees just what a collapse would show it: `known_bug_dialled_callers_do_not_lower_the_uplink_of_a_node_that_hears_nobody_else`. We kept the rule, as a node that floods its own link for good is worse.
+
 ## A member that is admitted again
 
 **How it showed.** On real processes, a newcomer that joined through a member whose ban had just been lifted could not reach two such members for over 20 s.
@@ -51,6 +56,8 @@ Packets are lost at random there, so no number of repeats can rule a late join o
 **Fix.** A node that takes itself for banned compares its orders with six members before it answers a newcomer. `a_member_that_has_just_been_admitted_again_gives_a_newcomer_no_old_bans` failed before.
 
 **Cost.** A join through a banned node takes up to 2.5 s longer. Its own `status` may still say for 20 s that it is banned.
+
+**Tried against it.** Its test passes on 12 other seeds.
 
 ## An owner with a capped uplink
 

@@ -48,6 +48,14 @@ No call failed that began after the cut had ended (`an_honest_caller_is_answered
 
 **Cost.** A new kind of packet and of control message. After a change of address, and on a new connection through a NAT, a reply that is far larger than its request can wait for a round trip.
 
+**Tried against it,** in `net/tests/net/routes.rs`. Two things broke, and each test failed before its fix.
+
+- **Short replies.** Only a reply of over a packet turned the limit on, so 19,235 forged bytes of small requests drew 593,351. Now 16 KB of short replies turn it on too, and they draw 71,864: `many_short_replies_cannot_be_turned_on_a_forged_address`.
+- **False challenges.** Any member could write challenges in a peer's name. Their answers took all 24 of that connection's control streams, so the peer never got the node's new contact. Now five a second are answered, and as many again that come by the
+  connection's own route: `challenges_in_a_peers_name_keep_no_other_message_from_it`. One who can also forge that peer's address can still crowd out its true challenges, as one who can flood the link could.
+
+Honest peers held. Behind every pair of routers, with 3% loss, 1 MB went each way in under 9 s while one end changed its address. On real processes behind routers, 40% of 16 nodes moved twice, and no promise broke.
+
 ## What is left
 
 A relay's own client can draw replies onto it, which is what a relay is for, and a relay passes its bytes on to public addresses, one for one.

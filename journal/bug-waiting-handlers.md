@@ -35,3 +35,5 @@ QUIC was given it, and nothing was charged until its header had been read.
 **Cost.** Handlers can take 112 MB of the budget, where they took 96. During such a flood, a caller that is relayed or shares the flooder's address may still be refused.
 
 **Its limit.** One person with over 500 addresses fills the reserve too, and no rule can tell those from as many members: `known_bug_one_person_with_many_addresses_leaves_room_in_a_handler`. Other kinds of call are still answered.
+
+**Tried against it.** Addresses count only in the reserve, which is room that there was not before, so members that share one are refused nothing new. On real processes, an open run of 98 nodes on one address hosted every part.

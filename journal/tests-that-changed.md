@@ -241,3 +241,13 @@ Someone who wrote neither the tests of the text and the commands nor their fixes
 | `volunteers_copy_the_pieces_that_only_liars_claim` | It has only lost its prefix. |
 | `a_ban_outlasts_a_replacement_of_the_key_through_a_node_that_missed_it` | One call became two, with the same arguments. It is as strict. |
 | the commands' choice of ports | It only avoids more ports. |
+
+Someone who wrote neither the network's tests nor its fixes read these.
+
+| test | reading |
+| --- | --- |
+| the large round, in three tests | The old one wasn't wrong in what it wanted, only in passing by its seed. Its assertion of all 18 answers on home links is kept, on seeds 1 to 60, as an expected failure with a row in the README. One seed in four loses a call, so that fails reliably. The other two tests are additions, and neither is as strict. We saw no fix either: a long path has time for one resend within 3 s, and random loss can take that too. |
+| `losing_every_copy_of_any_flight_of_a_handshake_costs_about_one_round_trip` | As strict. The seed and the outages are the same, and so are the bounds for two flights. For the third, the upper bound fell from 3 s to 2.5 s, and the lower one still shows that the flight was lost. |
+| the checker of joins, and `own.confirmed` | The old one was wrong: promise 5 excuses a time with no running owner, and an heir runs only once it has its certificate. The new one also stops excusing a fault on an heir that isn't yet the owner. It [catches planted misses](bug-unconfirmed-heir.md) as before. |
+| `any_number_of_keys_that_wait_in_twenty_kinds_of_handler_leave_room_in_another` | As strict. It has the same keys and calls. They share one origin's places in the new reserve with the flood, which fills those first, so the honest 32 still need room of their own. |
+| the four former expected failures of many keys and two liars | Each passes with its old seed, workload and assertion. The hidden sleep's witness and the closed node's liars are what they were. Each harder case, of many addresses, is a new expected failure. |
