@@ -10,3 +10,10 @@ the earlier export with weights that nothing could load. It did so in 2 of 3 tri
 **Test.** `an_export_is_whole_after_a_power_cut_before_its_first_sync` failed before.
 
 **Cost.** None.
+
+**Tried against it.** We read the drafts and the swap for whatever else is trusted and may not be synced.
+
+- A part that was put and given up between two syncs came back into the journal, since its line was still waiting. `export` handles each part once, so only other users of `ExportWriter` could meet it.
+  `an_export_does_not_go_on_from_a_save_that_it_gave_up_before_syncing_it` failed before the fix.
+- A writer that follows a killed one trusted two things that might be only in the cache: a line that gives up a save, and the turn to the new files. It now syncs both first. No test shows this, since it takes a kill
+  within one sync and then a power cut.

@@ -60,6 +60,8 @@ pub fn replace(dir: &Path, drafts: &Path, old: &[String], new: &[String]) -> io:
 /// Ends a swap, wherever it was cut off, with the export that readers see.
 pub fn settle(dir: &Path) -> io::Result<()> {
     if dir.join(SWAP).exists() {
+        // A writer that was killed may have turned to the new files without syncing that.
+        take([dir.join(SWAP), dir.into()].map(Step::SyncDir))?;
         take(follow_note(dir)?)?;
         take(unlink(dir))?;
         fs::remove_dir_all(dir.join(SWAP))?;

@@ -37,8 +37,8 @@ pub struct ExportWriter {
     lock: File,
     written: BTreeSet<PartId>,
     versions: PartVersions,
-    /// The journal's lines for what has been written since the last sync, and the size of that.
-    unsynced: (String, usize),
+    /// The saves that have been written since the last sync, and the size of all that has.
+    unsynced: (PartVersions, usize),
 }
 
 /// Whether a [`ExportWriter`] would replace nothing but its own work: the folder is new or empty, or holds an export.
@@ -75,7 +75,9 @@ impl ExportWriter {
                 file.write_all(&planned.header).map(|()| file)
             };
             let files = layout.files.iter().map(draft).collect::<io::Result<_>>()?;
-            Ok((files, File::options().append(true).open(drafts.join(JOURNAL))?))
+            // The last writer may have been killed before it had synced a line that gives up a save.
+            let journal = File::options().append(true).open(drafts.join(JOURNAL))?;
+            journal.sync_data().map(|()| (files, journal))
         };
         let (files, journal) = open().map_err(|source| FileError::Write { path: dir.into(), source })?;
         let versions = resumed.unwrap_or_default();
@@ -112,6 +114,8 @@ impl ExportWriter {
         if self.versions.remove(&part).is_none() {
             return Ok(());
         }
+        // A line for that save may still be waiting, and would undo this one.
+        self.unsynced.0.remove(&part);
         let line = format!("\n{}", json!([part, null]));
         let noted = self.journal.write_all(line.as_bytes()).and_then(|()| self.journal.sync_data());
         noted.map_err(|source| self.unwritable(source))
@@ -135,8 +139,7 @@ impl ExportWriter {
         self.written.insert(part);
         if let Some(version) = version {
             self.versions.insert(part, version);
-            // Each line begins with its break, so that one which was torn can't spoil the next.
-            self.unsynced.0 += &format!("\n{}", json!((part, version)));
+            self.unsynced.0.insert(part, version);
         }
         if self.unsynced.1 >= UNSYNCED_BYTES_MAX { self.sync() } else { Ok(()) }
     }
@@ -150,7 +153,9 @@ impl ExportWriter {
 
     /// Makes all that has been put safe from a crash.
     pub fn sync(&mut self) -> Result<(), FileError> {
-        let (lines, _) = std::mem::take(&mut self.unsynced);
+        let (saves, _) = std::mem::take(&mut self.unsynced);
+        // Each line begins with its break, so that one which was torn can't spoil the next.
+        let lines: String = saves.iter().map(|save| format!("\n{}", json!(save))).collect();
         let synced = self.files.iter().try_for_each(File::sync_data);
         synced
             .and_then(|()| self.journal.write_all(lines.as_bytes()))

@@ -112,6 +112,18 @@ fn an_export_is_whole_after_a_power_cut_before_its_first_sync() {
 }
 
 #[test]
+fn an_export_does_not_go_on_from_a_save_that_it_gave_up_before_syncing_it() {
+    let (spec, folder, part) = (small(), tempfile::tempdir().unwrap(), PartId(0));
+    let open = || ExportWriter::open(folder.path(), &spec, IN_PIECES, Some("a")).unwrap();
+    let mut writer = open();
+    writer.put(part, Version::default(), &TrainablePart::initial(&spec, part).checkpoint()).unwrap();
+    writer.forget(part).unwrap();
+    writer.sync().unwrap();
+    drop(writer);
+    assert_eq!(open().versions(), &PartVersions::new());
+}
+
+#[test]
 fn an_export_publishes_no_drafts_but_its_own() {
     let (spec, folder) = (small(), tempfile::tempdir().unwrap());
     let dir = folder.path().join("model");
