@@ -52,6 +52,9 @@ The stand-ins had [three faults](bug-nights.md), and [a stray copy](bug-stray-co
 
 So a part that waits in a review leaves a hole, or puts the last snapshot off by up to a day. And a snapshot that is missed in a long partition gets a stand-in.
 
+`Change::Close` was read again, and not run. It removes no snapshot, and a closed id is still inherited. But it counts as ended, so copies of it that turn up only after it has expired are dropped
+even if no later snapshot is full. An order that is less than a minute ahead is closed only if two replicas have it when the review is dated. Otherwise it is a date that comes twice, as below.
+
 ## What is left
 
 **The run's last snapshot is exempt.** Every member works its id out from the curve, so a council can't move it. Nothing is learned after it is due, and one that is

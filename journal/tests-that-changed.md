@@ -204,13 +204,21 @@ Someone who wrote neither the tests of forgotten snapshots nor their fixes read 
 | `honest_work_that_is_held_back_for_over_an_hour_is_saved_in_the_end`, `a_shard_moves_though_its_leader_ignores_complaints`, and the tests of a dead member under short-lived leaders and of a leader with a backlog | They have only lost their prefixes, and the last prints its times. No test was removed or loosened when the taking of unsaved parts by force was undone. |
 | `expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones`, and the test of a liar's ban | The first has only lost its prefix, and the second has gained a case. |
 
-That reader changed these, which are **yet to be read by someone else.**
+That reader changed these.
 
 | test | change |
 | --- | --- |
 | `a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return` | On one other seed it failed its own precondition: a part's last save was on the voters alone. Only then, that part's owner is now restarted until it isn't. No assertion or limit has changed. |
 | `a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again` | Its set-up wanted all eight nodes to own a part, which two councils that place five experts each don't promise. That failed on two of 16 seeds, and then on its own. It now sets `councils_may_overlap`. The story itself is the same. |
 | `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy` | It has lost its prefix. Its strays are written as a holder now writes them. With files of an earlier release it is still an expected failure. |
+
+Someone else again read those three, and restored none.
+
+| test | reading |
+| --- | --- |
+| `a_give_up_that_every_voter_has_forgotten…` | The old one was wrong: nothing promises that a save has a holder that doesn't vote, and without one there is nothing to check. The restart comes before the fault, only where the old test was bound to fail, and after ten the same `expect` fails. As strict. |
+| `a_council_that_hears_of_it_late…` | The old set-up was wrong. A leader's `HostTable` counts its own council's parts alone, so two councils may choose the same nodes. That leaves a node idle in a tiny swarm, which costs speed and no answer. Each council must still put its experts on five different nodes, and the story settles only in its set-up. No assertion on the rollback has changed. |
+| `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy` | Alone it is weaker, since it tells the store that its strays are unentered. But the old case is kept, seed and all, as an expected failure, and another test has a real leader leave the strays. This reader moved its set-up into a function, with the same seed, waits and assertion. |
 
 Someone who wrote neither the fixes of second councils and lone censuses nor their tests read these.
 

@@ -151,7 +151,7 @@ impl CopyHolder {
         }
     }
 
-    /// Drops a copy that is not its snapshot's, or that five staying members before this one say they have.
+    /// Drops a copy that was never its snapshot's, or that five staying members before this one say they have.
     async fn drop_surplus(
         &self,
         council: u16,
@@ -175,7 +175,10 @@ impl CopyHolder {
                 (!held.is_leaving && directory.net.member_behind(other) == other).then_some(held.holdings)?;
             Some(&question.items & &held.items.into_iter().collect())
         };
-        let strays = surplus.iter().filter(|(_, others)| others.is_empty()).map(|&(item, _)| item).collect();
+        // A copy that was once entered may be the only true one, if the council has forgotten that and inherited a stray.
+        let unentered = self.snapshots.holdings(|_| true).unentered;
+        let strays = surplus.iter().filter(|(item, others)| others.is_empty() && unentered.contains(item));
+        let strays = strays.map(|&(item, _)| item).collect();
         let (answers, standings) =
             join(join_all(questions.into_iter().map(ask)), self.standings(council, leader, headers, strays))
                 .await;
