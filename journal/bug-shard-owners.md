@@ -54,9 +54,10 @@ For the same reason one version can still name two sets of weights: a caller cou
 Their loss rose from 1.2 bits to 3.0. They also complained, so the shards were handed over without their unsaved steps, again and again. Without a council's majority, a shard stopped learning for as long as that lasted.
 At the usual rate neither happened in ten minutes, but nothing keeps a shard near its save for ever.
 
-Now, when no save can be had, or the leaders say that the members are too few to save, a trainer's reference follows its own copy, twice a minute at most. An answer that jumps is doubted as before.
+Now, when no save can be had, or the leaders say that the members are too few to save, a trainer's reference follows its own copy, twice a minute at most. An answer that jumps is doubted for up to a minute, and then believed as a newcomer's first would be.
+At first it stayed doubted, and on story seed 4 a small honest shard stood still.
 `honest_shards_are_trained_while_the_members_are_too_few_to_save` and `honest_shards_are_trained_while_their_council_has_no_majority` fail without that. In the first story the loss now stays near 1.3.
-The price is that an owner can then turn a shard round slowly, since an honest shard moves in the same way (`known_bug_an_owner_cannot_turn_a_shard_round_slowly_while_no_save_can_be_had`).
+The price is that an owner can then turn a shard round within a minute, since an honest shard moves in the same way (`known_bug_an_owner_cannot_turn_a_shard_round_slowly_while_no_save_can_be_had`).
 An owner that merely stops saving gains nothing by it: its last save can still be had.
 
 An owner that kept sending a trainer the same old weights was never compared with a newer save. While no shard has moved, a trainer now fetches one save a minute, in turn

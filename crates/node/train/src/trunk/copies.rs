@@ -36,6 +36,8 @@ pub struct ShardCopy {
     rests_on_owner: bool,
     /// The saves have gone far from a copy that an earlier one bore out. It may be they that are false.
     has_save_left: bool,
+    /// A doubt has long waited for a save in vain, so the next answer is believed as a newcomer's would be.
+    is_doubt_given_up: bool,
     /// When the copy itself last became the reference.
     followed_at: Option<Instant>,
 }
@@ -69,6 +71,7 @@ impl ShardCopy {
             moved_since: None,
             rests_on_owner: false,
             has_save_left: false,
+            is_doubt_given_up: false,
             followed_at: None,
             held: CachedShard::new(weights),
             provenance: Provenance::Seed,
@@ -112,6 +115,7 @@ impl ShardCopy {
     pub fn set_reference(&mut self, weights: &Quantized, version: Version, draw: usize) {
         (self.reference, self.is_unknown, self.moved_since) =
             (Reference::new(weights, version, draw), false, None);
+        self.is_doubt_given_up = false;
         self.has_save_left = !std::mem::take(&mut self.rests_on_owner)
             && self.version().is_some()
             && self.reference.distance(&self.held.weights, self.initial_size) > self.reference.distance_max;
@@ -123,13 +127,13 @@ impl ShardCopy {
         (self.moved_since, self.rests_on_owner) = (Some(now), true);
     }
 
-    /// For when no save can be had. Training goes on then, and an honest shard would leave any old reference behind.
+    /// For when no save can be had. Training goes on then, and an honest shard would leave any old reference behind. It gets
+    /// a young shard's leeway, since no save will come to end a doubt.
     pub fn follow_own_copy(&mut self, draw: usize, now: Instant) {
-        if let Some(version) = self.confirmed()
-            && self.followed_at.is_none_or(|then| now >= then + FOLLOWED_EVERY)
-        {
+        if self.version().is_some() && self.followed_at.is_none_or(|then| now >= then + FOLLOWED_EVERY) {
             (self.reference, self.followed_at) =
-                (Reference::new(&self.held.weights, version, draw), Some(now));
+                (Reference::new(&self.held.weights, Version::default(), draw), Some(now));
+            self.is_doubt_given_up = self.is_in_doubt && self.rests_on_owner;
             (self.rests_on_owner, self.has_save_left) = (true, false);
         }
     }
@@ -149,6 +153,10 @@ impl ShardCopy {
     /// Whether the answer has jumped from the copy, or is far from the reference, as a slow drift leaves it. A new epoch
     /// may begin from a snapshot, and weights near zero change at any step.
     pub fn doubts(&mut self, answer: &Answer<Quantized>, draw: usize, now: Instant) -> bool {
+        if self.is_doubt_given_up {
+            self.believe_for_now(&answer.output, draw, now);
+            return false;
+        }
         let is_comparable = |ours: Version| {
             let is_near =
                 ours.step >= YOUNG_STEPS && ours.step.abs_diff(answer.version.step) <= JUMP_WITHIN_STEPS;
