@@ -21,6 +21,11 @@ score of the same text. It also compares the export's means over the quarters. I
 It passed, in two hours on five cores. In all eight comparisons the export was 0.010 to 0.012 bits better than the trainers' score, and its means over the quarters were
 1.733, 1.643, 1.628 and 1.612. That program had the fixes to learning and none of the others.
 
+We ran it again at `598ad52a`, which has the later changes to the learning rule, and it passed in 84 minutes. The export was 0.008 to 0.011 bits better than the trainers' score
+in all eight comparisons, its means over the quarters were 1.710, 1.637, 1.628 and 1.620, and nobody was accused. Drills shared its five cores for the first 35 minutes. When they ended,
+the rate rose from about 30,000 tokens/s to 60,000 and later 90,000, and the export went from 1.60 to 1.68 before it fell again. The nodes warned that the loss had turned up. We didn't show that the rate was the cause.
+That program lacks the fix of the next section, and the run has not been repeated with it or with slow hosts.
+
 **What it costs.** With all the fixes to learning, `home` in the simulator (12 nodes, 64 experts, 200 s, seed 1) ended at 2.09 bits and 17,354 useful tokens/s, against 2.10 and 16,781 before.
 `home` and `full-size` were [timed later](cost-of-the-fixes.md) at their own sizes. So was a shortened `hostile`.
 A host whose answers are noise gets gradients of noise until it is sidelined, where its experts used to stand still. Rows that only shrink an expert
