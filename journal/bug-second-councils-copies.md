@@ -27,4 +27,14 @@ seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_fir
 **What is left.** If fewer than two of a copy's other holders have seen the merge, the census hears what it would from one liar and the honest holders of a true save, which it must take.
 `known_bug_a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge` shows it.
 
-By reading, a true save from before the two parted is hidden from a member's leaving until its next audit. A census needs two of its holders in that state to pass it over.
+## A true save is disowned too
+
+A member that gives way disowns every epoch that it knows of, also those from before the two parted, and takes them back at its next audit. That is up to 30 s later, or never if it stops first.
+If two holders of a save stop in that time, a census passes the save over, whatever its other holders and the first council's voters say. So does it, by reading, for one such holder and a liar.
+It matters only for a part that the first council has not saved in a later epoch.
+
+`known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way` failed so on all of 17 seeds. Mostly the parts waited, and `give-up` would make the same search. On four of them some parts went on
+without their last saves, and those losses were reported. The story beside it, in which the members stop a minute later, passes on the same seeds.
+
+**No fix has been tried.** To name a copy only after an audit would let a sleeper's copy through in the same 30 s, and to count heads would favour a second council with many sleepers. The remedy is for a leader
+to tell its members the first epoch after its leap, so that they disown nothing older.

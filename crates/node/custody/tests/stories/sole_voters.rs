@@ -1,11 +1,13 @@
 //! A council's only voter goes back to an old disk, and no note in the organiser's folder says that the council has grown.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hivemesh_ids::PartId;
 use hivemesh_testbed::{SimDisk, Testbed, run};
 use hivemesh_world::{Disk, World};
 
@@ -144,24 +146,30 @@ fn a_second_council_that_a_last_voter_starts_gives_way_however_old_the_run_is() 
 }
 
 /// Nobody has run a part since before the two councils parted, so the last voter's copies are the first one's saves too.
+/// Also returns the parts that it holds.
+async fn split_at_rest(bed: Testbed) -> (Swarm, Vec<PartId>) {
+    let swarm = Swarm::training(bed, LAST + 1, 12).await;
+    swarm.rest().await;
+    let mut swarm = shrink(swarm).await;
+    swarm.config.parts_max = Some(0);
+    swarm.kill(&[LAST]);
+    let old_disk = copy_disks(&swarm, &[LAST]);
+    for node in [LAST, 0, 1, 2] {
+        swarm.restart(node).await;
+    }
+    swarm.grow(4).await;
+    swarm.wait(150).await;
+    let held = Vec::from_iter(swarm.parts().filter(|&part| swarm.holders(part).contains(&LAST)));
+    swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+    return_apart(&mut swarm, &old_disk, &[3]).await;
+    assert!(swarm.leaders().len() == 2 && !held.is_empty());
+    (swarm, held)
+}
+
 #[test]
 fn a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves() {
     run(278, async |bed| {
-        let swarm = Swarm::training(bed, LAST + 1, 12).await;
-        swarm.rest().await;
-        let mut swarm = shrink(swarm).await;
-        swarm.config.parts_max = Some(0);
-        swarm.kill(&[LAST]);
-        let old_disk = copy_disks(&swarm, &[LAST]);
-        for node in [LAST, 0, 1, 2] {
-            swarm.restart(node).await;
-        }
-        swarm.grow(4).await;
-        swarm.wait(150).await;
-        let held = Vec::from_iter(swarm.parts().filter(|&part| swarm.holders(part).contains(&LAST)));
-        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
-        return_apart(&mut swarm, &old_disk, &[3]).await;
-        assert!(swarm.leaders().len() == 2 && !held.is_empty());
+        let (mut swarm, held) = split_at_rest(bed).await;
         swarm.bed.heal();
         swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
         swarm.wait(120).await;
@@ -174,6 +182,51 @@ fn a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_sav
         let are_served = |swarm: &Swarm| held.iter().all(|part| swarm.served().contains_key(part));
         swarm.until("they are served", 120, are_served).await;
     });
+}
+
+/// Each member of the second council stops `after` it has given way. Then the rest stop, and all return to a census.
+async fn recover_after_a_merge(bed: Testbed, after: Duration) {
+    let (mut swarm, _) = split_at_rest(bed).await;
+    let (saves, healed, mut gave_way) = (last_saves(&swarm), swarm.bed.now(), BTreeMap::new());
+    swarm.bed.heal();
+    while swarm.bed.now() - healed < Duration::from_secs(120) {
+        for node in swarm.up() {
+            let has_left =
+                swarm.machine(node).disk().names("mandate-").iter().any(|name| name.ends_with("disowned"));
+            if has_left && swarm.bed.now() - *gave_way.entry(node).or_insert(swarm.bed.now()) >= after {
+                swarm.kill(&[node]);
+            }
+        }
+        swarm.bed.sleep(Duration::from_millis(5)).await;
+    }
+    assert!(gave_way.len() >= 2);
+    swarm.kill(&swarm.up());
+
+    swarm.config.parts_max = None;
+    swarm.restart(0).await;
+    swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+    for node in 1..swarm.nodes.len() {
+        swarm.restart(node).await;
+    }
+    swarm.wait(240).await;
+    let served = swarm.served();
+    for (part, save) in swarm.parts().zip(saves) {
+        let goes_on =
+            swarm.history(part).descends(served.get(&part).map(|&(version, _)| version), save.unwrap());
+        assert!(goes_on, "the census has passed over the save of {part:?}");
+    }
+}
+
+#[test]
+fn a_census_finds_the_saves_from_before_a_split_once_their_holders_have_had_an_audit() {
+    run(287, async |bed| recover_after_a_merge(bed, Duration::from_secs(60)).await);
+}
+
+/// Until its next audit, a member that has given way can't tell them from the second council's.
+#[test]
+#[should_panic(expected = "the census has passed over the save")]
+fn known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way() {
+    run(287, async |bed| recover_after_a_merge(bed, Duration::ZERO).await);
 }
 
 /// Its log has the learners, and no note lasts.
