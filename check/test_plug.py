@@ -37,7 +37,10 @@ class Planted(test_strict.Record):
         fault = self.add("fault", 50, "d", kind="moved")
         self.breaks("P27")
         with patch.dict(self.status, state="resting"):
+            self.breaks("P27")
+            self.add("limit", 60, what="month", used=0.1, limit=0.2)
             self.breaks()
+        self.breaks("P27")
         fault["t"] = 100
         self.breaks()
 

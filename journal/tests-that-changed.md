@@ -237,7 +237,7 @@ Someone who wrote neither the tests of large experts, shards and the count nor t
 | `a_trainer_that_swings_an_expert_cannot_make_its_owner_seem_to_lie` | Stricter, by an assertion that a liar is not excused. |
 | the simulator's allowance for false weights | Stricter. It no longer excuses the naming of a framed trainer. |
 
-**Changed by that reader, and yet to be read by someone else.** `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` asked that one save pass, which would let noise pass too.
+**Changed by that reader,** and read below. `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` asked that one save pass, which would let noise pass too.
 With the same steps and bound it now has the waypoints share the 85 s, and asserts that one save is still refused. Two new stories on whole nodes hold the time. The `patient_wreck` attack now keeps its weights under 950,000, since no checkpoint holds a million.
 
 Someone who wrote neither the tests of the text and the commands nor their fixes read these.
@@ -259,3 +259,26 @@ Someone who wrote neither the network's tests nor its fixes read these.
 | the checker of joins, and `own.confirmed` | The old one was wrong: promise 5 excuses a time with no running owner, and an heir runs only once it has its certificate. The new one also stops excusing a fault on an heir that isn't yet the owner. It [catches planted misses](bug-unconfirmed-heir.md) as before. |
 | `any_number_of_keys_that_wait_in_twenty_kinds_of_handler_leave_room_in_another` | As strict. It has the same keys and calls. They share one origin's places in the new reserve with the flood, which fills those first, so the honest 32 still need room of their own. |
 | the four former expected failures of many keys and two liars | Each passes with its old seed, workload and assertion. The hidden sleep's witness and the closed node's liars are what they were. Each harder case, of many addresses, is a new expected failure. |
+
+Someone who wrote none of this batch then went through every test, judge and harness that it changed, and read those that only their changers had.
+
+| test | reading |
+| --- | --- |
+| `a_census_takes_no_import_from_a_member_that_shows_the_founders_chain`, as restored | As strict. The original's seed, 90 s and check of every part come first, unchanged. A census of two now asks nobody, so the proof that the liar was asked rightly waits for a third. |
+| `a_founder_with_an_empty_disk_undoes_no_save…`, with `settle(60)` | As strict again. With the wait before it, that is the original's 180 s. |
+| `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` | Stricter. It compares the bytes of every piece that it did, and of those that came back. |
+| `a_node_that_has_used_its_days_share_hands_over`, as restored | It is its first form, line for line. So is `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert`. |
+| the tests of forgotten snapshots and of a forgotten rollback, as their reader left them | Stricter. Each only gained an assertion. |
+| the set-up of the tests of stray copies | As strict. The seed, waits, strays and assertion are the same. |
+| `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | As strict. Both cases have their old inputs. The first must now wait, where anything but going on would do. |
+| `a_swarm_that_never_stops_keeps_no_snapshot_past_its_time` | As strict. It asks `is_over` for `is_outlived`. That also allows a snapshot with 20 later ones of its kind, which this test never has, and refuses a stand-in. |
+| `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` | The old one was wrong: it wanted holders to take one save of seven times the expert's size, which noise would pass too. The steps, the bound and the 85 s in all are the same, and two stories hold whole nodes to 80 s. As strict. |
+| the `patient_wreck` attack | **Narrower.** It was changed after seed 7310012 failed, and that failure was a true one: a liar that saves nothing more keeps its part. This attack no longer reaches that case, which `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` shows. Below 950,000 it is the same. |
+| the strict check's P43 | Stricter. The old rule was too lenient, and excused a resumed export's older parts. A planted test has that case. |
+| its P60 | As strict for every earlier story, since only `garbled` declares a liar. The promise is about honest members, and a planted test still catches one that is named beside a liar. |
+| its P27, which was new | The first form was wrong, since a node that rests at its cap must use no network. But the second excused any resting node, also one that rests by mistake. This reader made it excuse one only in a story that gave a cap, and planted both cases. |
+| its `small_router`, which was new | The first form was wrong. It had newcomers join through a node whose 20 flows were used up, which could answer only by passing its limit, and which no invite names unless it is told to. The limit is judged as before, and so are joins to that node's experts. |
+| its `mix`, `recover_if_stuck` and the rig | As strict. `mix` has the same default faults, and now exports every snapshot. With no member to give it on, `recover_if_stuck` gives no order where it crashed, and the stall is still judged. |
+| the golden files of wire version 5 | Twelve were recorded again. None is frozen or was ever released, and no file of a disk format changed. |
+
+The rest only follow a renamed or widened function, or gained a case.
