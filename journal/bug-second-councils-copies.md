@@ -13,7 +13,7 @@ such an epoch, that is from before the two parted, and the member shows it again
 We weighed a rule for the leader, that a copy from after a leap needs two members on record whatever its steps. It would pass over true saves on newcomers, and does nothing for a census.
 
 **Tests.** `a_blackout_while_two_councils_merge_adopts_nothing_of_the_second` and `a_census_after_a_merge_takes_nothing_of_the_second_council` failed before, and pass on
-seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` fails without the rule for audits.
+seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` failed without the rule for audits.
 
 **Cost.** One more small file, on members that have left a second council. `order recover` still takes the highest versions from members that have not left it, as `status` says during a split.
 
@@ -29,12 +29,15 @@ seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_fir
 
 ## A true save is disowned too
 
-A member that gives way disowns every epoch that it knows of, also those from before the two parted, and takes them back at its next audit. That is up to 30 s later, or never if it stops first.
-If two holders of a save stop in that time, a census passes the save over, whatever its other holders and the first council's voters say. So does it, by reading, for one such holder and a liar.
-It matters only for a part that the first council has not saved in a later epoch.
+**How it showed.** We had suspected it by reading. In a story, each member of a second council stopped just as it gave way, and `order recover` followed. On all of 17 seeds the census passed over the saves
+from before the split. Mostly those parts waited. On four seeds two of them went on without their last saves, and reported the loss.
 
-`known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way` failed so on all of 17 seeds. Mostly the parts waited, and `give-up` would make the same search. On four of them some parts went on
-without their last saves, and those losses were reported. The story beside it, in which the members stop a minute later, passes on the same seeds.
+**Cause.** A member disowned every epoch that it knew of, and took the true ones back only at its next audit, up to 30 s later. Two holders that stop in between outweigh all the others, and the first council's voters.
+By reading, so does one with a liar. It matters only for a part that the first council has not saved in a later epoch.
 
-**No fix has been tried.** To name a copy only after an audit would let a sleeper's copy through in the same 30 s, and to count heads would favour a second council with many sleepers. The remedy is for a leader
-to tell its members the first epoch after its leap, so that they disown nothing older.
+**Fix, in part.** A second council begins with a leap, so no epoch below the smallest leap is disowned. That covers a run that had had no leap before the split.
+`a_census_finds_the_saves_from_before_a_split_and_any_leap_whose_holders_have_just_given_way` is that story. It costs nothing, and nobody else has tried to break it.
+
+**Still open.** After an earlier blackout, or a sole voter's restart, the true epochs are high too: `known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way`.
+The same story passes if the members stop a minute later, so it is now the one that holds the rule for audits. To name a copy only after an audit would let a sleeper's copy through in the same 30 s, and to count heads would favour a second council with many sleepers.
+The remedy is for a leader to tell its members the first epoch after its leap, and for them to write it down. We haven't tried that.

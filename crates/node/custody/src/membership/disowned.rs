@@ -12,6 +12,7 @@ use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 
 use super::CouncilMembership;
+use crate::state_machine::EPOCH_LEAP_MIN;
 
 /// Each with its generation.
 pub type Epochs = BTreeSet<(u32, u32)>;
@@ -20,6 +21,11 @@ const DISOWNED: Format<Epochs> = Format::new("disowned epochs", 1);
 
 pub fn epoch_of(version: Version) -> (u32, u32) {
     (version.generation, version.epoch)
+}
+
+/// A second council begins with a leap, so a lower epoch is from before the two parted.
+fn follows_a_leap(version: &Version) -> bool {
+    version.epoch >= EPOCH_LEAP_MIN
 }
 
 fn file_name(council: u16) -> String {
@@ -59,7 +65,7 @@ impl CouncilMembership {
 
     /// They are written down with the fence.
     pub fn disown(self: &Arc<Self>, versions: impl Iterator<Item = Version>) {
-        self.disowned.lock().get_or_insert_default().extend(versions.map(epoch_of));
+        self.disowned.lock().get_or_insert_default().extend(versions.filter(follows_a_leap).map(epoch_of));
         self.write_fence();
     }
 

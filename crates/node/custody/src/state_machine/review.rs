@@ -16,7 +16,7 @@ use crate::limits::PARTNERS;
 use crate::receipt::Voucher;
 
 /// More epochs than a part can have used in a forgotten while: one a minute for six weeks.
-const EPOCH_LEAP_MIN: u32 = 1 << 16;
+pub const EPOCH_LEAP_MIN: u32 = 1 << 16;
 /// Up to this many are added at random, so that two councils that start from the same old disks differ too. A
 /// generation has room for about 3,500 leaps.
 const EPOCH_LEAP_SPREAD: u32 = 1 << 20;

@@ -146,9 +146,17 @@ fn a_second_council_that_a_last_voter_starts_gives_way_however_old_the_run_is() 
 }
 
 /// Nobody has run a part since before the two councils parted, so the last voter's copies are the first one's saves too.
-/// Also returns the parts that it holds.
-async fn split_at_rest(bed: Testbed) -> (Swarm, Vec<PartId>) {
-    let swarm = Swarm::training(bed, LAST + 1, 12).await;
+/// Also returns the parts that it holds. After a blackout, their epochs are as high as a second council's could be.
+async fn split_at_rest(bed: Testbed, had_a_blackout: bool) -> (Swarm, Vec<PartId>) {
+    let mut swarm = Swarm::training(bed, LAST + 1, 12).await;
+    if had_a_blackout {
+        swarm.kill(&swarm.up());
+        for node in 0..=LAST {
+            swarm.restart(node).await;
+        }
+        swarm.settle(120).await;
+        swarm.save_all(40).await;
+    }
     swarm.rest().await;
     let mut swarm = shrink(swarm).await;
     swarm.config.parts_max = Some(0);
@@ -169,7 +177,7 @@ async fn split_at_rest(bed: Testbed) -> (Swarm, Vec<PartId>) {
 #[test]
 fn a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves() {
     run(278, async |bed| {
-        let (mut swarm, held) = split_at_rest(bed).await;
+        let (mut swarm, held) = split_at_rest(bed, false).await;
         swarm.bed.heal();
         swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
         swarm.wait(120).await;
@@ -185,8 +193,8 @@ fn a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_sav
 }
 
 /// Each member of the second council stops `after` it has given way. Then the rest stop, and all return to a census.
-async fn recover_after_a_merge(bed: Testbed, after: Duration) {
-    let (mut swarm, _) = split_at_rest(bed).await;
+async fn recover_after_a_merge(bed: Testbed, had_a_blackout: bool, after: Duration) {
+    let (mut swarm, _) = split_at_rest(bed, had_a_blackout).await;
     let (saves, healed, mut gave_way) = (last_saves(&swarm), swarm.bed.now(), BTreeMap::new());
     swarm.bed.heal();
     while swarm.bed.now() - healed < Duration::from_secs(120) {
@@ -219,14 +227,19 @@ async fn recover_after_a_merge(bed: Testbed, after: Duration) {
 
 #[test]
 fn a_census_finds_the_saves_from_before_a_split_once_their_holders_have_had_an_audit() {
-    run(287, async |bed| recover_after_a_merge(bed, Duration::from_secs(60)).await);
+    run(287, async |bed| recover_after_a_merge(bed, true, Duration::from_secs(60)).await);
+}
+
+#[test]
+fn a_census_finds_the_saves_from_before_a_split_and_any_leap_whose_holders_have_just_given_way() {
+    run(287, async |bed| recover_after_a_merge(bed, false, Duration::ZERO).await);
 }
 
 /// Until its next audit, a member that has given way can't tell them from the second council's.
 #[test]
 #[should_panic(expected = "the census has passed over the save")]
 fn known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way() {
-    run(287, async |bed| recover_after_a_merge(bed, Duration::ZERO).await);
+    run(287, async |bed| recover_after_a_merge(bed, true, Duration::ZERO).await);
 }
 
 /// Its log has the learners, and no note lasts.
