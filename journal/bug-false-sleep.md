@@ -30,7 +30,7 @@ We had argued that neither could be mended, since one round of alarms and denial
 **Tests.** `two_members_raise_no_false_alarm_at_a_node_that_hears_one_honest_member` and `one_persons_keys_hide_no_sleep_in_an_open_run` had been expected to fail. `two_members_that_begin_their_false_alarms_together_are_soon_ignored` failed before too.
 `one_person_with_many_addresses_interrupts_a_node_only_a_few_times` guards the other side.
 
-**Cost.** Two liars, or in an open run two addresses, can add four short interruptions in five minutes to the four that any peer can cause. A node whose clocks stand still over four times in five minutes can have the later sleeps hidden by one liar.
+**Cost.** Two liars, or in an open run two addresses, can add four short interruptions in five minutes to the four that any peer can cause. A node whose clocks stand still over four times in five minutes can have the later sleeps hidden by one liar: `known_bug_one_member_hides_none_of_many_sleeps`.
 
 **Its limit.** A person with as many addresses as the node hears honest peers still hides a sleep: `known_bug_one_person_with_many_addresses_hides_no_sleep`. With that, the two sides differ in nothing that the node can see, and personal invites are the remedy.
 Records and leases then run up to 26 s too long, on which no safety rests. [`lookup` is not misled](bug-lookups-left-out-live-hosts.md) if any honest peer's timestamp reaches the client.

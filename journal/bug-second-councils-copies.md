@@ -15,7 +15,8 @@ We weighed a rule for the leader, that a copy from after a leap needs two member
 **Tests.** `a_blackout_while_two_councils_merge_adopts_nothing_of_the_second` and `a_census_after_a_merge_takes_nothing_of_the_second_council` failed before, and pass on
 seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` failed without the rule for audits.
 
-**Cost.** One more small file, on members that have left a second council. `order recover` still takes the highest versions from members that have not left it, as `status` says during a split.
+**Cost.** One more small file, on members that have left a second council. `order recover` still takes the highest versions from members that have not left it, as `status` says during a split:
+`known_bug_a_census_during_a_split_takes_nothing_of_the_second_council`. Members could tell a census which chain they had followed, which we haven't tried.
 
 **Tried against it.** Two more ways led to the second council's weights.
 

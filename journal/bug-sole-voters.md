@@ -28,4 +28,5 @@ A last member without the key waited, said why, and went on after `order recover
 still miss one that grew on newcomers alone. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` shows it, and that second council does give way.
 We tried waiting for most of the former members, and undid it. `a_last_voter_that_restarts_says_why_it_waits_and_goes_on_with_any_old_member_or_the_order` then failed, and where the swarm
 had grown on newcomers alone a second council still began, with all four former members answering.
-The same holds if the organiser's folder lacks its note of a later growth, because it couldn't be written or the node died first.
+The same holds if the organiser's folder lacks its note of a later growth, because it couldn't be written or the node died first:
+`known_bug_a_founder_that_could_write_no_note_starts_no_second_council`. A founder could refuse to let its council grow until the note is written, which we haven't tried.

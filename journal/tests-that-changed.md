@@ -281,5 +281,5 @@ Someone who wrote none of this batch then went through every test, judge and har
 | its `mix`, `recover_if_stuck` and the rig | As strict. `mix` has the same default faults, and now exports every snapshot. With no member to give it on, `recover_if_stuck` gives no order where it crashed, and the stall is still judged. |
 | the golden files of wire version 5 | Twelve were recorded again. None is frozen or was ever released, and no file of a disk format changed. |
 
-`a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` had its set-up moved into a function by this reader, with the same seed, waits and assertions.
+`a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` had its set-up moved into a function by this reader, with the same seed, waits and assertions. The tests of hidden sleeps gained a loop, which they pass through once.
 The rest only follow a renamed or widened function, or gained a case.

@@ -118,6 +118,23 @@ fn known_bug_a_census_takes_nothing_from_a_second_council_that_mostly_slept_thro
     run(283, async |bed| recover_with(bed, &[8, 9, 10]).await);
 }
 
+/// The order comes before any member has given way.
+#[test]
+#[should_panic(expected = "has gone on from the second council's copy")]
+fn known_bug_a_census_during_a_split_takes_nothing_of_the_second_council() {
+    run(288, async |bed| {
+        let (mut swarm, true_saves) = overtaken(bed).await;
+        swarm.kill(&swarm.up());
+        swarm.bed.heal();
+        swarm.restart(1).await;
+        swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+        for node in (0..11).filter(|&node| node != 1) {
+            swarm.restart(node).await;
+        }
+        assert_goes_on_from(&swarm, true_saves).await;
+    });
+}
+
 /// The swarm stops for good after the merge, or in the middle of a census, when no log says which saves were the last.
 #[test]
 fn the_folders_of_a_swarm_that_has_merged_give_nothing_of_the_second_council() {

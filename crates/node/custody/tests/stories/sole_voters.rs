@@ -259,6 +259,24 @@ fn a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners() {
     });
 }
 
+/// Its disk and the organiser's folder are just those of a founder that nobody has joined.
+#[test]
+#[should_panic(expected = "it has started a second council")]
+fn known_bug_a_founder_that_could_write_no_note_starts_no_second_council() {
+    run(289, async |bed| {
+        let mut swarm = Swarm::new(bed, 16);
+        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
+        swarm.grow(1).await;
+        swarm.serve_all(10).await;
+        let first_disk = copy_disks(&swarm, &[0]);
+        let mut swarm = swarm.trained_by(7).await;
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+        return_apart(&mut swarm, &first_disk, &[]).await;
+        assert!(!swarm.leaders().is_empty());
+        assert!(swarm.leaders().len() == 1, "it has started a second council");
+    });
+}
+
 /// Each sync takes this many seconds.
 struct SlowDrive(SimDisk, World, u64);
 

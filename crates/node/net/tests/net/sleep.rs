@@ -136,6 +136,10 @@ fn a_sleep_is_still_noticed_after_a_liar_has_used_up_the_alarms() {
 
 /// A liar uses up the alarms with one key. The clocks of its others stand still for just as long as the sleeper's.
 fn no_sleep_is_hidden(invite_only: bool, witnesses: u8) {
+    none_is_hidden_of(1, invite_only, witnesses);
+}
+
+fn none_is_hidden_of(sleeps: usize, invite_only: bool, witnesses: u8) {
     run(5, |bed| async move {
         let member = |seed| node(&bed, seed, invite_only.then(|| certificate(ORGANISER, seed)));
         let (sleeper, honest, liar) = (member(10), [11, 12, 13].map(member), member(14));
@@ -154,14 +158,16 @@ fn no_sleep_is_hidden(invite_only: bool, witnesses: u8) {
         }
         liar.machine.kill();
         bed.sleep(s(40.0)).await;
-        let before = sleeper.net.online_since();
+        for _ in 0..sleeps {
+            let before = sleeper.net.online_since();
 
-        witnesses.iter().chain([&sleeper]).for_each(|node| node.machine.pause(true));
-        bed.sleep(s(15.0)).await;
-        witnesses.iter().chain([&sleeper]).for_each(|node| node.machine.resume());
-        bed.sleep(s(8.0)).await;
-        assert!(before.is_some());
-        assert_ne!(sleeper.net.online_since(), before, "the sleep was hidden");
+            witnesses.iter().chain([&sleeper]).for_each(|node| node.machine.pause(true));
+            bed.sleep(s(15.0)).await;
+            witnesses.iter().chain([&sleeper]).for_each(|node| node.machine.resume());
+            bed.sleep(s(8.0)).await;
+            assert!(before.is_some());
+            assert_ne!(sleeper.net.online_since(), before, "the sleep was hidden");
+        }
     });
 }
 
@@ -169,6 +175,18 @@ fn no_sleep_is_hidden(invite_only: bool, witnesses: u8) {
 fn one_member_hides_no_sleep() {
     no_sleep_is_hidden(true, 1);
     no_sleep_is_hidden(true, 3);
+}
+
+#[test]
+fn one_member_hides_none_of_three_sleeps() {
+    none_is_hidden_of(3, true, 1);
+}
+
+/// Its honest peers have then raised as many alarms as liars would.
+#[test]
+#[should_panic(expected = "the sleep was hidden")]
+fn known_bug_one_member_hides_none_of_many_sleeps() {
+    none_is_hidden_of(10, true, 1);
 }
 
 #[test]
