@@ -54,6 +54,8 @@ No call failed that began after the cut had ended (`an_honest_caller_is_answered
 - **False challenges.** Any member could write challenges in a peer's name. Their answers took all 24 of that connection's control streams, so the peer never got the node's new contact. Now five a second are answered, and as many again that come by the
   connection's own route: `challenges_in_a_peers_name_keep_no_other_message_from_it`. One who can also forge that peer's address can still crowd out its true challenges, as one who can flood the link could.
 
+By reading, each new proof of a true route also gives a peer its 16 KB again, which it can then turn on a forged address. No test shows that.
+
 Honest peers held. Behind every pair of routers, with 3% loss, 1 MB went each way in under 9 s while one end changed its address. On real processes behind routers, 40% of 16 nodes moved twice, and no promise broke.
 
 ## What is left
