@@ -52,8 +52,8 @@ The stand-ins had [three faults](bug-nights.md), and [a stray copy](bug-stray-co
 
 So a part that waits in a review leaves a hole, or puts the last snapshot off by up to a day. And a snapshot that is missed in a long partition gets a stand-in.
 
-`Change::Close` was read again, and not run. It removes no snapshot, and a closed id is still inherited. But it counts as ended, so copies of it that turn up only after it has expired are dropped
-even if no later snapshot is full. An order that is less than a minute ahead is closed only if two replicas have it when the review is dated. Otherwise it is a date that comes twice, as below.
+`Change::Close` removes no snapshot, and a closed id is still inherited. But it counts as ended, so copies of it that turn up only after it has expired are dropped
+even if no later snapshot is full: `known_bug_the_only_snapshot_is_kept_although_it_was_closed_and_its_holders_return_after_its_time`. With the calendars right, the same story passes.
 
 ## What is left
 
@@ -67,3 +67,7 @@ swarm is often switched off when its run ends.
 
 **A date that comes twice.** If the calendars stay behind, or are put right within ten minutes of a forgotten automatic snapshot, and none of its holders runs, nothing
 shows that it was ever due: `known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time`.
+
+An order that is less than a minute ahead is closed only if two replicas have it when the review is dated:
+`known_bug_a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again`. An order bears nothing but its id, so one that is heard of at its date looks just like one that was given then.
+A margin of less than a minute would narrow the case, and close new orders when two councils' dates differ. To end it, an order would have to name the reviews that it follows, which we haven't tried.

@@ -24,9 +24,12 @@ leader could have the true copies deleted, and an honest one did so on full disk
 `a_leader_cannot_have_a_copy_that_was_once_entered_dropped_as_a_stray` failed before. Strays of earlier releases therefore keep their room until their snapshot expires.
 
 The mark is its holder's word alone, so one liar among a stray's holders has it inherited: `known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about`.
-Nor does the replica that seconds an entry look at the mark. Asking for two marks would lose a part of which one copy survives, and a voucher is signed before the entry. The remedy is to
+Nor does the replica that seconds an entry look at the mark, so a lying leader needs no lying holder: `known_bug_no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot`.
+Asking for two marks would lose a part of which one copy survives, and a voucher is signed before the entry. The remedy is to
 keep the council's signatures on the entry with the mark, which we haven't tried.
 
 The rest was read and not run. A mark that a full disk, a restart or a power cut prevents is asked for again every second, and until then the copy is repaired, served and kept as any other,
 since all that goes by the catalog. It is only left out of the list's count, so such a snapshot isn't called complete. Whatever a torn append leaves counts as entered, which is true by then.
-`export --from-folders` ignores the mark. `leave` counts unmarked copies among its three, so a part can be lost if the catalog is too before any of them is marked.
+`export --from-folders` ignores the mark.
+
+`leave` counts unmarked copies among its three, so a part can be lost if the catalog is too before any of them is marked: `known_bug_a_member_does_not_leave_with_the_only_marked_copy_of_a_part`.

@@ -269,7 +269,7 @@ Someone who wrote none of this batch then went through every test, judge and har
 | `every_piece_that_outlives_the_holders_of_one_has_four_copies_again` | Stricter. It compares the bytes of every piece that it did, and of those that came back. |
 | `a_node_that_has_used_its_days_share_hands_over`, as restored | It is its first form, line for line. So is `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert`. |
 | the tests of forgotten snapshots and of a forgotten rollback, as their reader left them | Stricter. Each only gained an assertion. |
-| the set-up of the tests of stray copies | As strict. The seed, waits, strays and assertion are the same. |
+| the set-up of the tests of stray copies | As strict. The seed, waits, strays and assertion are the same. A second reader of `with_strays` agrees, and it now also fails if the snapshot never had the part. These tests would pass if the strays were never found, so the test of a stray's seconding asserts that they are. |
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | As strict. Both cases have their old inputs. The first must now wait, where anything but going on would do. |
 | `a_swarm_that_never_stops_keeps_no_snapshot_past_its_time` | As strict. It asks `is_over` for `is_outlived`. That also allows a snapshot with 20 later ones of its kind, which this test never has, and refuses a stand-in. |
 | `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` | The old one was wrong: it wanted holders to take one save of seven times the expert's size, which noise would pass too. The steps, the bound and the 85 s in all are the same, and two stories hold whole nodes to 80 s. As strict. |

@@ -136,7 +136,7 @@ fn forget_all_but_strays(written_as: [Standing; 3]) {
 
 /// Every disk has forgotten a snapshot, but for three strays of one part. Returns what the snapshot had of that part.
 /// The strays are put in place by hand, as a leader leaves them that dies before it has entered them.
-async fn with_strays(bed: Testbed, written_as: [Standing; 3]) -> (Swarm, Header, Checkpoint, PartState) {
+pub async fn with_strays(bed: Testbed, written_as: [Standing; 3]) -> (Swarm, Header, Checkpoint, PartState) {
     let mut swarm = Swarm::invited(bed, 12, 12).await;
     swarm.rest().await;
     let everyone = swarm.up();

@@ -125,3 +125,19 @@ fn known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time
         assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
     });
 }
+
+/// The old disks lack the order too. It is heard of once the review is dated, and looks like one that was just given.
+#[test]
+#[should_panic(expected = "the id gives other weights")]
+fn known_bug_a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again() {
+    run(464, async |bed| {
+        let mut swarm = resting(bed, &[(HOUR_S, HOUR_S)]).await;
+        let (id, _) = forget_with_calendars_behind(&mut swarm, true, 0).await;
+        let (disks, orders) = (copy_disks(&swarm, &swarm.up()), std::mem::take(&mut swarm.orders));
+        swarm.come_back(&disks, id.0 - 55).await;
+        swarm.wait(35).await;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_orders(orders));
+        swarm.wait(150).await;
+        assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
+    });
+}

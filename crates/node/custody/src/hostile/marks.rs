@@ -1,0 +1,142 @@
+//! A council has forgotten a snapshot, and all that is left of it is what the members' disks say.
+
+use hivemesh_ids::PartId;
+use hivemesh_testbed::run;
+
+use super::claims::call;
+use super::last_resort::{council_state, export, order_snapshot, reader};
+use super::neglect::{leader_of, with_strays};
+use super::swarm::Swarm;
+use crate::checkpoint::Checkpoint;
+use crate::snapshots::calendar::own_date_s;
+use crate::snapshots::wire::{Keep, Proposal, Second, Standing};
+use crate::snapshots::{Change, Header, Item};
+
+/// Replaces the node's copy, if it has one.
+async fn put(swarm: &Swarm, node: usize, (header, checkpoint): (&Header, &Checkpoint), standing: Standing) {
+    let (machine, member) = (swarm.machine(node), swarm.life(node).custody.member());
+    machine.run(member.holder.snapshots.remove(|item| item.part == checkpoint.part)).await;
+    machine.run(member.holder.snapshots.put(header.clone(), checkpoint.clone(), None, standing)).await;
+}
+
+/// Takes a snapshot, and returns every part of it.
+async fn take(swarm: &mut Swarm) -> (Header, Vec<Checkpoint>) {
+    let id = order_snapshot(swarm).await;
+    swarm.wait(30).await;
+    let manifest = council_state(swarm).catalog.snapshots[&id].clone();
+    let states = export(swarm, id).await.unwrap().into_iter();
+    let parts =
+        states.map(|(part, state)| Checkpoint { part, label: manifest.labels[&part], bytes: state.bytes });
+    (manifest.header.clone(), parts.collect())
+}
+
+/// Every member has a part, but only one has marked it, and the others' marks are slow to come.
+async fn with_one_mark(swarm: &mut Swarm) -> (usize, Header, Item) {
+    let ((header, parts), marked) = (take(swarm).await, reader(swarm));
+    for node in swarm.up() {
+        let member = swarm.life(node).custody.member();
+        swarm.life(node).net.serve(move |from, mut keep: Keep| {
+            keep.entered.clear();
+            let member = member.clone();
+            async move { member.holder.keep_snapshot_items(from, keep).await }
+        });
+        let standing = if node == marked { Standing::Entered } else { Standing::Wanted };
+        put(swarm, node, (&header, &parts[0]), standing).await;
+    }
+    let item = Item { id: header.id, part: parts[0].part, label: parts[0].label };
+    (marked, header, item)
+}
+
+/// A council that forgot the snapshot now would inherit none of the other copies.
+#[test]
+#[should_panic(expected = "the only marked copy goes with the folder")]
+fn known_bug_a_member_does_not_leave_with_the_only_marked_copy_of_a_part() {
+    run(480, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let (leaver, _, item) = with_one_mark(&mut swarm).await;
+        swarm.wait(70).await;
+        let left_behind = swarm.machine(leaver).run(swarm.life(leaver).custody.hand_over()).await.unwrap();
+        let has_marked = |&node: &usize| {
+            let held = swarm.life(node).custody.member().holder.snapshot_holdings(&[item].into());
+            node != leaver && held.items.len() > held.unentered.len()
+        };
+        let is_safe = left_behind.needs_folder || swarm.up().iter().any(has_marked);
+        assert!(is_safe, "the only marked copy goes with the folder");
+    });
+}
+
+/// The holders are honest, and say that they have never marked it.
+#[test]
+#[should_panic(expected = "the stray is seconded")]
+fn known_bug_no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot() {
+    run(481, async |bed| {
+        let (swarm, header, ..) = with_strays(bed, [Standing::Wanted; 3]).await;
+        assert!(council_state(&swarm).catalog.snapshots[&header.id].lacks(PartId(0)));
+        let liar = swarm.voters()[0];
+        let holder = swarm.life(usize::from(liar == 0));
+        let item = holder.custody.member().holder.snapshots.items()[0];
+        for &replica in &swarm.voters()[1..] {
+            let now_s = own_date_s(swarm.life(liar).net.world());
+            let proposals =
+                vec![Proposal { change: Change::Enter(item), witness: Some((holder.net.id(), item)) }];
+            let asked = Second { council: 0, generation: 0, now_s, proposals, contacts: Vec::new() };
+            let seconded = call(&swarm, liar, replica, &asked).await.unwrap();
+            assert!(seconded.places.is_empty(), "the stray is seconded");
+        }
+    });
+}
+
+#[test]
+fn the_only_snapshot_is_kept_although_its_holders_return_after_its_time() {
+    return_late(0.0);
+}
+
+/// The calendars are behind in the review, so the council closes the order.
+#[test]
+#[should_panic(expected = "the only snapshot is gone")]
+fn known_bug_the_only_snapshot_is_kept_although_it_was_closed_and_its_holders_return_after_its_time() {
+    return_late(400.0);
+}
+
+/// Every disk forgets the run's only snapshot, but for two that are away until it has expired.
+fn return_late(behind_s: f64) {
+    run(482, async |bed| {
+        let mut swarm = Swarm::new(bed, 12);
+        swarm.invite_only = true;
+        (swarm.config.retention.tiers, swarm.config.retention.keep_ordered_s) = (Vec::new(), 600);
+        let mut swarm = swarm.trained_by(12).await;
+        swarm.rest().await;
+        let (everyone, voters) = (swarm.up(), swarm.voters());
+        let away = Vec::from_iter(everyone.iter().copied().filter(|node| !voters.contains(node)).take(2));
+        let disks = Vec::from_iter(everyone.iter().map(|&node| swarm.machine(node).disk().snapshot()));
+        let set_clocks = |swarm: &Swarm, offset_s| {
+            everyone.iter().for_each(|&node| swarm.machine(node).set_clock(offset_s, 0.0));
+        };
+        set_clocks(&swarm, behind_s);
+        swarm.wait(10).await;
+        let (header, parts) = take(&mut swarm).await;
+        let before = export(&swarm, header.id).await.unwrap();
+        for checkpoint in &parts {
+            for &node in &away {
+                put(&swarm, node, (&header, checkpoint), Standing::Entered).await;
+            }
+        }
+        swarm.kill(&everyone);
+        set_clocks(&swarm, 0.0);
+        for (&node, disk) in everyone.iter().zip(&disks).filter(|(node, _)| !away.contains(node)) {
+            swarm.machine(node).disk().restore(disk);
+            swarm.restart(node).await;
+        }
+        swarm.wait(90).await;
+        assert!(leader_of(&swarm, 0).1.contents().unwrap().is_full.is_empty());
+        set_clocks(&swarm, behind_s + 700.0);
+        for &node in &away {
+            swarm.restart(node).await;
+        }
+        swarm.wait(200).await;
+        let holds = |&node: &usize| swarm.life(node).custody.member().holder.snapshots.holds_any(|_| true);
+        assert!(swarm.up().iter().any(holds), "the only snapshot is gone");
+        assert!(export(&swarm, header.id).await == Ok(before));
+    });
+}
