@@ -12,3 +12,8 @@ Those before the last were left out for 60 s, as impostors are. A client that ca
 **Cost.** During a split, a client makes up to two small calls to each of the other half's signers, whenever it refuses one of its owners.
 
 **Test.** `clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge`, which failed before.
+
+## While they stay split
+
+A client gives way by the members' rule, so it stays with a second council [that they stay with](bug-second-council.md): `known_bug_a_client_follows_the_first_council_while_two_stay_split`.
+We made no attempt in code. If it went over on fewer witnesses, it would do what we tried for members and undid: a few who return from a forgotten trial would take a large run's clients. If it refused both halves, they would stop that run.

@@ -19,7 +19,8 @@ Two more give the parts to a member that doesn't exist, and poll only the replic
 **Cost.** Two calls on the wire. In a paused run each voter makes one small call in 15 s, and a complaint takes five calls. A member that denies its part, or that a voter can't reach, can
 cause two needless elections an hour, if that part is not being saved. A lying voter can keep one honest voter from leading for an hour.
 
-**Its limit.** One neglected part among hundreds that are all at rest may take many minutes to be drawn. Nobody watches a leader none of whose voters has room.
+**Its limit.** One neglected part among hundreds that are all at rest may take many minutes to be drawn. Nobody watches a leader none of whose voters has room:
+`known_bug_a_leader_that_gives_out_no_parts_is_replaced_though_no_voter_has_room`. Only the leader hears how much room the others have. Voters could ask members, but one that lied would then unseat honest leaders of a full swarm. We made no attempt in code.
 
 **Still open: a review that never ends.** An honest leader may wait for as long, on the word of a witness that only it has heard. If an election took that from it, and the witness had gone
 meanwhile, the part would go on from an older save. We prefer the stall: `known_bug_a_leader_that_never_ends_a_review_is_replaced`.

@@ -37,8 +37,15 @@ from before the split. Mostly those parts waited. On four seeds two of them went
 By reading, so does one with a liar. It matters only for a part that the first council has not saved in a later epoch.
 
 **Fix, in part.** A second council begins with a leap, so no epoch below the smallest leap is disowned. That covers a run that had had no leap before the split.
-`a_census_finds_the_saves_from_before_a_split_and_any_leap_whose_holders_have_just_given_way` is that story. It costs nothing, and nobody else has tried to break it.
+`a_census_finds_the_saves_from_before_a_split_and_any_leap_whose_holders_have_just_given_way` is that story. It costs nothing.
+Someone else looked for a second council that begins without a leap, and by reading found none: a sole voter marks its chain on the very condition on which its first entry is the leap. The stories of sleepers still pass.
 
-**Still open.** After an earlier blackout, or a sole voter's restart, the true epochs are high too: `known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way`.
-The same story passes if the members stop a minute later, so it is now the one that holds the rule for audits. To name a copy only after an audit would let a sleeper's copy through in the same 30 s, and to count heads would favour a second council with many sleepers.
-The remedy is for a leader to tell its members the first epoch after its leap, and for them to write it down. We haven't tried that.
+**The second fix.** After an earlier blackout, or a sole voter's restart, the true epochs are high too. So members now tell a census which chain they had followed, and a disowner which one it went over to. Its word doesn't count against two members of
+that same chain who hold or remember a save of the epoch. Sleepers followed another chain, so they can't bear each other out. `a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way` had been expected to fail, and
+`a_census_takes_nothing_from_half_a_second_council_that_slept_through_the_merge` guards the other side. Our first form failed that story, as it took the disowner's chain from its fence, which is written a moment later. The chain is now in the file of disowned epochs.
+
+That costs about 20 bytes in that file, which no release has had, and in a search's reply. Nobody else has tried to break it.
+
+**Still open.** If at most one such member answers, it says what a liar would of a second council's copy: `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for`. A member that restarts during the census has forgotten its former chain, and doesn't count.
+The same story passes if the holders stop a minute later, so it holds the rule for audits. To name a copy only after an audit would let a sleeper's copy through in the same 30 s.
+A leader could instead tell its members the first epoch after its leap. We haven't tried that: after several restarts it takes the leap at which the two parted, so the council's state on disk would have to list them all.

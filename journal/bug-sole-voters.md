@@ -14,7 +14,7 @@ parts began from older saves or from the initial weights. A sole voter commits b
 In the fourth we saw the list missing, but no save lost for it on 13 seeds, since the chain named the holders by then.
 
 **Cost.** A swarm's last member that restarts without the organiser's folder hosts nothing until an old member returns, or until `order recover`. So does a founder that restarts
-in the second before its council grows, if two of its first members never return. `status` says so. A run's first saves and voters wait for one write to the organiser's folder, unless that fails.
+in the second before its council grows, if two of its first members never return. `status` says so. A run's first saves and voters wait for one write to the organiser's folder.
 
 **Tried against it.** The list only grew, so two visitors that had passed by, without the council's growing, kept a lone founder from ever resuming. While the founder leads alone, it now strikes out
 those that are gone and have neither a save nor a replica. `a_founder_whose_visitors_never_made_its_council_grow_resumes_alone` fails without that.
@@ -28,5 +28,14 @@ A last member without the key waited, said why, and went on after `order recover
 still miss one that grew on newcomers alone. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` shows it, and that second council does give way.
 We tried waiting for most of the former members, and undid it. `a_last_voter_that_restarts_says_why_it_waits_and_goes_on_with_any_old_member_or_the_order` then failed, and where the swarm
 had grown on newcomers alone a second council still began, with all four former members answering.
-The same holds if the organiser's folder lacks its note of a later growth, because it couldn't be written or the node died first:
-`known_bug_a_founder_that_could_write_no_note_starts_no_second_council`. A founder could refuse to let its council grow until the note is written, which we haven't tried.
+The same holds after a later growth whose note the folder lacks, since only a run's first growth waits for it.
+
+## A folder that can't be written
+
+**How it showed.** The organiser's folder was full while the council grew, and the founder then returned with its first disk. It started a second council.
+
+**Cause.** A write that failed let the first saves and voters go ahead, so both disks were those of a founder that nobody had joined. So did a folder that couldn't be read.
+
+**Fix.** They wait until the first members are written down, which is tried every 10 s, and `status` says so. `a_founder_that_could_write_no_note_starts_no_second_council` has a full folder, with which it had been expected to fail, and an unreadable one.
+
+**Cost.** A new run saves nothing, and keeps its one voter, for as long as the organiser's folder is full or read-only. Nobody else has tried to break this.

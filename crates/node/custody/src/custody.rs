@@ -243,8 +243,8 @@ impl Custody {
         }
         if self.0.is_stuck_noting() {
             troubles.push(
-                "a write to the organiser's folder has yet to end, and the run's first saves and voters wait for it; check \
-                 that folder's drive".into(),
+                "a write to the organiser's folder fails or has yet to end, and the run's first saves and voters wait for it; \
+                 check that folder's drive, its permissions and its free space".into(),
             );
         }
         troubles.extend(memberships.iter().find_map(|one| owner.save_trouble(one.council)));

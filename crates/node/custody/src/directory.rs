@@ -36,6 +36,9 @@ const BACKLOG_PER_SLOWDOWN: Duration = Duration::from_millis(750);
 /// The limit that Lifeguard uses.
 const SLOWDOWN_MAX: u32 = 8;
 
+/// The [histories](Chain::history) that a node has followed in a council's present generation and the one before, if it knows.
+pub type Histories = [Option<(u32, u64)>; 2];
+
 /// What this node knows of each council's leader and signers. Cheap to clone.
 #[derive(Clone)]
 pub struct Directory {
@@ -49,6 +52,8 @@ pub struct Directory {
 struct Known {
     /// The latest for each council. Only genuine ones are kept, so there are no more than there are councils.
     leader_certificates: BTreeMap<u16, LeaderCertificate>,
+    /// For each council, the chain that this node followed until it heard of the present generation.
+    former: BTreeMap<u16, Chain>,
     trust: TrustStore,
     rivals: BTreeMap<u16, rivals::Rival>,
     /// The councils whose chains have just given way.
@@ -63,6 +68,7 @@ impl Directory {
         let organiser = OrganiserKeys::new(organiser, &net);
         let known = Known {
             leader_certificates: BTreeMap::new(),
+            former: BTreeMap::new(),
             trust: TrustStore::new(organiser.clone()),
             rivals: BTreeMap::new(),
             giving_way: BTreeSet::new(),
@@ -137,12 +143,21 @@ impl Directory {
 
     /// Keeps a leader certificate if it is genuine and newer than the known one. Returns whether it was.
     pub fn learn(&self, leader_certificate: LeaderCertificate) -> bool {
-        let Known { leader_certificates, trust, .. } = &mut *self.known.lock();
+        let Known { leader_certificates, former, trust, .. } = &mut *self.known.lock();
         let is_news = leader_certificates
             .get(&leader_certificate.council())
             .is_none_or(|known| known.precedence() < leader_certificate.precedence());
-        let whole = is_news.then(|| leader_certificate.check(trust)).flatten();
-        whole.map(|whole| leader_certificates.insert(whole.council(), whole)).is_some()
+        let Some(whole) = is_news.then(|| leader_certificate.check(trust)).flatten() else { return false };
+        let (council, generation) = (whole.council(), whole.generation());
+        let replaced = leader_certificates.insert(council, whole);
+        former.extend(replaced.filter(|old| old.generation() < generation).map(|old| (council, old.chain)));
+        true
+    }
+
+    pub fn histories(&self, council: u16) -> Histories {
+        let known = self.known.lock();
+        let present = known.leader_certificates.get(&council).map(|one| &one.chain);
+        [present, known.former.get(&council)].map(|chain| chain?.history())
     }
 
     /// Publishes in the DHT that this node leads. A leader certificate is too long for a record, so the record only

@@ -100,7 +100,7 @@ impl CouncilFiles {
         }
         let mut disowners = Disowners::default();
         for copy in copies.iter().filter(|copy| is_disowned(copy)) {
-            disowners.add(copy.disk, copy.part, copy.label.version);
+            disowners.add(copy.disk, None, copy.part, copy.label.version);
         }
         let records = self
             .logs

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::codec::encode;
 use crate::consensus::{LogId, RaftMessage, ReplicaId, StateDigest};
+use crate::directory::Histories;
 use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_BYTES_MAX};
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
@@ -460,6 +461,9 @@ pub struct DiskInventory {
     pub first_council: FirstCouncil,
     /// The copies that it holds from a second council, which it has left.
     pub disowned: Vec<(PartId, Version)>,
+    /// What it went over to then.
+    pub joined: Histories,
+    pub followed: Histories,
 }
 
 /// What a member knows of its council's first generation.

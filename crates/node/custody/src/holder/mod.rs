@@ -119,6 +119,8 @@ impl CopyHolder {
             had_lost: membership.remembered_losses(),
             first_council: membership.first_council(),
             disowned: Vec::new(),
+            joined: membership.joined(),
+            followed: self.context.directory.histories(membership.council),
         };
         let disowned = inventory.held.extract_if(.., |(_, label)| membership.is_disowned(label.version));
         inventory.disowned = disowned.map(|(part, label)| (part, label.version)).collect();

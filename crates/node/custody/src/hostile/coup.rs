@@ -288,6 +288,29 @@ fn a_leader_that_gives_all_parts_to_a_member_that_does_not_exist_is_replaced() {
     run(78, async |bed| neglect(bed, |by, parts| Command::Assign { by, to, parts }).await);
 }
 
+/// A voter can't tell it from an honest leader whose other members have no room either.
+#[test]
+#[should_panic(expected = "the neglected parts are not served")]
+fn known_bug_a_leader_that_gives_out_no_parts_is_replaced_though_no_voter_has_room() {
+    run(82, async |bed| {
+        let (swarm, liar) = rested(bed).await;
+        let usurper = Usurper::new(&swarm.life(liar).custody.member()).unwrap();
+        assert_eq!(swarm.machine(liar).run(usurper.take_the_lead()).await, Some(true));
+        swarm.wait(10).await;
+        let _held = usurper.plan_nothing();
+        let voters = swarm.voters();
+        assert!(voters.len() < swarm.up().len());
+        voters.iter().for_each(|&voter| swarm.life(voter).custody.set_parts_max(Some(0)));
+        let records = super::last_resort::council_state(&swarm).records;
+        let parts = records.into_iter().map(|(part, record)| (part, record.epoch)).collect();
+        swarm.machine(liar).run(usurper.propose(vec![Command::Unassign { parts }])).await;
+        swarm.wait(40).await;
+        assert!(swarm.served().is_empty());
+        swarm.wait(260).await;
+        assert!(!swarm.served().is_empty(), "the neglected parts are not served");
+    });
+}
+
 /// Each voter hears that `by` stands against the leader, which the leader itself is not told.
 async fn give_notice(swarm: &Swarm, by: usize) {
     let (voters, id) = (swarm.voters(), |node: usize| swarm.life(node).net.id());

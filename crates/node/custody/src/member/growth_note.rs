@@ -31,9 +31,12 @@ impl Member {
         self.world().spawn(self.clone().keep_noting(disk));
     }
 
-    /// Whether a write that the first saves and voters wait for takes long.
+    /// Whether a write that the first saves and voters wait for takes long, or keeps failing.
     pub fn is_stuck_noting(&self) -> bool {
-        self.noting_since.lock().is_some_and(|since| self.world().since(since) >= RETRY)
+        let mut replicas = self.memberships.iter().filter_map(|membership| membership.replica());
+        let since = *self.noting_since.lock();
+        since.is_some_and(|since| self.world().since(since) >= RETRY)
+            && replicas.any(|replica| !replica.possible_holders().is_empty())
     }
 
     /// Only the note makes that safe. The members that this node meets may all be out of date.
@@ -53,13 +56,14 @@ impl Member {
                 Ok((note, met)) => break (note.unwrap_or_default(), met.unwrap_or_default()),
                 Err(error) => tracing::info!(name, %error, "can't read the note in the organiser's folder"),
             }
+            self.noting_since.lock().get_or_insert(self.world().now());
+            self.memberships.iter().filter_map(|one| one.replica()).for_each(|one| one.await_note());
             self.world().sleep(RETRY).await;
         };
         for membership in self.memberships.iter().filter(|one| !note.contains_key(&one.council)) {
             self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council, met.clone()));
         }
         let (mut written, mut met_written) = (note.clone(), met.clone());
-        let mut can_write = true;
         loop {
             // Passing visitors must not keep a founder that is alone again from resuming.
             let that_matter = self.memberships.iter().map(|one| one.replica()?.members_that_matter());
@@ -71,7 +75,7 @@ impl Member {
             let lasting = Arc::new(&met & &met_written);
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
-                let is_kept_up = can_write && met.len() < MEMBERS_MAX;
+                let is_kept_up = met.len() < MEMBERS_MAX;
                 replica.compare_with_note(noted, FirstMembers { noted: lasting.clone(), is_kept_up });
                 note.extend(
                     noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
@@ -81,19 +85,21 @@ impl Member {
                 );
             }
             let mut pause = MEMBER_TICK;
-            if met != met_written {
-                let was_writable = can_write;
-                *self.noting_since.lock() = Some(self.world().now());
-                can_write = disk.replace(&met_name, MET.encode(&met).into()).await.is_ok();
+            if met == met_written {
                 *self.noting_since.lock() = None;
-                if can_write {
-                    met_written.clone_from(&met);
+            } else {
+                self.noting_since.lock().get_or_insert(self.world().now());
+                match disk.replace(&met_name, MET.encode(&met).into()).await {
+                    Ok(()) => {
+                        met_written.clone_from(&met);
+                        // Saves and promotions are waiting for this news.
+                        continue;
+                    }
+                    Err(error) => {
+                        tracing::info!(met_name, %error, "can't write the note in the organiser's folder");
+                        pause = RETRY;
+                    }
                 }
-                // Saves and promotions are waiting for this news.
-                if was_writable {
-                    continue;
-                }
-                pause = if can_write { pause } else { RETRY };
             }
             if note != written {
                 match disk.replace(&name, NOTE.encode(&note).into()).await {

@@ -10,14 +10,23 @@ use std::sync::Arc;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
+use serde::{Deserialize, Serialize};
 
 use super::CouncilMembership;
+use crate::directory::Histories;
 use crate::state_machine::EPOCH_LEAP_MIN;
 
 /// Each with its generation.
 pub type Epochs = BTreeSet<(u32, u32)>;
 
-const DISOWNED: Format<Epochs> = Format::new("disowned epochs", 1);
+#[derive(Default, Serialize, Deserialize)]
+pub struct Disowned {
+    epochs: Epochs,
+    /// Those of the council that it went over to. The node may stop before it has written down that one's chain.
+    joined: Histories,
+}
+
+const DISOWNED: Format<Disowned> = Format::new("disowned epochs", 1);
 
 pub fn epoch_of(version: Version) -> (u32, u32) {
     (version.generation, version.epoch)
@@ -35,12 +44,21 @@ fn file_name(council: u16) -> String {
 /// Writes nothing.
 pub async fn peek_disowned(disk: &dyn Disk, council: u16) -> io::Result<Epochs> {
     let file = disk.read(&file_name(council)).await?;
-    Ok(file.and_then(|file| DISOWNED.decode(&file).ok()).unwrap_or_default())
+    Ok(file.and_then(|file| DISOWNED.decode(&file).ok()).unwrap_or_default().epochs)
 }
 
 /// Who holds a disowned copy of each part and epoch. A member that slept through the merge still shows its own, and the other
 /// holders of those saves know better. One member's word is not enough, or a liar could hide any save.
-pub struct Disowners<Member>(BTreeMap<(PartId, (u32, u32)), BTreeSet<Member>>);
+///
+/// Until its next audit, a member that has given way disowns the saves from before the two parted too. So its word doesn't
+/// count against two members of the council that it has joined. A sleeper is not one of those, since it followed another chain.
+pub struct Disowners<Member>(BTreeMap<(PartId, (u32, u32)), Words<Member>>);
+
+/// Each with the [history](hivemesh_trust::Chain::history) that it joined, or followed, in that generation, if that is known.
+struct Words<Member> {
+    against: BTreeMap<Member, Option<u64>>,
+    in_favour: BTreeMap<Member, Option<u64>>,
+}
 
 impl<Member> Default for Disowners<Member> {
     fn default() -> Self {
@@ -49,42 +67,67 @@ impl<Member> Default for Disowners<Member> {
 }
 
 impl<Member: Ord> Disowners<Member> {
-    pub fn add(&mut self, member: Member, part: PartId, version: Version) {
-        self.0.entry((part, epoch_of(version))).or_default().insert(member);
+    pub fn add(&mut self, member: Member, history: Option<u64>, part: PartId, version: Version) {
+        self.words(part, version).against.insert(member, history);
+    }
+
+    /// The member holds or remembers this version, and doesn't disown it.
+    pub fn add_in_favour(&mut self, member: Member, history: Option<u64>, part: PartId, version: Version) {
+        self.words(part, version).in_favour.insert(member, history);
     }
 
     pub fn rule_out(&self, part: PartId, version: Version) -> bool {
-        self.0.get(&(part, epoch_of(version))).is_some_and(|members| members.len() >= 2)
+        self.0.get(&(part, epoch_of(version))).is_some_and(|Words { against, in_favour }| {
+            let counts = |history: &&Option<u64>| {
+                history.is_none() || in_favour.values().filter(|other| other == history).nth(1).is_none()
+            };
+            against.values().filter(counts).nth(1).is_some()
+        })
+    }
+
+    fn words(&mut self, part: PartId, version: Version) -> &mut Words<Member> {
+        let none = || Words { against: BTreeMap::new(), in_favour: BTreeMap::new() };
+        self.0.entry((part, epoch_of(version))).or_insert_with(none)
     }
 }
 
 impl CouncilMembership {
     pub fn is_disowned(&self, version: Version) -> bool {
-        self.disowned.lock().as_ref().is_some_and(|epochs| epochs.contains(&epoch_of(version)))
+        self.disowned.lock().as_ref().is_some_and(|one| one.epochs.contains(&epoch_of(version)))
+    }
+
+    pub fn joined(&self) -> Histories {
+        self.disowned.lock().as_ref().map(|one| one.joined).unwrap_or_default()
     }
 
     /// They are written down with the fence.
     pub fn disown(self: &Arc<Self>, versions: impl Iterator<Item = Version>) {
-        self.disowned.lock().get_or_insert_default().extend(versions.filter(follows_a_leap).map(epoch_of));
+        let joined = self.context.directory.histories(self.council);
+        {
+            let mut disowned = self.disowned.lock();
+            let disowned = disowned.get_or_insert_default();
+            disowned.epochs.extend(versions.filter(follows_a_leap).map(epoch_of));
+            disowned.joined = joined;
+        }
         self.write_fence();
     }
 
     /// Takes back the epochs of these saves of the first council, which are from before the two parted.
     pub fn reclaim(self: &Arc<Self>, saves: impl Iterator<Item = Version>) {
-        let remove = |epochs: &mut Epochs| saves.filter(|&save| epochs.remove(&epoch_of(save))).count();
+        let remove = |one: &mut Disowned| saves.filter(|&save| one.epochs.remove(&epoch_of(save))).count();
         if self.disowned.lock().as_mut().map(remove) > Some(0) {
             self.write_fence();
         }
     }
 
     pub(super) async fn load_disowned(&self) -> io::Result<()> {
-        let epochs = self.world().disk().load(&file_name(self.council), &DISOWNED).await?;
-        *self.disowned.lock() = epochs;
+        let disowned = self.world().disk().load(&file_name(self.council), &DISOWNED).await?;
+        *self.disowned.lock() = disowned;
         Ok(())
     }
 
     pub(super) async fn write_disowned(&self) -> io::Result<()> {
-        let Some(file) = self.disowned.lock().as_ref().map(|epochs| DISOWNED.encode(epochs)) else {
+        let Some(file) = self.disowned.lock().as_ref().map(|one| DISOWNED.encode(one)) else {
             return Ok(());
         };
         self.world().disk().replace(&file_name(self.council), file.into()).await

@@ -35,7 +35,7 @@ pub struct CouncilMembership {
     slot: Mutex<ReplicaSlot>,
     followed: Mutex<Option<followed::Followed>>,
     /// `None` unless this node has left a second council.
-    disowned: Mutex<Option<disowned::Epochs>>,
+    disowned: Mutex<Option<disowned::Disowned>>,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
     fence_lock: tokio::sync::Mutex<()>,

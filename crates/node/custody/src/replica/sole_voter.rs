@@ -17,7 +17,7 @@ use crate::state_machine::CouncilState;
 #[derive(Clone, Default)]
 pub struct FirstMembers {
     pub noted: Arc<BTreeSet<PeerId>>,
-    /// False if there is no folder, or it takes no more. Nothing waits for it then.
+    /// False if there is no folder, or its list is as long as it may be. Nothing waits for it then.
     pub is_kept_up: bool,
 }
 
@@ -57,6 +57,11 @@ impl AwaitedMembers {
 }
 
 impl Replica {
+    /// There is an organiser's folder, but it can't be read yet.
+    pub fn await_note(&self) {
+        self.state.lock().first_members.is_kept_up = true;
+    }
+
     pub fn misses_members(&self) -> bool {
         self.misses_members.load(Ordering::Relaxed) && !self.state.lock().raft.is_sure()
     }

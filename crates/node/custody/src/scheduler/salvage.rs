@@ -7,9 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 
 use crate::checkpoint::{Digest, Label};
+use crate::directory::Histories;
 use crate::import::IMPORTED;
 use crate::limits::{COPIES_OF_SHARD, HOLDERS_MAX};
 use crate::membership::Disowners;
@@ -42,9 +43,27 @@ struct CopyEvidence {
 impl SearchResults {
     /// Only for a member that has answered. A chain in its answer must have been verified.
     pub fn add(&mut self, member: PeerId, inventory: DiskInventory) {
-        let DiskInventory { held, vouchers, in_snapshots, remembered, had_lost, first_council, disowned } =
-            inventory;
-        disowned.into_iter().for_each(|(part, version)| self.disowners.add(member, part, version));
+        let DiskInventory {
+            held,
+            vouchers,
+            in_snapshots,
+            remembered,
+            had_lost,
+            first_council,
+            disowned,
+            joined,
+            followed,
+        } = inventory;
+        let history = |histories: Histories, version: Version| {
+            histories.into_iter().flatten().find(|one| one.0 == version.generation).map(|one| one.1)
+        };
+        for (part, version) in disowned {
+            self.disowners.add(member, history(joined, version), part, version);
+        }
+        let known = held.iter().copied().chain(remembered.iter().map(|(part, copies)| (*part, copies.label)));
+        for (part, Label { version, .. }) in known {
+            self.disowners.add_in_favour(member, history(followed, version), part, version);
+        }
         self.first_council.insert(member, first_council);
         had_lost.into_iter().for_each(|part| _ = self.had_lost.entry(part).or_default().insert(member));
         let mut vouched = BTreeMap::<Digest, usize>::new();

@@ -111,6 +111,12 @@ fn a_census_takes_nothing_from_a_member_of_the_second_council_that_slept_through
     run(282, async |bed| recover_with(bed, &[10]).await);
 }
 
+/// They bear each other out, but followed another chain than those who disown their copies.
+#[test]
+fn a_census_takes_nothing_from_half_a_second_council_that_slept_through_the_merge() {
+    run(290, async |bed| recover_with(bed, &[9, 10]).await);
+}
+
 /// One member's word against a save is what a liar would give.
 #[test]
 #[should_panic(expected = "has gone on from the second council's copy")]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{SimDisk, Testbed, run};
 use hivemesh_world::{Disk, World};
 
@@ -192,9 +192,15 @@ fn a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_sav
     });
 }
 
-/// Each member of the second council stops `after` it has given way. Then the rest stop, and all return to a census.
-async fn recover_after_a_merge(bed: Testbed, had_a_blackout: bool, after: Duration) {
-    let (mut swarm, _) = split_at_rest(bed, had_a_blackout).await;
+type Saves = Vec<(PartId, Option<Version>)>;
+
+/// Each member of the second council stops `after` it has given way, and then the rest. Also returns those members.
+async fn stopped_after_a_merge(
+    bed: Testbed,
+    had_a_blackout: bool,
+    after: Duration,
+) -> (Swarm, Saves, Vec<usize>) {
+    let (swarm, _) = split_at_rest(bed, had_a_blackout).await;
     let (saves, healed, mut gave_way) = (last_saves(&swarm), swarm.bed.now(), BTreeMap::new());
     swarm.bed.heal();
     while swarm.bed.now() - healed < Duration::from_secs(120) {
@@ -209,16 +215,26 @@ async fn recover_after_a_merge(bed: Testbed, had_a_blackout: bool, after: Durati
     }
     assert!(gave_way.len() >= 2);
     swarm.kill(&swarm.up());
+    let saves = swarm.parts().zip(saves).collect();
+    (swarm, saves, gave_way.into_keys().collect())
+}
 
+async fn recover_after_a_merge(bed: Testbed, had_a_blackout: bool, after: Duration) {
+    let (mut swarm, saves, _) = stopped_after_a_merge(bed, had_a_blackout, after).await;
+    let others = (1..swarm.nodes.len()).collect();
+    assert_a_census_finds(&mut swarm, others, saves).await;
+}
+
+async fn assert_a_census_finds(swarm: &mut Swarm, returning: Vec<usize>, saves: Saves) {
     swarm.config.parts_max = None;
     swarm.restart(0).await;
     swarm.recover(0, &swarm.organiser, 1).await.unwrap();
-    for node in 1..swarm.nodes.len() {
+    for node in returning {
         swarm.restart(node).await;
     }
     swarm.wait(240).await;
     let served = swarm.served();
-    for (part, save) in swarm.parts().zip(saves) {
+    for (part, save) in saves {
         let goes_on =
             swarm.history(part).descends(served.get(&part).map(|&(version, _)| version), save.unwrap());
         assert!(goes_on, "the census has passed over the save of {part:?}");
@@ -235,11 +251,35 @@ fn a_census_finds_the_saves_from_before_a_split_and_any_leap_whose_holders_have_
     run(287, async |bed| recover_after_a_merge(bed, false, Duration::ZERO).await);
 }
 
-/// Until its next audit, a member that has given way can't tell them from the second council's.
+/// Until its next audit, a member that has given way can't tell them from the second council's. The first one's voters can.
+#[test]
+fn a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way() {
+    run(287, async |bed| recover_after_a_merge(bed, true, Duration::ZERO).await);
+}
+
+/// Of the first council, only the member that is given the order returns.
+async fn recover_without_the_first_council(bed: Testbed, had_a_blackout: bool, after: Duration) {
+    let (mut swarm, saves, second) = stopped_after_a_merge(bed, had_a_blackout, after).await;
+    let is_held = |part| swarm.holders(part).iter().filter(|node| second.contains(node)).count() >= 2;
+    let saves = Vec::from_iter(saves.into_iter().filter(|&(part, _)| is_held(part)));
+    assert!(!saves.is_empty());
+    assert_a_census_finds(&mut swarm, second, saves).await;
+}
+
+#[test]
+fn a_census_needs_no_more_of_the_first_council_after_an_audit_or_before_any_leap() {
+    for (had_a_blackout, after_s) in [(true, 60), (false, 0)] {
+        run(287, async |bed| {
+            recover_without_the_first_council(bed, had_a_blackout, Duration::from_secs(after_s)).await;
+        });
+    }
+}
+
+/// That member says what a liar would of a second council's copy.
 #[test]
 #[should_panic(expected = "the census has passed over the save")]
-fn known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_just_given_way() {
-    run(287, async |bed| recover_after_a_merge(bed, true, Duration::ZERO).await);
+fn known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for() {
+    run(287, async |bed| recover_without_the_first_council(bed, true, Duration::ZERO).await);
 }
 
 /// Its log has the learners, and no note lasts.
@@ -247,34 +287,47 @@ fn known_bug_a_census_finds_the_saves_from_before_a_split_whose_holders_have_jus
 fn a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners() {
     run(275, async |bed| {
         let mut swarm = Swarm::new(bed, 16);
-        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
         swarm.grow(8).await;
         let has_replica = |swarm: &Swarm, node: usize| !swarm.life(node).custody.status().replicas.is_empty();
         the_moment_that(&swarm, |swarm| (1..8).filter(|&node| has_replica(swarm, node)).count() >= 2).await;
         let old_disk = copy_disks(&swarm, &[0]);
         assert_eq!(swarm.voters(), [0]);
         let mut swarm = swarm.trained_by(0).await;
+        swarm.kill(&[0]);
+        swarm.organiser_folder.iter().for_each(SimDisk::wipe);
         return_apart(&mut swarm, &old_disk, &[]).await;
         assert_it_waited(&swarm, 0).await;
     });
 }
 
-/// Its disk and the organiser's folder are just those of a founder that nobody has joined.
+/// Had its council grown meanwhile, its disk and the organiser's folder would be those of a founder that nobody has joined.
 #[test]
-#[should_panic(expected = "it has started a second council")]
-fn known_bug_a_founder_that_could_write_no_note_starts_no_second_council() {
-    run(289, async |bed| {
-        let mut swarm = Swarm::new(bed, 16);
-        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
-        swarm.grow(1).await;
-        swarm.serve_all(10).await;
-        let first_disk = copy_disks(&swarm, &[0]);
-        let mut swarm = swarm.trained_by(7).await;
-        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
-        return_apart(&mut swarm, &first_disk, &[]).await;
-        assert!(!swarm.leaders().is_empty());
-        assert!(swarm.leaders().len() == 1, "it has started a second council");
-    });
+fn a_founder_that_could_write_no_note_starts_no_second_council() {
+    for set_faulty in [SimDisk::set_full, SimDisk::set_failing_reads] {
+        run(289, async |bed| {
+            let mut swarm = Swarm::new(bed, 16);
+            swarm.organiser_folder.iter().for_each(|folder| set_faulty(folder, true));
+            swarm.grow(1).await;
+            swarm.serve_all(10).await;
+            let first_disk = copy_disks(&swarm, &[0]);
+            swarm.grow(7).await;
+            swarm.train(true);
+            swarm.wait(120).await;
+            if swarm.has_trouble(0, "a write to the organiser's folder") {
+                assert!(swarm.voters() == [0] && last_saves(&swarm).iter().all(Option::is_none));
+                swarm.organiser_folder.iter().for_each(|folder| set_faulty(folder, false));
+                swarm.until("it grows", 60, |swarm| swarm.voters().len() > 1).await;
+            }
+            let mut swarm = swarm.trained_by(0).await;
+            assert!(!swarm.has_trouble(0, "organiser's folder"));
+            swarm.kill(&[0]);
+            swarm.organiser_folder.iter().for_each(|folder| set_faulty(folder, false));
+            swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+            return_apart(&mut swarm, &first_disk, &[]).await;
+            assert!(!swarm.leaders().is_empty());
+            assert!(swarm.leaders().len() == 1, "it has started a second council");
+        });
+    }
 }
 
 /// Each sync takes this many seconds.

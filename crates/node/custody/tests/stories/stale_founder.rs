@@ -20,8 +20,13 @@ async fn founded(bed: Testbed, councils: u16, has_folder: bool) -> (Swarm, OldDi
 
 /// It returns to three newcomers, and the old swarm can't reach them for three minutes.
 async fn return_apart(swarm: Swarm, first_disk: &OldDisks) {
+    return_apart_with(swarm, first_disk, |_| ()).await;
+}
+
+async fn return_apart_with(swarm: Swarm, first_disk: &OldDisks, change_folder: fn(&SimDisk)) {
     let mut swarm = swarm.trained_by(7).await;
     swarm.kill(&[0]);
+    swarm.organiser_folder.iter().for_each(change_folder);
     swarm.settle(120).await;
     (1..8).for_each(|node| swarm.machine(node).pause(false));
     swarm.isolate(&[0]);
@@ -82,9 +87,7 @@ fn a_lone_founder_without_the_organisers_folder_says_why_it_waits_and_goes_on_on
 fn known_bug_a_founder_whose_organisers_folder_has_gone_back_too_starts_no_second_council() {
     run(220, async |bed| {
         let (swarm, first_disk) = founded(bed, 1, true).await;
-        // No later note lasts.
-        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
-        return_apart(swarm, &first_disk).await;
+        return_apart_with(swarm, &first_disk, SimDisk::wipe).await;
     });
 }
 

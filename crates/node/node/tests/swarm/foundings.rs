@@ -139,3 +139,54 @@ fn clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge
         reach_all().await;
     });
 }
+
+/// The second council has grown to over twice the first, so its members stay with it, and a client asks the same witnesses.
+#[test]
+#[should_panic(expected = "a client follows the second council")]
+fn known_bug_a_client_follows_the_first_council_while_two_stay_split() {
+    run(10, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        let first_disk = swarm.members[0].machine.disk().snapshot();
+        for _ in 0..3 {
+            swarm.add().await;
+        }
+        bed.sleep(seconds(60)).await;
+        let mut founder = swarm.members.remove(0);
+        founder.machine.power_loss();
+        bed.sleep(seconds(40)).await;
+
+        let apart = Vec::from_iter((0..11).map(|_| bed.machine()).chain([founder.machine.clone()]));
+        bed.partition(&apart, &Vec::from_iter(swarm.members.iter().map(|member| &member.machine)));
+        founder.machine.disk().restore(&first_disk);
+        founder.config.second_disk = Some(Arc::new(SimDisk::apart()));
+        founder.restart().await;
+        for machine in &apart[1..11] {
+            swarm.members.push(Member::start(machine.clone(), swarm.config()).await);
+        }
+        bed.sleep(seconds(120)).await;
+        let (machine, identity) = (&apart[0], Identity::generate(&mut bed.rng()));
+        let (world, socket) = machine.boot();
+        let guest = machine.run(hivemesh_node::connect(world, socket, identity, &swarm.invite));
+        let guest = guest.await.unwrap().unwrap();
+        let epoch = async || {
+            for _ in 0..60 {
+                let answer = machine.run(guest.client.forward(hivemesh_ids::PartId(0), &[0.5; 16])).await;
+                match answer.unwrap() {
+                    Ok(answer) => return answer.version.epoch,
+                    Err(_) => bed.sleep(seconds(1)).await,
+                }
+            }
+            panic!("the expert is not reached");
+        };
+        // Only the second council has leapt.
+        let has_leapt = |epoch| epoch >= 1 << 16;
+        assert!(has_leapt(epoch().await));
+        bed.heal();
+        bed.sleep(seconds(180)).await;
+        let leads = |member: &Member| member.node.status().custody.replicas.iter().any(|one| one.leads);
+        assert!(
+            swarm.members[..3].iter().any(leads) && (leads(&founder) || swarm.members[3..].iter().any(leads))
+        );
+        assert!(!has_leapt(epoch().await), "a client follows the second council");
+    });
+}
