@@ -32,4 +32,6 @@ The rest was read and not run. A mark that a full disk, a restart or a power cut
 since all that goes by the catalog. It is only left out of the list's count, so such a snapshot isn't called complete. Whatever a torn append leaves counts as entered, which is true by then.
 `export --from-folders` ignores the mark.
 
-`leave` counts unmarked copies among its three, so a part can be lost if the catalog is too before any of them is marked: `known_bug_a_member_does_not_leave_with_the_only_marked_copy_of_a_part`.
+**Unmarked copies took a marked one's place.** `leave` counted them among its three, and a full disk among its five, so a part was lost if the catalog was too before any was marked. Both now
+want marked copies, though `leave` still gives an unmarked one up for unmarked ones. `a_member_does_not_leave_with_the_only_marked_copy_of_a_part` and `a_full_disk_gives_up_no_marked_copy_for_unmarked_ones`
+failed before. A member that leaves just after a snapshot waits for the others' marks, and one reply has a new field.

@@ -440,6 +440,8 @@ pub struct AskToVouch {
 pub struct HeldCopies {
     pub saves: Vec<(PartId, Label)>,
     pub items: Vec<Item>,
+    /// Those items that it has not marked as entered.
+    pub unentered: BTreeSet<Item>,
 }
 
 /// Leader to member, in a census or a search for a lost part: what is on your disk?

@@ -23,6 +23,7 @@ use crate::context::Context;
 use crate::limits::BUNDLE_BYTES_MAX;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::snapshots::SnapshotStore;
+use crate::snapshots::wire::Holdings;
 use crate::wire::{Challenge, DiskInventory, FetchCheckpoint, HeldCopies};
 use audit::AuditState;
 
@@ -70,9 +71,11 @@ impl CopyHolder {
     }
 
     pub fn copies(&self, is_wanted: impl Fn(PartId) -> bool) -> HeldCopies {
+        let Holdings { items, unentered, .. } = self.snapshots.holdings(&is_wanted);
         HeldCopies {
             saves: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
-            items: self.snapshots.items().into_iter().filter(|item| is_wanted(item.part)).collect(),
+            items,
+            unentered,
         }
     }
 

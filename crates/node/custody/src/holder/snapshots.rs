@@ -151,7 +151,7 @@ impl CopyHolder {
         }
     }
 
-    /// Drops a copy that was never its snapshot's, or that five staying members before this one say they have.
+    /// Drops a copy that was never its snapshot's, or that five staying members before this one say they have and have marked.
     async fn drop_surplus(
         &self,
         council: u16,
@@ -173,7 +173,7 @@ impl CopyHolder {
             let held = directory.call(other, &question, CALL_TIME).await.ok()?;
             let held =
                 (!held.is_leaving && directory.net.member_behind(other) == other).then_some(held.holdings)?;
-            Some(&question.items & &held.items.into_iter().collect())
+            Some(&(&question.items & &held.items.into_iter().collect()) - &held.unentered)
         };
         // A copy that was once entered may be the only true one, if the council has forgotten that and inherited a stray.
         let unentered = self.snapshots.holdings(|_| true).unentered;

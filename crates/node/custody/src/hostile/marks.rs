@@ -49,8 +49,7 @@ async fn with_one_mark(swarm: &mut Swarm) -> (usize, Header, Item) {
 
 /// A council that forgot the snapshot now would inherit none of the other copies.
 #[test]
-#[should_panic(expected = "the only marked copy goes with the folder")]
-fn known_bug_a_member_does_not_leave_with_the_only_marked_copy_of_a_part() {
+fn a_member_does_not_leave_with_the_only_marked_copy_of_a_part() {
     run(480, async |bed| {
         let mut swarm = Swarm::invited(bed, 12, 12).await;
         swarm.rest().await;
@@ -63,6 +62,25 @@ fn known_bug_a_member_does_not_leave_with_the_only_marked_copy_of_a_part() {
         };
         let is_safe = left_behind.needs_folder || swarm.up().iter().any(has_marked);
         assert!(is_safe, "the only marked copy goes with the folder");
+    });
+}
+
+/// The leader tells a holder whose disk is full that five others have its copy.
+#[test]
+fn a_full_disk_gives_up_no_marked_copy_for_unmarked_ones() {
+    run(483, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        swarm.rest().await;
+        let (marked, header, item) = with_one_mark(&mut swarm).await;
+        let last = swarm.up().into_iter().max_by_key(|&node| item.rank(swarm.life(node).net.id())).unwrap();
+        let holder = |node| swarm.life(node).custody.member().holder.clone();
+        let bytes =
+            swarm.machine(marked).run(holder(marked).snapshots.fetch(item.part, item.label.digest)).await;
+        let checkpoint = Checkpoint { part: item.part, label: item.label, bytes: bytes.flatten().unwrap() };
+        put(&swarm, last, (&header, &checkpoint), Standing::Entered).await;
+        swarm.life(last).custody.set_disk_limit(Some(0));
+        swarm.wait(200).await;
+        assert!(holder(last).snapshots.items().contains(&item), "a marked copy is dropped");
     });
 }
 

@@ -18,6 +18,8 @@ pub struct OtherCopies {
     records: Vec<Recorded>,
     saves: BTreeMap<PartId, Vec<(PeerId, Label)>>,
     items: BTreeMap<Item, BTreeSet<PeerId>>,
+    /// The holders that have marked theirs as entered. A council that forgets the snapshot inherits no other copy.
+    marked: BTreeMap<Item, BTreeSet<PeerId>>,
 }
 
 impl HeldCopies {
@@ -41,12 +43,15 @@ impl OtherCopies {
     }
 
     /// Takes the answer of a member that stays.
-    pub fn add(&mut self, holder: PeerId, HeldCopies { saves, items }: HeldCopies) {
+    pub fn add(&mut self, holder: PeerId, HeldCopies { saves, items, unentered }: HeldCopies) {
         // After a rollback, the recorded save is one that its holders have as a part of a snapshot.
         for (part, label) in saves.into_iter().chain(items.iter().map(|item| (item.part, item.label))) {
             self.saves.entry(part).or_default().push((holder, label));
         }
-        items.into_iter().for_each(|item| _ = self.items.entry(item).or_default().insert(holder));
+        for item in items {
+            self.items.entry(item).or_default().insert(holder);
+            self.marked.entry(item).or_default().extend((!unentered.contains(&item)).then_some(holder));
+        }
     }
 
     /// Whether each of the `own` copies, or what has taken its place, is on three other members.
@@ -57,7 +62,10 @@ impl OtherCopies {
             self.enough_hold(part, |held| held == label)
                 || all_agree(&|recorded| self.has_replaced(recorded, part, label))
         };
-        let is_kept = |item: &Item| self.items.get(item).is_some_and(|holders| holders.len() >= COPIES_MIN);
+        let is_kept = |item: &Item| {
+            let copies = if own.unentered.contains(item) { &self.items } else { &self.marked };
+            copies.get(item).is_some_and(|holders| holders.len() >= COPIES_MIN)
+        };
         // A leader that died while it took a snapshot may have left a copy that the snapshot doesn't use.
         let is_needless =
             |&Item { id, part, .. }: &Item, recorded: &Recorded| match recorded.items.get(&(id, part)) {
@@ -120,7 +128,11 @@ mod tests {
 
     /// Each of the `others` is one member's copy.
     fn may_go(own: Label, records: Vec<Recorded>, others: &[Label]) -> bool {
-        let held = |label| HeldCopies { saves: vec![(PART, label); 3], items: Vec::new() };
+        let held = |label| HeldCopies {
+            saves: vec![(PART, label); 3],
+            items: Vec::new(),
+            unentered: BTreeSet::new(),
+        };
         let mut found = OtherCopies::of(records);
         (1..).zip(others).for_each(|(number, &label)| found.add(PeerId([number; 32]), held(label)));
         found.cover(&held(own), |_| false)
