@@ -52,8 +52,8 @@ The stand-ins had [three faults](bug-nights.md), and [a stray copy](bug-stray-co
 
 So a part that waits in a review leaves a hole, or puts the last snapshot off by up to a day. And a snapshot that is missed in a long partition gets a stand-in.
 
-`Change::Close` removes no snapshot, and a closed id is still inherited. But it counts as ended, so copies of it that turn up only after it has expired are dropped
-even if no later snapshot is full: `known_bug_the_only_snapshot_is_kept_although_it_was_closed_and_its_holders_return_after_its_time`. With the calendars right, the same story passes.
+`Change::Close` removes no snapshot, and a closed id is still inherited. But it counted as ended, so copies of it that turned up only after it had expired were dropped
+even if no later snapshot was full. The catalog now tells closed ids from expired ones: `the_only_snapshot_is_kept_although_it_was_closed_and_its_holders_return_after_its_time` failed before.
 
 ## What is left
 

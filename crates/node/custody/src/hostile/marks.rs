@@ -112,8 +112,7 @@ fn the_only_snapshot_is_kept_although_its_holders_return_after_its_time() {
 
 /// The calendars are behind in the review, so the council closes the order.
 #[test]
-#[should_panic(expected = "the only snapshot is gone")]
-fn known_bug_the_only_snapshot_is_kept_although_it_was_closed_and_its_holders_return_after_its_time() {
+fn the_only_snapshot_is_kept_although_it_was_closed_and_its_holders_return_after_its_time() {
     return_late(400.0);
 }
 

@@ -17,6 +17,8 @@ use crate::state_machine::{Copies, PartRecord};
 const PLACES: usize = SNAPSHOTS_MAX * 3 / 2;
 /// Ten days of hourly snapshots.
 const ENDED_MAX: usize = 256;
+/// An id that [`Change::Close`] has named. It has not ended, since holders drop the copies of one that has.
+const CLOSED: u64 = 0;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -39,13 +41,21 @@ enum Dates {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Times {
     since_s: Option<u64>,
-    /// Until when each snapshot that this generation began takes saves.
+    /// Until when each snapshot that this generation began takes saves, or [`CLOSED`].
     taking: BTreeMap<SnapshotId, u64>,
-    /// The last to expire or to be closed. None is begun again, even if the date goes back.
+    /// The last to expire. None is begun again, even if the date goes back.
     ended: VecDeque<SnapshotId>,
 }
 
 impl Times {
+    fn close(&mut self, id: SnapshotId) {
+        let mut closed = self.taking.iter().filter(|&(_, &until_s)| until_s == CLOSED);
+        if let Some((&crowded_out, _)) = closed.nth_back(ENDED_MAX) {
+            self.end(crowded_out);
+        }
+        self.taking.insert(id, CLOSED);
+    }
+
     fn end(&mut self, id: SnapshotId) {
         self.taking.remove(&id);
         self.ended.retain(|&other| other != id);
@@ -219,6 +229,11 @@ impl Catalog {
         self.times().into_iter().flat_map(|times| &times.ended).copied()
     }
 
+    /// Whether it has expired or been closed.
+    pub fn is_spent(&self, id: SnapshotId) -> bool {
+        self.times().is_some_and(|times| times.ended.contains(&id) || times.taking.get(&id) == Some(&CLOSED))
+    }
+
     /// Whether some that have expired may be missing from those.
     pub fn has_forgotten(&self) -> bool {
         self.ended().count() >= ENDED_MAX
@@ -231,7 +246,9 @@ impl Catalog {
 
     /// Whether this council began the snapshot and has not been reviewed since, so that it knows which copies are strays.
     pub fn has_witnessed(&self, id: SnapshotId) -> bool {
-        self.times().is_some_and(|times| times.taking.contains_key(&id)) && !self.may_have_forgotten(id)
+        self.times().is_some_and(|times| times.taking.contains_key(&id))
+            && !self.is_spent(id)
+            && !self.may_have_forgotten(id)
     }
 
     /// Each kind has room of its own, so that no number of orders can stop the automatic ones.
@@ -243,7 +260,7 @@ impl Catalog {
     pub fn may_begin(&self, id: SnapshotId, ordered: bool) -> bool {
         self.since_s().is_some_and(|since_s| since_s <= id.0)
             && !self.snapshots.contains_key(&id)
-            && !self.ended().any(|ended| ended == id)
+            && !self.is_spent(id)
             && self.has_place(ordered)
     }
 
@@ -266,7 +283,7 @@ impl Catalog {
             Change::Open { .. } => *since_s = Some(since_s.unwrap_or(now_s).min(now_s)),
             Change::Begin { header, .. } => _ = taking.insert(header.id, now_s.saturating_add(TAKING_S)),
             Change::Expire(id) if self.snapshots.contains_key(id) => times.end(*id),
-            Change::Close(id) => times.end(*id),
+            Change::Close(id) => times.close(*id),
             _ => {}
         }
         self.edit(change, records);

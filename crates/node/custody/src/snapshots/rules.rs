@@ -108,7 +108,7 @@ impl Rules<'_> {
         let is_recent = |date_s: u64| self.now_s < date_s.saturating_add(TAKING_S);
         let is_ahead = (self.needs_dating() && id.0 > self.now_s)
             || (catalog.reviewed_s().is_some_and(is_recent) && self.is_future(id));
-        (is_ahead && !catalog.ended().any(|ended| ended == id)).then_some(id)
+        (is_ahead && !catalog.is_spent(id)).then_some(id)
     }
 
     /// Whether a review has ended the taking of it. The run's last snapshot has no other id to move to, and nothing is

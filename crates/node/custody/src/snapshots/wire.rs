@@ -160,7 +160,7 @@ pub struct AskContents {
 pub struct Contents {
     /// For each, whether all of the council's parts are entered.
     pub is_full: BTreeMap<SnapshotId, bool>,
-    /// The last to expire or to be closed.
+    /// The last to expire.
     pub ended: BTreeSet<SnapshotId>,
 }
 
