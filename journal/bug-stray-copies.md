@@ -24,7 +24,6 @@ leader could have the true copies deleted, and an honest one did so on full disk
 `a_leader_cannot_have_a_copy_that_was_once_entered_dropped_as_a_stray` failed before. Strays of earlier releases therefore keep their room until their snapshot expires.
 
 The mark is its holder's word alone, so one liar among a stray's holders has it inherited: `known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about`.
-Nor does the replica that seconds an entry look at the mark, so a lying leader needs no lying holder: `known_bug_no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot`.
 Asking for two marks would lose a part of which one copy survives, and a voucher is signed before the entry. The remedy is to
 keep the council's signatures on the entry with the mark, which we haven't tried.
 
@@ -35,3 +34,6 @@ since all that goes by the catalog. It is only left out of the list's count, so 
 **Unmarked copies took a marked one's place.** `leave` counted them among its three, and a full disk among its five, so a part was lost if the catalog was too before any was marked. Both now
 want marked copies, though `leave` still gives an unmarked one up for unmarked ones. `a_member_does_not_leave_with_the_only_marked_copy_of_a_part` and `a_full_disk_gives_up_no_marked_copy_for_unmarked_ones`
 failed before. A member that leaves just after a snapshot waits for the others' marks, and one reply has a new field.
+
+**A lying leader needed no lying holder,** since the replica that seconds an entry didn't look at the mark. It now wants a witness that has marked its copy, unless the council began the snapshot since its
+last review or is still taking it: `no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot` failed before. So a part whose only marked copy is the leader's own waits for another leader.

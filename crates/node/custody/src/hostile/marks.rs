@@ -86,8 +86,7 @@ fn a_full_disk_gives_up_no_marked_copy_for_unmarked_ones() {
 
 /// The holders are honest, and say that they have never marked it.
 #[test]
-#[should_panic(expected = "the stray is seconded")]
-fn known_bug_no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot() {
+fn no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot() {
     run(481, async |bed| {
         let (swarm, header, ..) = with_strays(bed, [Standing::Wanted; 3]).await;
         assert!(council_state(&swarm).catalog.snapshots[&header.id].lacks(PartId(0)));

@@ -68,8 +68,11 @@ impl Replica {
                 }
                 Change::Enter(item) => {
                     let manifest = council_state.catalog.snapshots.get(&item.id);
-                    witness.is_some_and(|(_, held)| held == *item)
-                        && manifest.is_some_and(|manifest| has(*witness, &manifest.header))
+                    let has_marked =
+                        |peer| holdings.get(&peer).is_some_and(|held| !held.unentered.contains(item));
+                    witness.is_some_and(|(peer, held)| {
+                        held == *item && (rules.may_enter_unmarked(item.id) || has_marked(peer))
+                    }) && manifest.is_some_and(|manifest| has(*witness, &manifest.header))
                 }
                 Change::Expire(id) => {
                     rules.is_over(*id, elsewhere.as_ref(), rules.is_last_one_short())

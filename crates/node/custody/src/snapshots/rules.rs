@@ -126,6 +126,12 @@ impl Rules<'_> {
         catalog.is_taking(id, self.now_s) && !catalog.awaits_reopening() && !self.is_closed(id)
     }
 
+    /// Whether a copy may be entered although its holder has not marked it. Otherwise the council may have entered another
+    /// checkpoint, and forgotten that.
+    pub fn may_enter_unmarked(&self, id: SnapshotId) -> bool {
+        self.council_state.catalog.has_witnessed(id) || self.is_taking(id)
+    }
+
     /// Whether one of the organiser's has had half of its time, and is still being taken. Room is then made for it, which
     /// automatic ones must leave alone.
     pub fn is_ordered_one_late(&self) -> bool {

@@ -198,8 +198,11 @@ impl Planner {
 
     /// The proposal to enter the item, if it has a holder that another replica would believe.
     fn entry(&self, view: &View<'_>, item: Item) -> Option<Proposal> {
-        let witnesses: Vec<_> =
-            self.holders_of(&item).filter(|&peer| view.may_witness(peer, item.id)).collect();
+        let mut witnesses: Vec<_> = match view.may_enter_unmarked(item.id) {
+            true => self.holders_of(&item).collect(),
+            false => self.sure_holders(&item).collect(),
+        };
+        witnesses.retain(|&peer| view.may_witness(peer, item.id));
         let &witness = witnesses.get(view.turn(witnesses.len()))?;
         Some(Proposal { change: Change::Enter(item), witness: Some((witness, item)) })
     }
