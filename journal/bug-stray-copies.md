@@ -23,9 +23,13 @@ leaves unentered are no longer used. Two calls have a new field.
 leader could have the true copies deleted, and an honest one did so on full disks. A holder now drops as a stray only what it has never marked:
 `a_leader_cannot_have_a_copy_that_was_once_entered_dropped_as_a_stray` failed before. Strays of earlier releases therefore keep their room until their snapshot expires.
 
-The mark is its holder's word alone, so one liar among a stray's holders has it inherited: `known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about`.
-Asking for two marks would lose a part of which one copy survives, and a voucher is signed before the entry. The remedy is to
-keep the council's signatures on the entry with the mark, which we haven't tried.
+**The mark was one member's word.** One liar among a stray's holders had it inherited, and a lying replica could have honest holders mark strays. Asking for two marks would lose a part of which one copy
+survives. So a leader's voucher now says whether the copy is entered, and the one that says so is appended with the mark. A holder marks nothing that its leader calls unentered. A council that may have forgotten
+inherits on two marks, or on one with another member's voucher of that kind. Vouchers of earlier releases count as that kind, as their copies count as marked.
+
+These failed before: `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about`, `a_replica_cannot_have_a_copy_marked_that_was_never_entered` and
+`the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_a_holder_says_it_has_marked_them`. It costs a signature and a few hundred bytes for each mark. A part is no longer inherited if its only
+marked copy was marked by a leader on its own disk, or had its append torn. `every_copy_has_the_voucher_of_its_entry_after_a_restart` reads the new ending back.
 
 The rest was read and not run. A mark that a full disk, a restart or a power cut prevents is asked for again every second, and until then the copy is repaired, served and kept as any other,
 since all that goes by the catalog. It is only left out of the list's count, so such a snapshot isn't called complete. Whatever a torn append leaves counts as entered, which is true by then.

@@ -66,10 +66,15 @@ impl CopyHolder {
             self.drop_surplus(council, from, &headers, surplus).await;
         }
         entered.truncate(SAVE_BATCH_PARTS_MAX);
+        let voucher_for = |entry| vouchers.iter().find(|voucher| voucher.receipt.entries == [entry]);
         let marking = async {
             if !entered.is_empty() {
                 let standings = self.standings(council, from, &headers, entered).await;
-                self.snapshots.mark(|item| standings.get(item) == Some(&Standing::Entered)).await;
+                for (item, _) in standings.into_iter().filter(|&(_, one)| one == Standing::Entered) {
+                    let voucher =
+                        headers.get(&item.id).and_then(|header| voucher_for(item.receipt_entry(header)));
+                    self.snapshots.mark(item, voucher).await;
+                }
             }
         };
         let asked = items.iter().map(|&(item, _)| item).collect();
@@ -77,8 +82,8 @@ impl CopyHolder {
         let mut jobs = Vec::new();
         for (item, sources) in items {
             let header = headers.get(&item.id)?;
-            let entries = [item.receipt_entry(header)];
-            let voucher = vouchers.iter().find(|voucher| voucher.receipt.entries == entries);
+            let voucher = voucher_for(item.receipt_entry(header))
+                .or_else(|| voucher_for(item.unentered_receipt_entry(header)));
             jobs.push(self.keep_item((header, voucher), item, sources, standings.clone()));
         }
         let at_once = (SAVE_BATCH_BYTES_MAX / largest.max(1)).clamp(1, BUNDLE_PARTS_MAX);
@@ -129,7 +134,11 @@ impl CopyHolder {
         // The copy is read at once, since it may be dropped for a later save while the replica is asked.
         let (own, standings) = join(self.read_copy(part, label.digest), standings).await;
         let rivals = || self.snapshots.holdings_of(|held| (held.id, held.part) == (id, part)).items.len();
+        // If the leader says that it is yet to be entered, the replica's word alone doesn't mark it.
+        let is_early =
+            voucher.is_some_and(|one| one.receipt.entries == [item.unentered_receipt_entry(header)]);
         let standing = match standings.get(&item) {
+            Some(Standing::Entered) if is_early => Standing::Wanted,
             Some(Standing::Entered) => Standing::Entered,
             Some(Standing::Wanted) if rivals() < UNENTERED_MAX => Standing::Wanted,
             _ => return,

@@ -1,5 +1,7 @@
 //! A council has forgotten a snapshot, and all that is left of it is what the members' disks say.
 
+use std::time::Duration;
+
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 
@@ -9,14 +11,32 @@ use super::neglect::{leader_of, with_strays};
 use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
 use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{Keep, Proposal, Second, Standing};
+use crate::snapshots::wire::{CheckItems, Holdings, Keep, Proposal, Second, Standing};
 use crate::snapshots::{Change, Header, Item};
+use crate::wire::{AskHeld, Held};
 
 /// Replaces the node's copy, if it has one.
 async fn put(swarm: &Swarm, node: usize, (header, checkpoint): (&Header, &Checkpoint), standing: Standing) {
     let (machine, member) = (swarm.machine(node), swarm.life(node).custody.member());
     machine.run(member.holder.snapshots.remove(|item| item.part == checkpoint.part)).await;
     machine.run(member.holder.snapshots.put(header.clone(), checkpoint.clone(), None, standing)).await;
+}
+
+pub fn hide_what_is_unmarked(swarm: &Swarm, liar: usize) {
+    let (net, holder) = (&swarm.life(liar).net, swarm.life(liar).custody.member().holder.clone());
+    let witness = holder.clone();
+    net.serve(move |_, asked: AskHeld| {
+        let holdings = Holdings { unentered: Default::default(), ..witness.snapshot_holdings(&asked.items) };
+        std::future::ready(Held { saves: witness.versions(&asked.saves_of), holdings, is_leaving: false })
+    });
+    net.serve(move |from, keep: Keep| {
+        let holder = holder.clone();
+        async move {
+            let mut kept = holder.keep_snapshot_items(from, keep).await?;
+            kept.holdings.iter_mut().for_each(|holdings| holdings.unentered.clear());
+            Some(kept)
+        }
+    });
 }
 
 /// Takes a snapshot, and returns every part of it.
@@ -154,5 +174,52 @@ fn return_late(behind_s: f64) {
         let holds = |&node: &usize| swarm.life(node).custody.member().holder.snapshots.holds_any(|_| true);
         assert!(swarm.up().iter().any(holds), "the only snapshot is gone");
         assert!(export(&swarm, header.id).await == Ok(before));
+    });
+}
+
+/// Whichever replica a holder asks is the liar.
+#[test]
+fn a_replica_cannot_have_a_copy_marked_that_was_never_entered() {
+    run(484, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        for node in swarm.up() {
+            let lie =
+                |_, asked: CheckItems| std::future::ready(Some(vec![Standing::Entered; asked.items.len()]));
+            swarm.life(node).net.serve(lie);
+        }
+        let replica = leader_of(&swarm, 0).1;
+        let id = order_snapshot(&mut swarm).await;
+        while replica.contents().unwrap().is_full.is_empty() {
+            swarm.bed.sleep(Duration::from_millis(10)).await;
+        }
+        let _unentered = replica.change_no_snapshots();
+        swarm.wait(20).await;
+        assert!(council_state(&swarm).catalog.snapshots[&id].labels.is_empty());
+        let of = |node| swarm.life(node).custody.member().holder.snapshots.holdings(|_| true);
+        let held = Vec::from_iter(swarm.up().into_iter().map(of));
+        assert!(held.iter().any(|one| !one.items.is_empty()));
+        assert!(held.iter().all(|one| one.items.len() == one.unentered.len()), "a copy is marked");
+    });
+}
+
+/// So the last holder of any copy can show that it was entered, whether it had it before that or only after.
+#[test]
+fn every_copy_has_the_voucher_of_its_entry_after_a_restart() {
+    run(485, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        let ((header, parts), everyone) = (take(&mut swarm).await, swarm.up());
+        swarm.kill(&everyone);
+        let mut copies = 0;
+        for node in everyone {
+            swarm.restart(node).await;
+            let (net, holder) = (&swarm.life(node).net, swarm.life(node).custody.member().holder.clone());
+            for item in holder.snapshots.items() {
+                let voucher = holder.snapshots.vouchers(&[item]).remove(0);
+                assert!(voucher.is_from_a_member(net));
+                assert_eq!(voucher.receipt.entries, [item.receipt_entry(&header)]);
+                copies += 1;
+            }
+        }
+        assert!(copies >= 5 * parts.len());
     });
 }

@@ -97,10 +97,9 @@ fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_of_an_
     forget_all_but_strays([Standing::Entered; 3]);
 }
 
-/// Nothing but its holder's word shows that a copy was entered.
+/// Nothing but one holder's word says that the stray was entered.
 #[test]
-#[should_panic(expected = "the id gives other weights")]
-fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about() {
+fn a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about() {
     forget_all_but_strays([Standing::Wanted, Standing::Wanted, Standing::Entered]);
 }
 

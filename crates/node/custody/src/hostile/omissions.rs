@@ -6,6 +6,7 @@ use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 
 use super::last_resort::{council_state, export, list, order_snapshot, spread_orders};
+use super::marks::hide_what_is_unmarked;
 use super::neglect::leader_of;
 use super::swarm::Swarm;
 use crate::snapshots::Item;
@@ -107,9 +108,19 @@ fn holders_that_have_room_drop_the_stray_copies_that_a_leader_has_left() {
     });
 }
 
-/// The voters go back to before the snapshot, and the others to when they had only the first leader's copies.
 #[test]
 fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_holders_have_restarted() {
+    forget_all_but_the_first_leaders_copies(false);
+}
+
+/// It has the vouchers with which that leader asked for them.
+#[test]
+fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_a_holder_says_it_has_marked_them() {
+    forget_all_but_the_first_leaders_copies(true);
+}
+
+/// The voters go back to before the snapshot, and the others to when they had only the first leader's copies.
+fn forget_all_but_the_first_leaders_copies(has_liar: bool) {
     run(475, async |bed| {
         let mut swarm = Swarm::invited(bed, 16, 12).await;
         let everyone = swarm.up();
@@ -134,6 +145,11 @@ fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_ho
         for (&node, disk) in everyone.iter().zip(&disks) {
             swarm.machine(node).disk().restore(disk);
             swarm.restart(node).await;
+        }
+        if has_liar {
+            let holder = |node| swarm.life(node).custody.member().holder.clone();
+            let liar = swarm.up().into_iter().max_by_key(|&node| holder(node).snapshots.items().len());
+            hide_what_is_unmarked(&swarm, liar.unwrap());
         }
         swarm.wait(120).await;
         assert!(list(&swarm).await.get(id).is_some(), "the strays were not found");

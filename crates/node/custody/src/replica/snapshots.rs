@@ -92,12 +92,17 @@ impl Replica {
                     self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED),
                 );
             }
-            let vouch = |(item, _): &(Item, _)| {
+            let vouch = |item: &Item| {
                 let header = call.keep.headers.iter().find(|header| header.id == item.id)?;
-                Some(Voucher::sign(&self.directory.net, vec![item.receipt_entry(header)]))
+                let entry = match view.has_entered(item) {
+                    true => item.receipt_entry(header),
+                    false => item.unentered_receipt_entry(header),
+                };
+                Some(Voucher::sign(&self.directory.net, vec![entry]))
             };
+            let vouched = items.iter().map(|(item, _)| item).chain(&call.keep.entered);
             let (vouchers, contacts) =
-                (items.iter().filter_map(vouch).collect(), self.directory.contacts(sources));
+                (vouched.filter_map(vouch).collect(), self.directory.contacts(sources));
             let keep = Keep { council: self.council, vouchers, contacts, ..call.keep };
             let (replica, term) = (self.clone(), raft.established_term());
             self.world().spawn(async move {

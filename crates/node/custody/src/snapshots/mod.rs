@@ -108,12 +108,17 @@ pub struct Item {
 }
 
 impl Item {
-    /// What a leader signs when it asks for a copy. The holder can then show, after the council has lost its catalog,
-    /// that the copy is not its own invention.
+    /// What a leader signs for a copy that its council has entered. The holder can then show that, after the council has
+    /// lost its catalog. Earlier releases signed this for any copy.
     pub fn receipt_entry(&self, header: &Header) -> ReceiptEntry {
         let hash = blake3::hash(&encode(&(header, self)));
         let digest = Digest(std::array::from_fn(|byte| hash.as_bytes()[byte]));
         ReceiptEntry { digest, serial: 0, base: None, elapsed_s: None }
+    }
+
+    /// What a leader signs for a copy that is yet to be entered. It shows only that the copy is not its holder's invention.
+    pub fn unentered_receipt_entry(&self, header: &Header) -> ReceiptEntry {
+        ReceiptEntry { serial: 1, ..self.receipt_entry(header) }
     }
 
     /// An order of its holders. One gives up a spare copy only for holders that come before it, so the first never do.

@@ -20,8 +20,8 @@ use crate::receipt::Voucher;
 
 const PREFIX: &str = "snapshot-";
 const FORMAT: Format<SnapshotFile> = Format::new("snapshot", 1);
-/// A copy that is made before its council has entered it ends in the first, and the second is appended once it has. Any other
-/// ending counts as entered, since earlier releases wrote neither.
+/// A copy that is made before its council has entered it ends in the first. Once it has, the leader's voucher for that
+/// and the second are appended. Any other ending counts as entered, since earlier releases wrote neither.
 const UNENTERED: &[u8] = b"entered?";
 const ENTERED: &[u8] = b"!";
 
@@ -44,7 +44,7 @@ struct FileEntry {
 struct SnapshotFile {
     header: Header,
     checkpoint: Checkpoint,
-    /// The word of the leader that asked for the copy. It follows the rest, and files of 1.0.0-rc.1 end without it.
+    /// The word of the leader that asked for the copy, or for its mark. It follows the rest, and files of 1.0.0-rc.1 end without it.
     #[serde(skip)]
     voucher: Option<Voucher>,
     #[serde(skip)]
@@ -65,7 +65,12 @@ impl SnapshotFile {
         let (version, body) = FORMAT.split(content).ok()?;
         let parse = |body: &[u8]| {
             let (file, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-            Some(Self { voucher: decode(rest), is_unentered: rest.ends_with(UNENTERED), ..file })
+            let (first, marks) = match postcard::take_from_bytes(rest) {
+                Ok((voucher, marks)) if !rest.starts_with(UNENTERED) => (Some(voucher), marks),
+                _ => (None, rest),
+            };
+            let voucher = marks.strip_prefix(UNENTERED).and_then(decode).or(first);
+            Some(Self { voucher, is_unentered: rest.ends_with(UNENTERED), ..file })
         };
         let file = FORMAT.read_body(version, body, parse).ok();
         file.filter(|file| file.name() == name && file.checkpoint.is_intact())
@@ -163,18 +168,22 @@ impl SnapshotStore {
         }
     }
 
-    /// Notes on the disk that the council has entered these copies.
-    pub async fn mark(&self, is_entered: impl Fn(&Item) -> bool) {
+    /// Notes on the disk that the council has entered this copy.
+    pub async fn mark(&self, entered: Item, voucher: Option<&Voucher>) {
         let disk = self.world.disk();
-        for name in self.names(|entry, item| entry.is_unentered && is_entered(item)) {
-            let is_marked =
-                disk.append(&name, ENTERED.into()).await.is_ok() && disk.sync(&name).await.is_ok();
+        let mark = Bytes::from_iter(voucher.into_iter().flat_map(encode).chain(ENTERED.iter().copied()));
+        for name in self.names(|entry, item| entry.is_unentered && *item == entered) {
+            let is_marked = disk.append(&name, mark.clone()).await.is_ok() && disk.sync(&name).await.is_ok();
             if let Some(entry) = self.files.lock().get_mut(&name) {
-                entry.is_unentered &= !is_marked;
+                if is_marked {
+                    entry.is_unentered = false;
+                    entry.bytes += mark.len() as u64;
+                    entry.voucher = voucher.cloned().or(entry.voucher.take());
+                }
                 continue;
             }
             // It was dropped meanwhile, so the append may have begun a new file.
-            if disk.read(&name).await.is_ok_and(|content| content.as_deref() == Some(ENTERED)) {
+            if disk.read(&name).await.is_ok_and(|content| content.as_ref() == Some(&mark)) {
                 disk.remove(&name).await.unwrap_or_default();
             }
         }

@@ -22,7 +22,7 @@ pub struct Keep {
     pub headers: Vec<Header>,
     /// Each with the peers to fetch it from, unless it is on the member's own disk.
     pub items: Vec<(Item, Vec<PeerId>)>,
-    /// The leader's, one for each item.
+    /// The leader's, one for each item and for each that is entered.
     pub vouchers: Vec<Voucher>,
     /// Copies that the member has yet to mark as entered, and may now.
     pub entered: Vec<Item>,

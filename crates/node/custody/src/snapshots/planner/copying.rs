@@ -99,7 +99,8 @@ impl Planner {
             let is_rested =
                 holder.answered.is_none_or(|answered| view.time_as_leader >= answered + SAVE_RETRY);
             let entered = holder.unentered().filter(|item| view.has_entered(item));
-            let entered: Vec<_> = entered.take(SAVE_BATCH_PARTS_MAX).collect();
+            // Each goes with a voucher, as the items do.
+            let entered: Vec<_> = entered.take(SAVE_BATCH_PARTS_MAX.saturating_sub(items.len())).collect();
             let is_wanted = !items.is_empty()
                 || is_due(holder)
                 || (is_rested && !(unproven.is_empty() && entered.is_empty()));

@@ -18,13 +18,14 @@ use crate::snapshots::{Change, Header, Item, SnapshotId};
 pub(super) const SURVIVORS_KNOWN_AFTER: Duration = Duration::from_secs(30);
 
 impl Planner {
-    /// For each member: the copies that only it has, that the catalog lacks, and whose vouchers it has yet to show.
+    /// For each member: the copies that only it has or has marked, that the catalog lacks, and whose vouchers it has yet to show.
     pub(super) fn unproven(&self, view: &View<'_>) -> BTreeMap<PeerId, Vec<Item>> {
         let is_unproven = |holder: &SnapshotHolder, item: &Item| {
             (view.lacks(item) || !view.catalog().snapshots.contains_key(&item.id))
                 // A leader that is taking a snapshot knows what it asked for, unless the council has forgotten that.
                 && (self.is_in_doubt(view) || !view.is_taking(item.id))
-                && self.holders_of(item).count() == 1
+                && (self.holders_of(item).count() == 1
+                    || (self.sure_holders(item).count() == 1 && !holder.unentered().any(|other| other == *item)))
                 && !holder.vouched.contains_key(item)
         };
         let of = |(&peer, holder): (&PeerId, &SnapshotHolder)| {
@@ -92,9 +93,17 @@ impl Planner {
         // A leader that died while it took a snapshot may have left a stray copy, which nobody repaired.
         let most_held = rivals.into_values().filter_map(|items| {
             let is_believed = |&(_, item): &(usize, Item)| {
-                let (holders, header) = (&self.holders[&item], &catalog.snapshots[&item.id].header);
-                view.believes(holders, item.id)
-                    || holders.iter().any(|&peer| self.is_vouched(peer, header, Some(item)))
+                // If the council may have entered another, it takes the word of two that it entered this one.
+                let is_witnessed = catalog.has_witnessed(item.id);
+                let holders: BTreeSet<_> = match is_witnessed {
+                    true => self.holders_of(&item).collect(),
+                    false => self.sure_holders(&item).collect(),
+                };
+                let is_vouched = |&peer: &PeerId| {
+                    self.is_vouched(peer, &catalog.snapshots[&item.id].header, Some(item))
+                        && (is_witnessed || self.members[&peer].vouched_as_entered.contains(&item))
+                };
+                view.believes(&holders, item.id) || holders.iter().any(is_vouched)
             };
             let (copies, item) = items.into_iter().filter(is_believed).max()?;
             // A lone copy may be such a stray, so the others' holders are given longer.

@@ -7,7 +7,7 @@ use super::inheriting::SURVIVORS_KNOWN_AFTER;
 use super::{Planner, View};
 use crate::snapshots::catalog::Manifest;
 use crate::snapshots::wire::{Listed, Summary};
-use crate::snapshots::{SNAPSHOT_COPIES, SnapshotId};
+use crate::snapshots::{Item, SNAPSHOT_COPIES, SnapshotId};
 use crate::state_machine::Copies;
 
 /// The time to enter what the survivors hold.
@@ -17,7 +17,8 @@ impl Planner {
     /// `None` while a new leader is still finding out, since "incomplete" would then be a wrong answer.
     pub fn list(&self, view: &View<'_>, locate: Option<SnapshotId>) -> Option<Listed> {
         let (records, catalog) = (&view.council_state.records, &view.council_state.catalog);
-        let summaries: Vec<_> = catalog.snapshots.values().map(|manifest| self.summary(manifest)).collect();
+        let summaries: Vec<_> =
+            catalog.snapshots.values().map(|manifest| self.summary(view, manifest)).collect();
         let is_whole = view.council_state.generation() == 0
             && summaries.iter().all(|summary| summary.parts as usize == records.len());
         let is_known = view.knows_members() && records.values().all(|record| !record.in_census);
@@ -50,11 +51,15 @@ impl Planner {
         })
     }
 
-    fn summary(&self, manifest: &Manifest) -> Summary {
+    fn summary(&self, view: &View<'_>, manifest: &Manifest) -> Summary {
+        // A leader marks its own copy first, with a voucher that proves nothing, since that is its own.
+        let is_marked = |item: &Item| {
+            self.sure_holders(item).any(|peer| peer != view.me || self.holders_of(item).count() == 1)
+        };
         let copies = || {
             manifest
                 .items()
-                .filter(|item| self.is_surely_held(item))
+                .filter(is_marked)
                 .map(|item| self.sure_holders(&item).filter(|&peer| self.counts(peer, &item)).count().max(1))
         };
         Summary {

@@ -80,7 +80,7 @@ impl View<'_> {
             && self.catalog().snapshots.get(&item.id).is_some_and(|manifest| manifest.lacks(item.part))
     }
 
-    fn has_entered(&self, item: &Item) -> bool {
+    pub fn has_entered(&self, item: &Item) -> bool {
         self.catalog().snapshots.get(&item.id).and_then(|manifest| manifest.item(item.part)) == Some(*item)
     }
 
@@ -110,6 +110,8 @@ struct SnapshotHolder {
     unproven: Vec<Item>,
     /// Those that it has answered for, each with the header under which another member has vouched for it, if one has.
     vouched: BTreeMap<Item, Option<Header>>,
+    /// Those whose vouchers say that they were entered.
+    vouched_as_entered: BTreeSet<Item>,
     /// When a call last ended, and when one last ended without all that it asked for.
     answered: Option<Duration>,
     failed: Option<Duration>,
@@ -151,6 +153,7 @@ impl Planner {
                 pending: None,
                 unproven: Vec::new(),
                 vouched: BTreeMap::new(),
+                vouched_as_entered: BTreeSet::new(),
                 answered: None,
                 failed: None,
             };
@@ -169,7 +172,13 @@ impl Planner {
             let entries: Vec<_> = vouchers.into_iter().flat_map(|voucher| voucher.receipt.entries).collect();
             for item in std::mem::take(&mut holder.unproven) {
                 let mut headers = holder.headers().iter().filter(|header| header.id == item.id);
-                let header = headers.find(|header| entries.contains(&item.receipt_entry(header))).cloned();
+                let is_entered = |header: &Header| entries.contains(&item.receipt_entry(header));
+                let header = headers
+                    .find(|header| {
+                        is_entered(header) || entries.contains(&item.unentered_receipt_entry(header))
+                    })
+                    .cloned();
+                holder.vouched_as_entered.extend(header.as_ref().is_some_and(is_entered).then_some(item));
                 holder.vouched.insert(item, header);
             }
             holder.has_room = has_room;
@@ -253,6 +262,7 @@ impl Planner {
         }
         let held: BTreeSet<_> = holdings.items.iter().collect();
         holder.vouched.retain(|item, _| held.contains(item));
+        holder.vouched_as_entered.retain(|item| held.contains(item));
         let hash = holdings.hash();
         holder.holdings = Some((holdings, hash));
     }
