@@ -1,7 +1,7 @@
 # The long checks of 1.0.0-rc.2
 
 **Result.** The run of 300 million tokens passed, and no scenario that was run broke a promise or was void. The drills found one bug,
-a stall that lost nothing. **Several scenarios were not run,** for want of cores.
+a stall that lost nothing. **Only three of the ten scenarios were run,** for want of cores, and `home` and `full-size` are not among them.
 
 All ran on one machine of 32 cores, whose other cores and disk were busy with builds and tests. So their speeds can't be compared with
 [those of an idle machine](../docs/performance.md).
@@ -18,6 +18,7 @@ Each ran once, as its file has it, with its own seed and all its faults. The tex
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `hostile` | `33cced25` | 5 | 0 | 0.53% | 140 | 1.880 | 41,736 | none | 8.67 |
 | `split` | `33cced25` | 5 | 0 | 0.07% | 20 | 1.883 | 25,272 | 50 | 9.85 |
+| `night` | `33cced25` | 5, shared for its last minutes | 0 | 0.02% | 60 | 1.879 | 23,383 | 727, while holders were off | 5.69 |
 
 Every expert was callable at the end of each.
 
@@ -39,9 +40,12 @@ are not in the tree. All shared their cores with other work. We ran 46 at `7fe0a
 
 The drill of a full disk waits for 30 minutes, which is longer than the drills' runner allows, so it was run by itself.
 
+We ran 25 of the drills of the commands again at `33cced25`, and 10 of those of the Python client and of learning at `fd0c1b80`, which has that fix. All passed, the owner that leaves among them.
+The rest were not run on that later code.
+
 ## Not run
 
 - `thousand` needs the whole machine, `modest` 24 cores, `deep` 20 and `routers` about 14.
-- `home`, `full-size`, `night` and `hot`.
+- `home` and `full-size` need 16 cores or more, and `hot` about 8. So nothing here ran experts of `loom`'s size, or more than 40 nodes.
 - `scripts/rolling-upgrade` needs two more release builds.
 - `scripts/whole-loom` needs 41 machines.
