@@ -15,8 +15,7 @@ We weighed a rule for the leader, that a copy from after a leap needs two member
 **Tests.** `a_blackout_while_two_councils_merge_adopts_nothing_of_the_second` and `a_census_after_a_merge_takes_nothing_of_the_second_council` failed before, and pass on
 seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_first_ones_saves` failed without the rule for audits.
 
-**Cost.** One more small file, on members that have left a second council. `order recover` still takes the highest versions from members that have not left it, as `status` says during a split:
-`known_bug_a_census_during_a_split_takes_nothing_of_the_second_council`. Members could tell a census which chain they had followed, which we haven't tried.
+**Cost.** One more small file, on members that have left a second council.
 
 **Tried against it.** Two more ways led to the second council's weights.
 
@@ -25,8 +24,20 @@ seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_fir
 - *A member that slept through the merge* showed its copies to a census. Members now name the disowned copies that they hold, and a census passes over a part's epoch that two of them name. A liar's word is not enough, nor can it make
   others disown anything, which takes the same witnesses as a merge. `a_census_takes_nothing_from_a_member_of_the_second_council_that_slept_through_the_merge` failed before. That costs one more list in a search's reply.
 
-**What is left.** If fewer than two of a copy's other holders have seen the merge, the census hears what it would from one liar and the honest holders of a true save, which it must take.
-`known_bug_a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge` shows it.
+## The census makes the merge
+
+**How it showed.** A census still took the second council's copies if the order came during the split, or if fewer than two of a copy's holders had seen the merge.
+
+**Fix** (`replica/former_split.rs`). Members tell a census which chain they had followed, and since when. If they name several, the leader fetches those, and applies the rule of a merge with the same witnesses. The witnesses must also be more than half as many as
+the second council's members that answer. It then reads those members' answers as if they had given way.
+
+**Tests.** `a_census_during_a_split_takes_nothing_of_the_second_council` and `a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge` had been expected to fail.
+`a_census_disowns_nothing_of_the_first_council_although_its_founders_clock_was_a_day_ahead` guards the other side. Nobody else has tried to break this, and no test has a liar in it.
+
+**Cost.** One call on the wire, made up to 16 times in a search whose members name several chains. A member that doesn't answer it can add 12 s to each search. Saves from before the split are passed over too, in the case that is still open below.
+
+**What is left.** Where the second council would not have given way, the order takes the highest versions, as `status` says during a split: `known_bug_a_census_that_hears_few_of_the_first_council_takes_nothing_of_the_second`. Fewer witnesses would let
+a forgotten trial undo a large run. And a member keeps its former chain only in memory, so one that restarts during the census counts for neither half. It could write that down, which we haven't tried.
 
 ## A true save is disowned too
 

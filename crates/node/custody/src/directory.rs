@@ -154,6 +154,10 @@ impl Directory {
         true
     }
 
+    pub fn former_chain(&self, council: u16) -> Option<Chain> {
+        self.known.lock().former.get(&council).cloned()
+    }
+
     pub fn histories(&self, council: u16) -> Histories {
         let known = self.known.lock();
         let present = known.leader_certificates.get(&council).map(|one| &one.chain);

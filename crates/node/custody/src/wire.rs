@@ -90,6 +90,7 @@ calls! {
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
     224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
     225: Unseat [SMALL] => bool [SMALL], Control, Custody;
+    228: AskFormerChain [SMALL] => Option<Chain> [LIST], Call, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -466,6 +467,32 @@ pub struct DiskInventory {
     /// What it went over to then.
     pub joined: Histories,
     pub followed: Histories,
+    pub former: Option<FormerChain>,
+}
+
+impl DiskInventory {
+    /// Names such copies as disowned, and says nothing else of them.
+    pub fn disown(&mut self, is_disowned: impl Fn(Version) -> bool) {
+        let disowned = self.held.extract_if(.., |(_, label)| is_disowned(label.version));
+        self.disowned.extend(disowned.map(|(part, label)| (part, label.version)));
+        self.in_snapshots.retain(|(_, label)| !is_disowned(label.version));
+        self.remembered.retain(|(_, copies)| !is_disowned(copies.label.version));
+    }
+}
+
+/// Of the chain that a member followed in the generation before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FormerChain {
+    /// That of its last certificate.
+    pub number: u64,
+    /// Since when the member followed it, in Unix seconds.
+    pub since_s: Option<u64>,
+}
+
+/// Leader to member, in a census whose members have followed different chains.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AskFormerChain {
+    pub council: u16,
 }
 
 /// What a member knows of its council's first generation.

@@ -124,11 +124,9 @@ impl CopyHolder {
             disowned: Vec::new(),
             joined: membership.joined(),
             followed: self.context.directory.histories(membership.council),
+            former: membership.former_chain(),
         };
-        let disowned = inventory.held.extract_if(.., |(_, label)| membership.is_disowned(label.version));
-        inventory.disowned = disowned.map(|(part, label)| (part, label.version)).collect();
-        inventory.in_snapshots.retain(|(_, label)| !membership.is_disowned(label.version));
-        inventory.remembered.retain(|(_, copies)| !membership.is_disowned(copies.label.version));
+        inventory.disown(|version| membership.is_disowned(version));
         inventory
     }
 

@@ -14,10 +14,10 @@ use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskCouldVote, AskGiven, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit,
-    Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign,
-    CreateReplica, Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall,
-    RaftCallReply, Search, Survey, Unseat,
+    AskConfiguration, AskCouldVote, AskFormerChain, AskGiven, AskHeld, AskLaterSaves, AskRecorded,
+    AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner,
+    Countersign, CreateReplica, Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting,
+    RaftCall, RaftCallReply, Search, Survey, Unseat,
 };
 
 impl Member {
@@ -140,6 +140,9 @@ impl Member {
                 .replica_in(council, generation)
                 .and_then(|replica| replica.hear_unseat(from, leader))
                 .is_some()
+        });
+        self.on(|member, _, AskFormerChain { council }| async move {
+            member.context.directory.former_chain(council)
         });
         self.on(|member, _, AskContents { council }| async move { member.replica(council)?.contents() });
     }

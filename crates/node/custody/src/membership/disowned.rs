@@ -33,7 +33,7 @@ pub fn epoch_of(version: Version) -> (u32, u32) {
 }
 
 /// A second council begins with a leap, so a lower epoch is from before the two parted.
-fn follows_a_leap(version: &Version) -> bool {
+pub fn follows_a_leap(version: &Version) -> bool {
     version.epoch >= EPOCH_LEAP_MIN
 }
 

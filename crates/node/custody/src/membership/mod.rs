@@ -13,7 +13,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
-pub use disowned::{Disowners, Epochs, epoch_of, peek_disowned};
+pub use disowned::{Disowners, Epochs, epoch_of, follows_a_leap, peek_disowned};
 pub use replica_slot::{ReplicaNews, peek_fence};
 
 use crate::context::Context;
@@ -34,6 +34,8 @@ pub struct CouncilMembership {
     leader: Mutex<LeaderView>,
     slot: Mutex<ReplicaSlot>,
     followed: Mutex<Option<followed::Followed>>,
+    /// What that was in an earlier generation, if this node has not restarted since.
+    followed_before: Mutex<Option<followed::Followed>>,
     /// `None` unless this node has left a second council.
     disowned: Mutex<Option<disowned::Disowned>>,
     /// It is held by the replica that may write the council's log.
@@ -72,6 +74,7 @@ impl CouncilMembership {
             leader: Mutex::default(),
             slot: Mutex::default(),
             followed: Mutex::default(),
+            followed_before: Mutex::default(),
             disowned: Mutex::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),

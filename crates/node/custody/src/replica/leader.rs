@@ -389,7 +389,7 @@ impl Replica {
             let first = self.directory.call(member, &search, SLOW_CALL_TIME).await;
             if first.is_ok() { first } else { self.directory.call(member, &search, SLOW_CALL_TIME).await }
         };
-        let mut results = SearchResults::default();
+        let mut answers = Vec::new();
         for (reply, &member) in join_all(members.iter().map(ask)).await.into_iter().zip(&members) {
             // Pure clients are not heard, or a member could make its own witnesses.
             let is_member = self.directory.net.member_behind(member) == member;
@@ -399,8 +399,13 @@ impl Replica {
             {
                 inventory.first_council = FirstCouncil::Unknown;
             }
-            results.add(member, inventory);
+            answers.push((member, inventory));
         }
+        if parts_to_search.iter().any(|(_, record)| record.in_census && !record.is_in_review()) {
+            self.merge_former_councils(&mut answers).await;
+        }
+        let mut results = SearchResults::default();
+        answers.into_iter().for_each(|(member, inventory)| results.add(member, inventory));
         self.with(|state| {
             let (leader_state, (_, council_state)) = (state.leader_state.as_mut()?, state.raft.state()?);
             // A holder may have come back meanwhile.

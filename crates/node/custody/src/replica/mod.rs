@@ -30,6 +30,7 @@ mod commit;
 mod configuration_check;
 mod cross_checks;
 mod former_leaders;
+mod former_split;
 mod last_saves;
 mod leader;
 mod neglect;

@@ -53,6 +53,7 @@ impl SearchResults {
             disowned,
             joined,
             followed,
+            former: _,
         } = inventory;
         let history = |histories: Histories, version: Version| {
             histories.into_iter().flatten().find(|one| one.0 == version.generation).map(|one| one.1)

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use hivemesh_custody::FoundOnDisk;
-use hivemesh_ids::Version;
+use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{Testbed, run};
 
 use crate::offline::open;
@@ -117,28 +117,72 @@ fn a_census_takes_nothing_from_half_a_second_council_that_slept_through_the_merg
     run(290, async |bed| recover_with(bed, &[9, 10]).await);
 }
 
-/// One member's word against a save is what a liar would give.
+/// One member's word against a save is what a liar would give, so the leader must compare the chains.
 #[test]
-#[should_panic(expected = "has gone on from the second council's copy")]
-fn known_bug_a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge() {
+fn a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge() {
     run(283, async |bed| recover_with(bed, &[8, 9, 10]).await);
 }
 
 /// The order comes before any member has given way.
+async fn recover_during_a_split(bed: Testbed, lost: &[usize]) {
+    let (mut swarm, true_saves) = overtaken(bed).await;
+    swarm.kill(&swarm.up());
+    swarm.bed.heal();
+    swarm.restart(1).await;
+    swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+    for node in (0..11).filter(|node| *node != 1 && !lost.contains(node)) {
+        swarm.restart(node).await;
+    }
+    assert_goes_on_from(&swarm, true_saves).await;
+}
+
+#[test]
+fn a_census_during_a_split_takes_nothing_of_the_second_council() {
+    run(288, async |bed| recover_during_a_split(bed, &[]).await);
+}
+
+/// So few would not have made it give way either. They might be all that is left of a forgotten trial.
 #[test]
 #[should_panic(expected = "has gone on from the second council's copy")]
-fn known_bug_a_census_during_a_split_takes_nothing_of_the_second_council() {
-    run(288, async |bed| {
-        let (mut swarm, true_saves) = overtaken(bed).await;
-        swarm.kill(&swarm.up());
-        swarm.bed.heal();
-        swarm.restart(1).await;
-        swarm.recover(1, &swarm.organiser, 1).await.unwrap();
-        for node in (0..11).filter(|&node| node != 1) {
-            swarm.restart(node).await;
-        }
-        assert_goes_on_from(&swarm, true_saves).await;
-    });
+fn known_bug_a_census_that_hears_few_of_the_first_council_takes_nothing_of_the_second() {
+    run(288, async |bed| recover_during_a_split(bed, &[3, 4, 5, 6, 7]).await);
+}
+
+/// The first council's chain bears the later date, so only its members' own dates keep its saves from being disowned.
+#[test]
+fn a_census_disowns_nothing_of_the_first_council_although_its_founders_clock_was_a_day_ahead() {
+    let story = |seed| {
+        run(seed, async |bed| {
+            let (mut swarm, half) = split_with(bed, 1, [7, 7], [86_400.0, 0.0]).await;
+            swarm.train(false);
+            swarm.wait(90).await;
+            let mut true_saves = Vec::new();
+            for part in swarm.parts() {
+                let (first, second) =
+                    (saved_at(&swarm, 1, part).await, saved_at(&swarm, half[1], part).await);
+                // Both have leapt. In a split that stays, the order takes the highest versions.
+                if first < second {
+                    return false;
+                }
+                true_saves.push(first);
+            }
+            swarm.kill(&swarm.up());
+            swarm.bed.heal();
+            swarm.restart(1).await;
+            swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+            for node in (0..15).filter(|&node| node != 1) {
+                swarm.restart(node).await;
+            }
+            assert_goes_on_from(&swarm, true_saves).await;
+            true
+        })
+    };
+    assert!((291..311).any(story));
+}
+
+async fn saved_at(swarm: &Swarm, node: usize, part: PartId) -> Version {
+    let saved = swarm.machine(node).run(swarm.life(node).archive.saved(part)).await.unwrap();
+    saved.unwrap().unwrap().version
 }
 
 /// The swarm stops for good after the merge, or in the middle of a census, when no log says which saves were the last.
