@@ -7,6 +7,7 @@ use futures::future::select_ok;
 use hivemesh_corpus::{Attachment, Digest, Manifest};
 use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
 use hivemesh_ids::PeerId;
+use hivemesh_model::files::{Export, locate};
 use hivemesh_node::Account;
 
 use super::source::ExportSource;
@@ -63,6 +64,14 @@ impl Attachments {
     /// The files in `out` that can't be had now, and may be the last copies. Nothing shows that they are of this run, so
     /// they stay beside its weights only if the export may be `partial`.
     pub fn to_keep(&self, out: &Path, partial: bool) -> Result<Vec<&'static str>> {
+        // Readers load the weights and the tokenizer at two moments, so no swap may change the tokenizer.
+        ensure!(
+            self.lacks_tokenizer
+                || tokenizer_in(out).is_none_or(|old| old.json_as_applied() == self.tokenizer),
+            "{} holds a model with another tokenizer, which its readers could mix with this one; move that model's \
+             files away and run this again, or name another folder",
+            out.display()
+        );
         let lacking = [
             (TOKENIZER_FILE, self.lacks_tokenizer),
             (TOKENIZER_CONFIG_FILE, self.lacks_tokenizer),
@@ -93,6 +102,13 @@ impl Attachments {
     }
 }
 
+/// `None` if the folder has none that anyone could read.
+fn tokenizer_in(out: &Path) -> Option<Tokenizer> {
+    let is_of_bytes = || Export::open(out).is_ok_and(|old| old.spec().vocab == Tokenizer::Bytes.vocab());
+    let words = Tokenizer::read(Some(&locate(out, TOKENIZER_FILE))).ok();
+    words.or_else(|| is_of_bytes().then_some(Tokenizer::Bytes))
+}
+
 /// All of a run's manifests name the same attachments, and once text has been added, members keep only the newest.
 async fn any_manifest(source: &impl ExportSource, first: Digest) -> Option<Manifest> {
     let fetch = async |digest| Manifest::decode(&source.piece(digest).await.ok_or(())?).map_err(drop);
@@ -110,5 +126,39 @@ pub fn contributors_json(ranked: Vec<(PeerId, Account)>) -> String {
     match ranked.is_empty() {
         true => String::new(),
         false => format!("{:#}\n", serde_json::Value::from_iter(ranked.into_iter().map(entry))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hivemesh_model::ModelSpec;
+    use hivemesh_model::files::{ExportWriter, Storage};
+    use serde_json::json;
+
+    use super::*;
+
+    fn words(word: &str) -> Tokenizer {
+        let file = json!({
+            "model": { "type": "WordLevel", "unk_token": "?", "vocab": { "?": 0, word: 1 } },
+            "truncation": { "max_length": 2, "strategy": "LongestFirst", "stride": 0 },
+        });
+        Tokenizer::from_json(file.to_string().into()).unwrap()
+    }
+
+    #[test]
+    fn no_export_takes_the_place_of_one_with_another_tokenizer() {
+        let may_follow = |old: &[u8], new: Tokenizer| {
+            let out = tempfile::tempdir().unwrap();
+            let spec = ModelSpec { grid: vec![2, 2], ..ModelSpec::tiny().with_layers(1) };
+            let writer = ExportWriter::open(out.path(), &spec, Storage::COMPACT, None).unwrap();
+            writer.finish(&[(TOKENIZER_FILE, old)]).unwrap();
+            let attachments = Attachments { tokenizer: new.json_as_applied(), ..Attachments::default() };
+            attachments.to_keep(out.path(), true).is_ok()
+        };
+        let cat = words("cat").json_as_applied();
+        assert!(may_follow(&cat, words("cat")) && may_follow(&[], Tokenizer::Bytes));
+        assert!(may_follow(words("cat").json(), words("cat")), "earlier releases wrote it as it was given");
+        assert!(!may_follow(&cat, words("dog")), "a reader could get one's weights and the other's words");
+        assert!(!may_follow(&cat, Tokenizer::Bytes) && !may_follow(&[], words("cat")));
     }
 }
