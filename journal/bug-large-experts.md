@@ -55,6 +55,7 @@ Seed 4100032 had stopped showing it before the fix, so it proves nothing now.
 so the curve shows it. One that then answers with noise is believed until the next check. The Python client has no filter.
 
 **Tried against it.** An expert was made loud and saved, and a minute later its host began to answer with noise. It was accused within a minute and then named, and the trainers' loss went on falling.
-By reading, an expert stays in use if a later check can't be made, as without a council, and its answers are then bounded only as all numbers on the wire are.
+An expert stayed in use if no later check could be made, as without a council, whatever its host then answered. Now a check that gets no save to compare with takes the verdict back.
+`a_large_expert_is_left_out_again_when_it_cannot_be_compared_with_its_save` failed before. The cost is that one failed fetch leaves an honest large expert out until the next check.
 The time before a trainer's first check is what the first test of this showed, so that is an expected failure again: `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert`.
 Only the save tells such an expert from noise. To use it unchecked would let every `garbage` host in, and to give no score meanwhile would let one stop the curve.

@@ -72,6 +72,10 @@ impl OutputFilter {
         _ = if is_borne_out { self.borne_out.insert(part) } else { self.borne_out.remove(&part) };
     }
 
+    pub fn is_borne_out(&self, part: PartId) -> bool {
+        self.borne_out.contains(&part)
+    }
+
     /// Leaves out huge outputs, and those of experts that are steadily too large, as if they had not answered. Their
     /// tokens' other experts then take their place. Returns what it took from each place, for [`Pass::shrink`].
     ///

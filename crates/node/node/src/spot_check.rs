@@ -127,15 +127,17 @@ impl SpotCheck {
         let (world, spec) = (self.client.world(), self.client.spec().clone());
         let latest = world.within(SAMPLE_PATIENCE, self.client.sample(part)).await??;
         let (owner, epoch) = (latest.host, latest.version);
-        let PartState { version: saved, bytes, .. } =
-            self.archive.fetch_avoiding(part, spec.checkpoint_bytes(part), Some(owner)).await.ok()??;
+        let save = self.archive.fetch_avoiding(part, spec.checkpoint_bytes(part), Some(owner)).await;
+        // A later epoch may have begun from a snapshot.
+        let is_comparable = |save: &PartState| save.version <= epoch || save.version.same_epoch(epoch);
+        let Some(PartState { version: saved, bytes, .. }) = save.ok().flatten().filter(is_comparable) else {
+            // An earlier check says nothing of what its host answers now.
+            self.trainer.set_borne_out(part, false);
+            return None;
+        };
         let earlier = earlier.into_iter().filter(|one| one.host == owner && one.version.same_epoch(epoch));
         let CallSample { version: served, answer, .. } =
             [latest].into_iter().chain(earlier).min_by_key(|one| one.version.step.abs_diff(saved.step))?;
-        // A later epoch may have begun from a snapshot.
-        if saved > served && !saved.same_epoch(served) {
-            return None;
-        }
         let is_large = self.trainer.large_experts().contains(&part);
         let compare = move || {
             let is_drift = |steps| spec.is_drift(part, &bytes, &answer, steps) == Some(true);

@@ -198,6 +198,10 @@ impl Trainer {
         self.shared.output_filter.lock().too_large()
     }
 
+    pub fn is_borne_out(&self, expert: PartId) -> bool {
+        self.shared.output_filter.lock().is_borne_out(expert)
+    }
+
     pub fn set_borne_out(&self, expert: PartId, is_borne_out: bool) {
         self.shared.output_filter.lock().set_borne_out(expert, is_borne_out);
     }
