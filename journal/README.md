@@ -253,6 +253,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [One member's records](bug-one-members-records.md): a hidden host, a full store, and a dead host that stays listed.
 - [Late bans](bug-late-bans.md): a connected client never heard of them.
 - [Reflection](bug-reflection.md): replies, relayed packets and a mirror's redirects went to any address.
+- [The upload limit](bug-upload-limit.md): a node sent a little more than it was allowed.
 - [Memory under churn](bug-memory-under-churn.md): the heap counted for 72 minutes; the rise was the allocator's.
 - [Waiting handlers](bug-waiting-handlers.md): they took the memory budget, and QUIC's buffers were outside it.
 - [Dead hosts in lookups](bug-dead-hosts-listed.md): on one member's word, or after a sleep.

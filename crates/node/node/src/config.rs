@@ -95,6 +95,11 @@ impl Allowance {
         (hosting, cores)
     }
 
+    /// A fiftieth below the limit. The pacer may run 0.15 s ahead, and the limit must hold over any 15 s.
+    pub(crate) fn paced_bytes_per_s(&self) -> Option<u64> {
+        self.upload_bytes_per_s.map(|limit| limit - limit / 50)
+    }
+
     pub(crate) fn corpus_disk_bytes(&self) -> u64 {
         self.disk_bytes.map_or(CORPUS_DISK_BYTES, |bytes| bytes / 100 * CORPUS_DISK_PERCENT)
     }

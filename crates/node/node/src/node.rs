@@ -111,7 +111,7 @@ impl Node {
 
     async fn start_on(net: Net, config: NodeConfig, own: Option<LoadedRun>) -> Result<Self, JoinError> {
         let world = net.world();
-        net.set_upload_limit(config.allowance.upload_bytes_per_s);
+        net.set_upload_limit(config.allowance.paced_bytes_per_s());
         net.set_flow_limit(config.allowance.flows);
         let dht = Dht::start(net.clone(), DhtConfig { keeps_records: true });
         let orders = OrderGossip::new(net.clone(), dht.clone(), config.invite.organiser());
@@ -301,7 +301,7 @@ impl Node {
         let room = Capacity::of(run, &allowance, trainer.is_some());
         *self.0.room.lock() = room;
         let (hosting_cores, cores) = allowance.cores(room.can_train);
-        net.set_upload_limit(allowance.upload_bytes_per_s);
+        net.set_upload_limit(allowance.paced_bytes_per_s());
         net.set_flow_limit(allowance.flows);
         net.set_back_off(allowance.back_off);
         net.world().set_cpu_share(cores);
