@@ -13,7 +13,10 @@ old model 19 times and the new one 33 times, and each loaded.
 **A load that spans the swap.** `transformers` opens files one at a time, and took some of each export. The model's own `from_pretrained` now notes which files the names lead to, before
 and after, and the config's text. If any has changed it raises an error that says to try again. `load_export` compared only the versions, which two exports can share, and now does the same.
 `test_an_export_that_is_replaced_between_two_of_its_files_is_refused` and `test_transformers_refuses_one_exports_weights_with_anothers_config` failed before.
-The tokenizer is a load of its own, and an older export brings its own code, which has no such check.
+An older export brings its own code, which has no such check, and which a reader has loaded before we can change it (`test_known_bug_an_older_exports_code_notices_that_it_is_replaced` takes the check out of a new one).
+
+**The tokenizer** is a load of its own, for `transformers` and for `eval`, `generate` and `init --from` too, so no check within a load can tie it to the weights. But it differs only between runs.
+So an export now refuses to replace one with another tokenizer. `no_export_takes_the_place_of_one_with_another_tokenizer` failed before. The cost is that such a model must be moved away first, and that the refusal comes only when the weights have been fetched. They are kept for the next attempt.
 
 **Cost.** Two more surveys of every council, and an empty `.export-lock` in the folder. An export from the swarm that
 1.0.0-rc.1 left unfinished begins anew.
@@ -27,4 +30,4 @@ disowns it before it is overwritten. With `--partial` it stands in for one that 
 The cost is that an export of a swarm that trains fetches nearly everything again. One of a snapshot, or of a paused run, goes on from where it was.
 
 **Tried against it.** The Python tests of exports pass with the real native module, and a swarm of real processes. By reading, an export of a swarm that trains never ends if every attempt is cut off sooner than a whole one takes,
-with `--partial` or without. No export can both keep week-old parts and have only the last saves, so the guide sends large exports to a snapshot. The error after a failed fetch no longer says that the next attempt goes on from there.
+with `--partial` or without. No export can both keep week-old parts and have only the last saves, so the guide sends large exports to a snapshot. `known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off` shows it, and `an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off` the way round. The error after a failed fetch no longer says that the next attempt goes on from there.

@@ -58,7 +58,12 @@ A node that hears nobody else for 3 s can still be misled, since it sees just wh
 
 **Cost.** A join through a banned node takes up to 2.5 s longer. Its own `status` may still say for 20 s that it is banned.
 
-**Tried against it.** Its test passes on 12 other seeds. On real processes one join was still late, to an owner that had been banned and unbanned in a blackout ([run 45](../check/PROMISES.md)). It wasn't traced.
+**Tried against it.** Its test passes on 12 other seeds. On real processes one join was still late, to an owner that had been banned and unbanned in a blackout ([run 45](../check/PROMISES.md)).
+By the record, that owner answered other newcomers all the while. This one came through a member that had gone down between the ban and its end, and had been back for 7 s. So it most likely took the old ban, and a pure client asks for orders again only after 30 s.
+`known_bug_a_member_that_was_down_when_a_ban_was_lifted_keeps_no_newcomer_from_an_expert` forces that.
+
+**The late joins of run 34 were a failover.** A restarted owner was given its parts just as the leader died, and the next leader died 6 s later. Its `status` says that it did not serve them for those 14 s, and the judge took them for live.
+Each of the joins was answered within 3 s of its serving them.
 
 ## An owner with a capped uplink
 

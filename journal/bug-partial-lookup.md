@@ -33,5 +33,6 @@ Every other read still takes one node's word. But one that brings no news has th
 Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
 
 **Its limit.** The liar is still believed if both of the key's other servers are overdue, or if it is the only member that a newcomer knows. In an open run one person can be all three servers.
+`known_bug_a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` shows the first. `known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` shows the second, which has no fix: a founder that nobody has joined says just the same.
 
 **Tried against it.** The tests of the lying server and of first lookups pass on 12 other seeds, with their first limits. On real processes, among 10 to 16 nodes on home links and behind routers, with moves and kills, 750 joins took 3.1 s at the median and 6.8 s at most. Two more missed, to an owner that had been killed.

@@ -52,9 +52,9 @@ No call failed that began after the cut had ended (`an_honest_caller_is_answered
 
 - **Short replies.** Only a reply of over a packet turned the limit on, so 19,235 forged bytes of small requests drew 593,351. Now 16 KB of short replies turn it on too, and they draw 71,864: `many_short_replies_cannot_be_turned_on_a_forged_address`.
 - **False challenges.** Any member could write challenges in a peer's name. Their answers took all 24 of that connection's control streams, so the peer never got the node's new contact. Now five a second are answered, and as many again that come by the
-  connection's own route: `challenges_in_a_peers_name_keep_no_other_message_from_it`. One who can also forge that peer's address can still crowd out its true challenges, as one who can flood the link could.
+  connection's own route: `challenges_in_a_peers_name_keep_no_other_message_from_it`. One who can also forge that peer's address can still crowd out its true challenges, as one who can flood the link could: `known_bug_challenges_from_a_peers_forged_address_crowd_out_none_of_its_own`.
 
-By reading, each new proof of a true route also gives a peer its 16 KB again, which it can then turn on a forged address. No test shows that.
+Each new proof of a true route also gives a peer its 16 KB again, which it can then turn on a forged address. With 20 moves, 3,564 forged bytes drew 412,959: `known_bug_proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address`.
 
 Honest peers held. Behind every pair of routers, with 3% loss, 1 MB went each way in under 9 s while one end changed its address. On real processes behind routers, 40% of 16 nodes moved twice, and no promise broke.
 

@@ -74,13 +74,16 @@ and so could save no more. That attack now stops short of the limit, and the see
 A patient wrecker serves true weights and saves false ones. Trainers doubted the answers and trained on the saves, so that an honest one was accused of false gradients:
 `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` failed in two runs of eight. A trainer in doubt now keeps its own copy if the saves have gone far from that too,
 and believes the owner again once it serves what it saves (`a_trainer_keeps_its_copy_if_it_is_the_saves_that_turn_round`). The story then passed on seeds 1 to 7.
-A newcomer has no copy, and can't tell which of the two is false. It takes the save, as the owner's heir will.
+A newcomer has no copy, and can't tell which of the two is false. It takes the save, as the owner's heir will (`known_bug_a_newcomer_does_not_train_on_a_false_save`).
+To take the answer would let an owner frame it, and to take neither would let any owner keep all newcomers from training.
 
 ## Framing through an expert
 
 One of very few trainers can make an expert's outputs unrelated to its save in 20 steps, so that an honest trainer accused the owner. Excusing what so many steps could have done
 would excuse any answer. So a trainer now keeps its answers during the 45 s before its second look, and compares the one whose version is nearest to the save. If that is
 over two steps away it looks again, up to six times in all. An owner that never serves a version near one that it saves is then accused as before, so a swing that goes on for all those looks, with no near answer, still frames it.
+`known_bug_a_swing_through_all_six_looks_gets_no_owner_accused` does that on four seeds of four, at ten times the rate, to trainers that call an expert about once a minute and never just after a save. At the usual rate, with one trainer, it got no further than the third look.
+More looks only move the line, and to accuse nobody would excuse every owner that skips the versions that it saves.
 
 `a_member_that_swings_experts_about_gets_none_of_their_owners_accused` failed without it. `the_steps_that_count_as_near_cannot_swing_an_expert` holds the two steps.
 It costs up to three more minutes before such an owner is accused.

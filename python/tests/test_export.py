@@ -211,6 +211,16 @@ def test_an_export_that_is_replaced_between_two_of_its_files_is_refused(
     assert not any(weights.any() for weights in load(folder).parameters())
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its code is in its own folder")
+def test_known_bug_an_older_exports_code_notices_that_it_is_replaced(exported, tmp_path, monkeypatch):
+    older = shutil.copytree(exported[0].with_name("compact"), tmp_path / "older/compact")
+    with open(older / "modeling_hivemesh.py", "a") as code:
+        code.write("del HivemeshForCausalLM.from_pretrained\n")
+    test_an_export_that_is_replaced_between_two_of_its_files_is_refused(
+        [older], tmp_path, monkeypatch, "transformers"
+    )
+
+
 def test_transformers_refuses_one_exports_weights_with_anothers_config(exported, tmp_path):
     folder = shutil.copytree(exported[0], tmp_path / "model")
     config = AutoConfig.from_pretrained(folder, trust_remote_code=True)

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 
 use futures::future::{join, join_all};
@@ -12,6 +12,7 @@ use hivemesh_links::Nat;
 use hivemesh_net::{Net, NetConfig};
 use hivemesh_testbed::{Links, run};
 use hivemesh_world::Socket;
+use parking_lot::Mutex;
 
 use crate::support::*;
 
@@ -53,17 +54,18 @@ fn long_replies_flow_both_ways_soon_after_each_move_on_lossy_paths() {
     assert!(slow.is_empty(), "{slow:?}");
 }
 
-/// Once it has been given another machine's socket, its packets leave from there, as forged ones seem to.
+/// While it has another machine's socket, its packets leave from there, as forged ones seem to.
 struct Forger {
     own: Arc<dyn Socket>,
-    victims: OnceLock<Arc<dyn Socket>>,
+    victims: Mutex<Option<Arc<dyn Socket>>>,
     forged_bytes: AtomicUsize,
 }
 
 impl Socket for Forger {
     fn send(&self, to: SocketAddr, packet: &[u8]) {
-        self.forged_bytes.fetch_add(self.victims.get().map_or(0, |_| packet.len()), Relaxed);
-        self.victims.get().unwrap_or(&self.own).send(to, packet);
+        let victims = self.victims.lock();
+        self.forged_bytes.fetch_add(victims.as_ref().map_or(0, |_| packet.len()), Relaxed);
+        victims.as_ref().unwrap_or(&self.own).send(to, packet);
     }
 
     fn send_aside(&self, to: SocketAddr, packet: &[u8]) {
@@ -85,7 +87,7 @@ fn many_short_replies_cannot_be_turned_on_a_forged_address() {
         bed.set_links(Links::steady(300.0));
         let (host, machine) = (Node::new(&bed), bed.machine());
         let (world, own) = machine.boot();
-        let socket = Arc::new(Forger { own, victims: OnceLock::new(), forged_bytes: AtomicUsize::new(0) });
+        let socket = Arc::new(Forger { own, victims: Mutex::new(None), forged_bytes: AtomicUsize::new(0) });
         let config = NetConfig::new(Node::identity_of(&machine), SECRET);
         let net = Net::start(world.clone(), socket.clone(), config).unwrap();
         net.dial(host.machine.address(), world.now() + s(10.0)).await.unwrap();
@@ -97,13 +99,58 @@ fn many_short_replies_cannot_be_turned_on_a_forged_address() {
         join_all((0..1000).map(|_| ask(0))).await;
         bed.sleep(s(2.0)).await;
 
-        socket.victims.get_or_init(|| bed.machine().boot().1);
+        *socket.victims.lock() = Some(bed.machine().boot().1);
         let before = host.machine.sent_bytes() as usize;
         join_all((0..500).map(|_| ask(1100))).await;
         let (forged, reflected) =
             (socket.forged_bytes.load(Relaxed), host.machine.sent_bytes() as usize - before);
         assert!(reflected > 16_000, "the forgery was not believed at all");
         assert!(reflected <= 3 * forged + 64_000, "{forged} forged bytes made it send {reflected}");
+    });
+}
+
+/// See `journal/bug-reflection.md`.
+#[test]
+#[should_panic(expected = "forged bytes drew")]
+fn known_bug_proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address() {
+    run(2, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let (host, machine, (victim, victims)) = (Node::new(&bed), bed.machine(), bed.machine().boot());
+        let (world, own) = machine.boot();
+        let socket = Arc::new(Forger { own, victims: Mutex::new(None), forged_bytes: AtomicUsize::new(0) });
+        let config = NetConfig::new(Node::identity_of(&machine), SECRET);
+        let net = Net::start(world.clone(), socket.clone(), config).unwrap();
+        net.dial(host.machine.address(), world.now() + s(10.0)).await.unwrap();
+        let ask = async |reply_bytes| {
+            let request = Echo::<CONTROL> { body: pattern(0), reply_bytes };
+            net.call(host.net.id(), &request, world.now() + s(10.0)).await.unwrap();
+        };
+        let reflected = Arc::new(AtomicUsize::new(0));
+        let (count, listening) = (reflected.clone(), victims.clone());
+        victim.spawn(async move {
+            let mut buffer = [0; 2000];
+            while let Ok((bytes, _)) = std::future::poll_fn(|cx| listening.poll_recv(cx, &mut buffer)).await {
+                count.fetch_add(bytes, Relaxed);
+            }
+        });
+
+        let began = bed.now();
+        for _ in 0..20 {
+            machine.change_address();
+            ask(0).await;
+            bed.sleep(s(0.3)).await;
+            *socket.victims.lock() = Some(victims.clone());
+            let is_honest_again = async {
+                bed.sleep(s(0.2)).await;
+                *socket.victims.lock() = None;
+                ask(0).await;
+            };
+            join(ask(20_000), is_honest_again).await;
+        }
+        let (forged, reflected) = (socket.forged_bytes.load(Relaxed), reflected.load(Relaxed));
+        let allowed = 3 * forged + 1000 * (bed.now() - began).as_secs() as usize + 48_000;
+        assert!(reflected > 10_000, "the forgery was not believed at all");
+        assert!(reflected <= allowed, "{forged} forged bytes drew {reflected}, and not {allowed}");
     });
 }
 
@@ -143,4 +190,37 @@ fn challenges_in_a_peers_name_keep_no_other_message_from_it() {
         })
     });
     assert_eq!(outcomes, [(true, true); 4], "whether it was answered, and its new contact was taken");
+}
+
+/// Only one who could also flood the link can do this. See `journal/bug-reflection.md`.
+#[test]
+#[should_panic(expected = "its true challenges were crowded out")]
+fn known_bug_challenges_from_a_peers_forged_address_crowd_out_none_of_its_own() {
+    for round_trip_ms in [100.0, 400.0, 700.0, 1000.0] {
+        run(3, |bed| async move {
+            bed.set_links(Links::steady(round_trip_ms));
+            let (mover, machine) = (Node::new(&bed), bed.machine());
+            let (world, socket) = machine.boot();
+            let config = NetConfig::new(Node::identity_of(&machine), SECRET);
+            let peer = Net::start(world.clone(), socket.clone(), config).unwrap();
+            peer.serve(|_, echo: Echo<BULK>| std::future::ready(pattern(echo.reply_bytes)));
+            assert!(mover.net.learn(peer.contact()));
+            let fetch = async || {
+                let request = Echo::<BULK> { body: pattern(0), reply_bytes: 200_000 };
+                mover.net.call_expecting(peer.id(), &request, 200_000, mover.net.world().now() + s(8.0)).await
+            };
+            fetch().await.unwrap();
+            let (challenge, target, clock) =
+                (challenge_in_the_name_of(peer.id()), mover.machine.clone(), world.clone());
+            world.spawn(async move {
+                loop {
+                    socket.send(target.address(), &challenge);
+                    clock.sleep(s(0.001)).await;
+                }
+            });
+            bed.sleep(s(3.0)).await;
+            mover.machine.change_address();
+            assert!(fetch().await.is_ok(), "its true challenges were crowded out");
+        });
+    }
 }

@@ -294,6 +294,19 @@ mod tests {
         assert!(!copy.doubts(&served(104, opposite), 0, now), "the owner serves what it has saved");
     }
 
+    /// An owner that saves true weights and serves false ones looks the same. See `journal/bug-shard-owners.md`.
+    #[test]
+    #[should_panic(expected = "it trains on the false save")]
+    fn known_bug_a_newcomer_does_not_train_on_a_false_save() {
+        let (now, opposite) = (Instant::now(), Quantized::new(&[-1.0], 1, Bits::Eight));
+        let served = Answer { output: weights(1), ..answer(100) };
+        let mut copy = ShardCopy::initial(weights(0).into(), now, 0);
+        copy.set_reference(&opposite, served.version, 0);
+        assert!(copy.doubts(&served, 0, now));
+        copy.take_saved(served.version, &CachedShard::new(opposite.clone().into()), now);
+        assert!(copy.version().is_none() || *copy.fall_back().0 != opposite, "it trains on the false save");
+    }
+
     /// An honest shard must be believed then, and moves in the same way. See `journal/bug-shard-owners.md`.
     #[test]
     #[should_panic(expected = "it trains on false weights")]

@@ -2,9 +2,12 @@
 
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use hivemesh_client::Client;
+use hivemesh_custody::PartHost;
 use hivemesh_ids::PartId;
 use hivemesh_links::Host;
+use hivemesh_run::Order;
 use hivemesh_scenario::DiskLeft;
 use hivemesh_world::{Attack, Offence};
 use rand::Rng as _;
@@ -79,6 +82,65 @@ fn a_member_that_swings_experts_about_gets_none_of_their_owners_accused() {
             swarm.wait(30).await;
             assert_eq!(swarm.charges(None), []);
         }
+    });
+}
+
+/// Teaches the expert another function of its input every few seconds, and never the same one again.
+async fn swing_ever_onwards(client: Client, expert: PartId) {
+    let (world, mut rng) = (client.world(), client.world().rng());
+    loop {
+        let (until, map) = (world.now() + Duration::from_secs(4), [(); 8].map(|()| rng.random_range(0..16)));
+        while world.now() < until {
+            world.sleep(Duration::from_millis(50)).await;
+            let rows = Vec::from_iter((0..64 * 8).map(|_| rng.random_range(-1.7..1.7_f32)));
+            let Ok(answer) = client.forward(expert, &rows).await else { continue };
+            let wanted =
+                rows.chunks(8).flat_map(|x| map.map(|from| if from < 8 { x[from] } else { -x[from - 8] }));
+            let error = Vec::from_iter(answer.output.iter().zip(wanted).map(|(y, wanted)| y - wanted));
+            let _lost = client.backward(&answer.ticket, &error).await;
+        }
+    }
+}
+
+/// An owner that never serves what it saves looks the same. See `journal/bug-shard-owners.md`.
+#[test]
+#[should_panic(expected = "an honest owner is accused")]
+fn known_bug_a_swing_through_all_six_looks_gets_no_owner_accused() {
+    let sets = [
+        "swarm.nodes=6",
+        "swarm.train_share=0.8",
+        "links.rtt_ms=[50,100]",
+        "traffic.probes.backward_share=0",
+    ];
+    play(&sets, async |swarm| {
+        swarm.wait(30).await;
+        swarm.set_working(false);
+        swarm.give(Order::ScaleRate(10.0)).await;
+        let clients = |trains: bool| {
+            let hosts =
+                swarm.nodes().into_iter().filter(|&host| swarm.plan().member(host).trains() == trains);
+            Vec::from_iter(hosts.map(|host| swarm.node(host).unwrap().client().clone()))
+        };
+        let (liar, trainers) = (clients(false).remove(0), clients(true));
+        for expert in swarm.experts() {
+            liar.world().spawn(swing_ever_onwards(liar.clone(), expert));
+        }
+        // The honest trainers are slow, and their calls fall when an expert is far from its save.
+        let rows = Vec::from_iter((0..64).map(|at| (at as f32).powi(2).sin()));
+        let call_seldom = async |expert: PartId| {
+            let is_far = || {
+                let served = swarm.node(swarm.owner(expert)?)?.host().version(expert)?;
+                Some(served.step > swarm.view().saved(expert)?.version.step + 25)
+            };
+            for _ in 0..60 {
+                swarm.wait(50).await;
+                swarm.until("the swing", 300, || is_far() == Some(true)).await;
+                join_all(trainers.iter().map(|trainer| trainer.forward(expert, &rows))).await;
+                let is_framed = swarm.charges(None).iter().any(|charge| charge.1 == Offence::FalseSave);
+                assert!(!is_framed, "an honest owner is accused");
+            }
+        };
+        join_all(swarm.experts().into_iter().map(call_seldom)).await;
     });
 }
 

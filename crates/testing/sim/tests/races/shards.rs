@@ -13,7 +13,7 @@ impl Harness {
         self.record().setup().spec.shard_parts().collect()
     }
 
-    async fn give(&self, order: Order) {
+    pub async fn give(&self, order: Order) {
         let probe = self.plan().members.iter().find(|member| member.role == Role::Probe).unwrap().host;
         let guest = self.guest(probe).unwrap();
         assert!(self.machine(probe).run(guest.give(self.organiser(), order)).await.unwrap() > 0);

@@ -5,6 +5,8 @@ mod folders;
 #[cfg(feature = "demo")]
 pub mod for_lab;
 mod source;
+#[cfg(test)]
+mod tests;
 
 use std::path::PathBuf;
 use std::sync::Arc;

@@ -1,0 +1,76 @@
+use std::cell::Cell;
+
+use bytes::Bytes;
+use clap::{Args as _, FromArgMatches as _};
+use hivemesh_corpus::Digest;
+use hivemesh_custody::PartState;
+use hivemesh_ids::{Fingerprint, Version};
+use hivemesh_model::{ModelSpec, TrainablePart};
+use hivemesh_node::Credit;
+use hivemesh_run::RunFile;
+
+use super::*;
+
+/// A swarm whose parts are all saved at `step`, on a link that fails before half of them have come.
+struct BriefSource {
+    run: RunFile,
+    step: u64,
+    fetched: Cell<u32>,
+}
+
+impl ExportSource for BriefSource {
+    fn run(&self) -> &RunFile {
+        &self.run
+    }
+
+    fn identity(&self) -> Option<String> {
+        Some("swarm".into())
+    }
+
+    async fn fetch(&self, part: PartId) -> Result<Fetched> {
+        self.fetched.update(|count| count + 1);
+        ensure!(self.fetched.get() < self.run.model.parts() / 2, "the link has failed");
+        let bytes = TrainablePart::initial(&Arc::new(self.run.model.clone()), part).checkpoint().into();
+        let version = Version { generation: 0, epoch: 1, step: self.step };
+        Ok(Fetched::Saved(PartState { version, weights: Fingerprint::default(), bytes }))
+    }
+
+    async fn is_still(&self, _: PartId, version: Version) -> bool {
+        version.step == self.step
+    }
+
+    async fn piece(&self, _: Digest) -> Option<Bytes> {
+        None
+    }
+
+    async fn later_manifests(&self) -> Vec<Digest> {
+        Vec::new()
+    }
+
+    async fn credit(&self) -> Credit {
+        Credit::default()
+    }
+}
+
+fn ends_within_ten_brief_attempts(steps_between: u64) -> bool {
+    let out = tempfile::tempdir().unwrap();
+    let words = Args::augment_args(clap::Command::new("export")).get_matches_from(["export"]);
+    let args = Args { out: out.path().into(), ..Args::from_arg_matches(&words).unwrap() };
+    let run = RunFile::new("test", ModelSpec { grid: vec![4, 4], ..ModelSpec::tiny().with_layers(1) });
+    (0..10).any(|attempt| {
+        let source = BriefSource { run: run.clone(), step: attempt * steps_between, fetched: Cell::new(0) };
+        guest::block_on(export(&source, &args)).is_ok()
+    })
+}
+
+#[test]
+fn an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off() {
+    assert!(ends_within_ten_brief_attempts(0));
+}
+
+/// It could end only with parts that are not the last saves. See `journal/bug-exports.md`.
+#[test]
+#[should_panic(expected = "it never ends")]
+fn known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off() {
+    assert!(ends_within_ten_brief_attempts(1), "it never ends");
+}
