@@ -49,3 +49,14 @@ The rest were not run on that later code.
 - `home` and `full-size` need 16 cores or more, and `hot` about 8. So nothing here ran experts of `loom`'s size, or more than 40 nodes.
 - `scripts/rolling-upgrade` needs two more release builds.
 - `scripts/whole-loom` needs 41 machines.
+
+## Five hundred new seeds
+
+Of seeds 6000000 to 6000499, at `92fe64a2`, 498 passed. Of those, 36 met a known issue or needed an order, and said so. The other two end with a council that saves nothing. Neither reports a lost save.
+
+- **6000294** fails at `7fe0a998` too. Full disks hold up a change of voters for 42 s, during which four of the new voters are destroyed and a fifth restarts. The change then commits, and
+  can't be finished. The simulator looks only at the old voters, so it gives no `order recover`.
+- **6000356.** A council has rightly shrunk to five. Three lose power, and one of them is destroyed before the next election. By elimination, the simulator takes a member that was removed for
+  serving garbage for a spare that the council should have used, and so gives no order either.
+
+Both are known issues of councils that need an order. The simulator has not been changed, and we have not tried the order on either.
