@@ -32,7 +32,12 @@ Every other read still takes one node's word. But one that brings no news has th
 **Cost.** A first `lookup` dials up to three servers more. On home links 20 of 1,800 timed out, where 3 of 1,300 had; without the connected peer's word it was 78 of 1,200. That word is a new kind of query, and a quiet server no longer waits 250 ms before it checks that it has not slept.
 Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
 
-**Its limit.** The liar is still believed if both of the key's other servers are overdue, or if it is the only member that a newcomer knows. In an open run one person can be all three servers.
-`known_bug_a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` shows the first. `known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` shows the second, which has no fix: a founder that nobody has joined says just the same.
+**Its limit.** The liar is still believed if it is the only member that a newcomer knows. In an open run one person can be all three servers.
+`known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` shows the first, which has no fix: a founder that nobody has joined says just the same.
+
+**While the other two are silent.** The next nearest servers answered in their place, with none of their records, and so the liar was believed. Now a read without two witnesses gives no answer if two of the key's servers have fallen silent
+within 12 s, which is the time that writers need to find others, unless a successor calls its listing complete. `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` failed before, and its twin, which asks through one newcomer after another, passed before too.
+The twin failed on seed 10 while successors didn't count: a newcomer that noticed the silence late was left without an answer long after the writers had moved.
+The cost is that `lookup` can time out for those 12 s when nobody lies. A reader must have been told of the silent servers to miss them, so by reading, one whose informants have all given them up already can still be misled until the host has written again.
 
 **Tried against it.** The tests of the lying server and of first lookups pass on 12 other seeds, with their first limits. On real processes, among 10 to 16 nodes on home links and behind routers, with moves and kills, 750 joins took 3.1 s at the median and 6.8 s at most. Two more missed, to an owner that had been killed.

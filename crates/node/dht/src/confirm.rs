@@ -83,10 +83,21 @@ impl DhtInner {
             Some(()) = by_short_cut => true,
             Some(()) = by_helpers_word => true,
         };
+        let answered = answered && self.has_heard_enough(key, &witnesses.lock());
         if answered {
             self.state().watchlist.mark_confirmed(key, self.world.now());
         }
         answered
+    }
+
+    /// Those that answer in place of silent servers may have none of their records yet. So they count only if they say
+    /// that the writers have come to them.
+    fn has_heard_enough(&self, key: Key, witnesses: &BTreeSet<PeerId>) -> bool {
+        let table = &self.state().table;
+        let servers = table.recent_servers(key, self.world.now());
+        let silent = servers.iter().filter(|&&server| table.is_silent(server)).count();
+        let successors = witnesses.iter().filter(|witness| !servers.contains(witness)).count();
+        witnesses.len() >= WITNESSES || REPLICAS - silent + successors >= WITNESSES
     }
 
     /// The connected member that answers soonest, unless enough of the key's servers are connected.

@@ -140,12 +140,20 @@ impl RoutingTable {
     /// Whether this node is one of the closest servers to `key`. One that has only
     /// just fallen silent still counts, since its writers may not yet have noticed and come here instead.
     pub fn is_near(&self, key: Key, now: Instant) -> bool {
-        let has_writers = |entry: &RoutingEntry| {
+        let mine = key.distance(self.me);
+        self.servers_with_writers(now).filter(|peer| key.distance(*peer) < mine).count() < REPLICAS
+    }
+
+    /// The key's servers, with those that have fallen silent so lately that its writers may have found no others yet.
+    pub fn recent_servers(&self, key: Key, now: Instant) -> Vec<PeerId> {
+        nearest(key, REPLICAS, self.servers_with_writers(now))
+    }
+
+    fn servers_with_writers(&self, now: Instant) -> impl Iterator<Item = PeerId> {
+        self.select(move |entry| {
             entry.role == DhtRole::Server
                 && entry.silence.is_none_or(|silence| now < silence.since + SETTLED_AFTER)
-        };
-        let mine = key.distance(self.me);
-        self.select(has_writers).filter(|peer| key.distance(*peer) < mine).count() < REPLICAS
+        })
     }
 
     /// Where a lookup starts. With no server left, anybody is better than nobody.
