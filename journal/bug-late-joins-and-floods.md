@@ -60,7 +60,8 @@ A node that hears nobody else for 3 s can still be misled, since it sees just wh
 
 **Tried against it.** Its test passes on 12 other seeds. On real processes one join was still late, to an owner that had been banned and unbanned in a blackout ([run 45](../check/PROMISES.md)).
 By the record, that owner answered other newcomers all the while. This one came through a member that had gone down between the ban and its end, and had been back for 7 s. So it most likely took the old ban, and a pure client asks for orders again only after 30 s.
-`known_bug_a_member_that_was_down_when_a_ban_was_lifted_keeps_no_newcomer_from_an_expert` forces that.
+`a_member_that_was_down_when_a_ban_was_lifted_keeps_no_newcomer_from_an_expert` forces that, and failed before. Now a node that holds any ban, and has missed a comparison of orders, also catches up before it answers a newcomer,
+which can take 2.5 s. One that was away only between two comparisons still doesn't. Run 45 was not repeated.
 
 **The late joins of run 34 were a failover.** A restarted owner was given its parts just as the leader died, and the next leader died 6 s later. Its `status` says that it did not serve them for those 14 s, and the judge took them for live.
 Each of the joins was answered within 3 s of its serving them.

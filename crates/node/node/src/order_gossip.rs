@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::join_all;
@@ -106,13 +106,23 @@ pub(crate) struct OrderGossip {
     news: Notify,
     /// A few of the members that this node has been in touch with.
     met: Mutex<BTreeSet<PeerId>>,
+    /// When it last compared its orders with a member's.
+    compared: Mutex<Option<Instant>>,
     ignores_bans: AtomicBool,
 }
 
 impl OrderGossip {
     pub fn new(net: Net, dht: Dht, organiser: PeerId) -> Arc<Self> {
-        let (set, met) = (Mutex::new(OrderSet::new(organiser)), Mutex::default());
-        Arc::new(Self { net, dht, set, news: Notify::new(), met, ignores_bans: AtomicBool::new(false) })
+        let (set, met, compared) = (Mutex::new(OrderSet::new(organiser)), Mutex::default(), Mutex::default());
+        Arc::new(Self {
+            net,
+            dht,
+            set,
+            news: Notify::new(),
+            met,
+            compared,
+            ignores_bans: AtomicBool::new(false),
+        })
     }
 
     pub fn read<T>(&self, reader: impl FnOnce(&OrderSet) -> T) -> T {
@@ -234,9 +244,13 @@ impl OrderGossip {
     }
 
     /// Nobody tells a banned node that it has been admitted again. A newcomer that took its old orders would refuse it,
-    /// and might know nobody else.
-    pub async fn catch_up_if_banned(&self) {
-        if self.net.is_banned_itself() {
+    /// and might know nobody else. A node that has been away may likewise have missed the end of another's ban.
+    pub async fn catch_up_on_bans(&self) {
+        let is_recent = |then| self.net.world().since(then) < ORDERS_COMPARE_EVERY + ASK_TIMEOUT;
+        let has_been_away = !self.compared.lock().is_some_and(is_recent);
+        if self.net.is_banned_itself()
+            || (has_been_away && self.read(|set| !set.membership().banned.is_empty()))
+        {
             // Those who refuse it count as silent, and the rest are banned too.
             let mut peers = self.dht.met();
             peers.shuffle(&mut self.net.world().rng());
@@ -263,11 +277,9 @@ impl OrderGossip {
 
     pub async fn exchange_with(&self, peer: PeerId) -> Option<()> {
         let deadline = self.net.world().now() + ASK_TIMEOUT;
-        let Some(theirs) =
-            self.net.call(peer, &CompareOrders(self.read(OrderSet::digest)), deadline).await.ok()?
-        else {
-            return Some(());
-        };
+        let theirs = self.net.call(peer, &CompareOrders(self.read(OrderSet::digest)), deadline).await.ok()?;
+        *self.compared.lock() = Some(self.net.world().now());
+        let Some(theirs) = theirs else { return Some(()) };
         self.merge(theirs);
         self.push(peer, self.read(OrderSet::signed)).await
     }

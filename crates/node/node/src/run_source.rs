@@ -102,7 +102,7 @@ impl LoadedRun {
         net.serve::<JoinRequest, _, _>(move |_, _| {
             let (run_file, orders) = (signed.clone(), orders.clone());
             async move {
-                orders.catch_up_if_banned().await;
+                orders.catch_up_on_bans().await;
                 JoinReply { run_file, orders: orders.read(OrderSet::signed) }
             }
         });
