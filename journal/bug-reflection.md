@@ -54,7 +54,8 @@ No call failed that began after the cut had ended (`an_honest_caller_is_answered
 - **False challenges.** Any member could write challenges in a peer's name. Their answers took all 24 of that connection's control streams, so the peer never got the node's new contact. Now five a second are answered, and as many again that come by the
   connection's own route: `challenges_in_a_peers_name_keep_no_other_message_from_it`. One who can also forge that peer's address can still crowd out its true challenges, as one who can flood the link could: `known_bug_challenges_from_a_peers_forged_address_crowd_out_none_of_its_own`.
 
-Each new proof of a true route also gives a peer its 16 KB again, which it can then turn on a forged address. With 20 moves, 3,564 forged bytes drew 412,959: `known_bug_proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address`.
+Each new proof of a true route also gave a peer its 16 KB again, which it could then turn on a forged address. With 20 moves, 3,564 forged bytes drew 412,959. Now a proof earns nothing: `proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address`.
+So a peer that moves twice within 16 s may wait a round trip for a shorter reply too. A new connection still begins with 16 KB.
 
 Honest peers held. Behind every pair of routers, with 3% loss, 1 MB went each way in under 9 s while one end changed its address. On real processes behind routers, 40% of 16 nodes moved twice, and no promise broke.
 

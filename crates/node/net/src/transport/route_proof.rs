@@ -153,7 +153,8 @@ impl Transport {
             let Some(challenge) = proof.challenge.take_if(|challenge| challenge.nonce == nonce) else {
                 return false;
             };
-            (proof.proven, proof.credit_bytes) = (Some(challenge.hops), FREE_BYTES);
+            // A proof earns nothing, or a peer with two true routes could turn one allowance after another on a third.
+            (proof.proven, proof.credit_bytes) = (Some(challenge.hops), proof.credit_bytes.min(FREE_BYTES));
             self.connections.mark_dirty(number);
             true
         })

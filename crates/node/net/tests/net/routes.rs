@@ -109,10 +109,8 @@ fn many_short_replies_cannot_be_turned_on_a_forged_address() {
     });
 }
 
-/// See `journal/bug-reflection.md`.
 #[test]
-#[should_panic(expected = "forged bytes drew")]
-fn known_bug_proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address() {
+fn proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address() {
     run(2, |bed| async move {
         bed.set_links(Links::steady(100.0));
         let (host, machine, (victim, victims)) = (Node::new(&bed), bed.machine(), bed.machine().boot());
