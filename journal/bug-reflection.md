@@ -51,8 +51,9 @@ No call failed that began after the cut had ended (`an_honest_caller_is_answered
 **Tried against it,** in `net/tests/net/routes.rs`. Two things broke, and each test failed before its fix.
 
 - **Short replies.** Only a reply of over a packet turned the limit on, so 19,235 forged bytes of small requests drew 593,351. Now 16 KB of short replies turn it on too, and they draw 71,864: `many_short_replies_cannot_be_turned_on_a_forged_address`.
-- **False challenges.** Any member could write challenges in a peer's name. Their answers took all 24 of that connection's control streams, so the peer never got the node's new contact. Now five a second are answered, and as many again that come by the
-  connection's own route: `challenges_in_a_peers_name_keep_no_other_message_from_it`. One who can also forge that peer's address can still crowd out its true challenges, as one who can flood the link could: `known_bug_challenges_from_a_peers_forged_address_crowd_out_none_of_its_own`.
+- **False challenges.** Any member could write challenges in a peer's name. Their answers took all 24 of that connection's control streams, so the peer never got the node's new contact. Now five a second are answered, and as many again that are the peer's own: `challenges_in_a_peers_name_keep_no_other_message_from_it`.
+  At first those were known by their route, so one who could forge the peer's address crowded them out. Now three of a nonce's eight bytes are a tag under the connection's keys, which leaves 40 bits to guess:
+  `challenges_from_a_peers_forged_address_crowd_out_none_of_its_own`.
 
 Each new proof of a true route also gave a peer its 16 KB again, which it could then turn on a forged address. With 20 moves, 3,564 forged bytes drew 412,959. Now a proof earns nothing: `proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address`.
 So a peer that moves twice within 16 s may wait a round trip for a shorter reply too. A new connection still begins with 16 KB.

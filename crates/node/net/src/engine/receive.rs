@@ -101,7 +101,7 @@ impl Engine {
                 Purpose::Relay,
             ),
             Ok(Packet::ProbeAnswer(nonce)) => self.nat.far_relays.on_answer(nonce),
-            Ok(Packet::Challenge { from, nonce }) => self.transport.on_challenge(route, from, nonce),
+            Ok(Packet::Challenge { from, nonce }) => self.transport.on_challenge(from, nonce),
             Err(UnreadablePacket::Stranger { version, mac }) => {
                 self.transport.refuse_stranger(route, version, mac, bytes)
             }

@@ -27,6 +27,17 @@ const CHALLENGE_EVERY: Duration = Duration::from_millis(200);
 /// Answers may be this far ahead of that pace.
 const ANSWERS_BURST: Duration = Duration::from_millis(600);
 
+/// A nonce has this many random bytes. The rest are a tag that only the connection's two ends can make.
+const RANDOM_BYTES: usize = 5;
+
+/// The nonce, with its tag written over its end.
+fn tagged(quic: &quinn_proto::Connection, mut nonce: [u8; 8]) -> [u8; 8] {
+    let (random, tag) = nonce.split_at_mut(RANDOM_BYTES);
+    // Without keys it stays untagged, and is answered from the share that strangers can use up.
+    let _untagged = quic.crypto_session().export_keying_material(tag, b"hivemesh challenge", random);
+    nonce
+}
+
 /// The addresses of a route's next hop and of its end. A NAT may change a port at any time.
 type Hops = (IpAddr, IpAddr);
 
@@ -55,7 +66,7 @@ pub struct RouteProof {
     reply_bytes: usize,
     credit_bytes: f64,
     credited_at: Instant,
-    /// The peer's challenges that were answered: those that came by another route than the connection's, and the rest.
+    /// The peer's challenges that were answered: those without a true tag, and the rest.
     answers: [LeakyBucket; 2],
 }
 
@@ -125,7 +136,7 @@ impl Transport {
         if proof.covers(route) || last.is_some_and(|last| self.now - last.sent < CHALLENGE_EVERY) {
             return;
         }
-        let nonce = last.map_or_else(|| self.rng.random(), |last| last.nonce);
+        let nonce = last.map_or_else(|| tagged(&connection.quic, self.rng.random()), |last| last.nonce);
         proof.challenge = Some(Challenge { hops: hops(route), nonce, sent: self.now });
         let from = self.peers.own().id();
         self.link.send(self.now, route, Packet::Challenge { from, nonce }, Purpose::Relay);
@@ -133,12 +144,15 @@ impl Transport {
 
     /// The answer goes by this node's own connection, so it proves nothing for someone who has forged our address.
     ///
-    /// Any member can write a challenge in `from`'s name. Answers to a flood of those would leave no stream for other
+    /// Any member can write a challenge in `from`'s name, and some from its address. Answers to a flood of those would leave no stream for other
     /// control messages, so they are rationed, and in such a way that the true ones keep their share.
-    pub fn on_challenge(&mut self, route: Route, from: PeerId, nonce: [u8; 8]) {
-        let Some(number) = self.peers.get(from).and_then(|peer| peer.connection()) else { return };
+    pub fn on_challenge(&mut self, from: PeerId, nonce: [u8; 8]) {
+        let Some(peer) = self.peers.get(from) else { return };
+        let Some(number) = peer.connection() else { return };
+        let mut connections = peer.all_connections().filter_map(|number| self.connections.get(number));
+        let is_true = connections.any(|known| known.peer().is_some() && tagged(&known.quic, nonce) == nonce);
         let Some(path) = self.connections.get_mut(number).map(|known| &mut known.path) else { return };
-        let answers = &mut path.proof.answers[usize::from(route == path.route)];
+        let answers = &mut path.proof.answers[usize::from(is_true)];
         if answers.queue(self.now) < ANSWERS_BURST {
             answers.charge(self.now, 1, 1.0 / CHALLENGE_EVERY.as_secs_f64());
             self.connections.send_control(number, &ControlMessage::ChallengeAnswer(nonce));

@@ -190,10 +190,8 @@ fn challenges_in_a_peers_name_keep_no_other_message_from_it() {
     assert_eq!(outcomes, [(true, true); 4], "whether it was answered, and its new contact was taken");
 }
 
-/// Only one who could also flood the link can do this. See `journal/bug-reflection.md`.
 #[test]
-#[should_panic(expected = "its true challenges were crowded out")]
-fn known_bug_challenges_from_a_peers_forged_address_crowd_out_none_of_its_own() {
+fn challenges_from_a_peers_forged_address_crowd_out_none_of_its_own() {
     for round_trip_ms in [100.0, 400.0, 700.0, 1000.0] {
         run(3, |bed| async move {
             bed.set_links(Links::steady(round_trip_ms));
