@@ -160,7 +160,7 @@ loss is held-out bits per byte, on the gcide dictionary unless another text is n
 
 ## Bugs
 
-One entry for each: how it showed, its cause, the fix, what that cost, and the test.
+One entry for each: how it showed, its cause, the fix, what that cost, and the test. [The ledger](ledger.md) says in one line how each ended.
 
 - [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
 - [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
