@@ -33,11 +33,12 @@ Every other read still takes one node's word. But one that brings no news has th
 Among a thousand nodes it must also find them hop by hop, which we did not time. The search goes on after a timeout, and the next try joins it.
 
 **Its limit.** The liar is still believed if it is the only member that a newcomer knows. In an open run one person can be all three servers.
-`known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` shows the first, which has no fix: a founder that nobody has joined says just the same.
+`known_bug_one_persons_three_keys_hide_no_host_in_an_open_run` shows that. The host's writes and the reader's questions then reach that person alone, and nothing tells the three keys from three members.
+`known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` shows the other, which has no fix: a founder that nobody has joined says just the same.
 
 **While the other two are silent.** The next nearest servers answered in their place, with none of their records, and so the liar was believed. Now a read without two witnesses gives no answer if two of the key's servers have fallen silent
 within 12 s, which is the time that writers need to find others, unless a successor calls its listing complete. `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` failed before, and its twin, which asks through one newcomer after another, passed before too.
 The twin failed on seed 10 while successors didn't count: a newcomer that noticed the silence late was left without an answer long after the writers had moved.
-The cost is that `lookup` can time out for those 12 s when nobody lies. A reader must have been told of the silent servers to miss them, so by reading, one whose informants have all given them up already can still be misled until the host has written again.
+The cost is that `lookup` can time out for those 12 s when nobody lies. That rule missed [two honest cases](bug-lookups-past-silent-servers.md).
 
 **Tried against it.** The tests of the lying server and of first lookups pass on 12 other seeds, with their first limits. On real processes, among 10 to 16 nodes on home links and behind routers, with moves and kills, 750 joins took 3.1 s at the median and 6.8 s at most. Two more missed, to an owner that had been killed.

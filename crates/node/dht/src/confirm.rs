@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::channel::oneshot;
 use hivemesh_ids::PeerId;
@@ -52,7 +53,7 @@ impl DhtInner {
         if self.stores_all_of(key) || self.state().watchlist.is_confirmed(key, self.world.now()) {
             return true;
         }
-        let witnesses = &Mutex::new(BTreeSet::new());
+        let (witnesses, began) = (&Mutex::new(BTreeSet::new()), self.world.now());
         let query = |peer| async move {
             // With no hops, a node calls its listing complete only if the writers themselves come to it.
             let query = self.read_from(peer, key, 0, ReadPriority::Awaited).await?;
@@ -83,7 +84,7 @@ impl DhtInner {
             Some(()) = by_short_cut => true,
             Some(()) = by_helpers_word => true,
         };
-        let answered = answered && self.has_heard_enough(key, &witnesses.lock());
+        let answered = answered && self.has_heard_enough(key, began, &witnesses.lock());
         if answered {
             self.state().watchlist.mark_confirmed(key, self.world.now());
         }
@@ -92,9 +93,10 @@ impl DhtInner {
 
     /// Those that answer in place of silent servers may have none of their records yet. So they count only if they say
     /// that the writers have come to them.
-    fn has_heard_enough(&self, key: Key, witnesses: &BTreeSet<PeerId>) -> bool {
-        let table = &self.state().table;
-        let servers = table.recent_servers(key, self.world.now());
+    fn has_heard_enough(&self, key: Key, began: Instant, witnesses: &BTreeSet<PeerId>) -> bool {
+        let (state, now) = (self.state(), self.world.now());
+        let table = &state.table;
+        let servers = table.recent_servers(key, state.online_since.unwrap_or(now), began, now);
         let silent = servers.iter().filter(|&&server| table.is_silent(server)).count();
         let successors = witnesses.iter().filter(|witness| !servers.contains(witness)).count();
         witnesses.len() >= WITNESSES || REPLICAS - silent + successors >= WITNESSES

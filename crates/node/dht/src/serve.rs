@@ -53,6 +53,7 @@ impl DhtInner {
         if watches && role != DhtRole::Guest {
             self.state().heard_watcher(from);
         }
+        let (key, wants_records) = (known_peers.key, !matches!(want, Want::Peers));
         let listing = match want {
             Want::Peers => None,
             Want::Records { have, hops, priority } => {
@@ -62,14 +63,22 @@ impl DhtInner {
                 listing.or_else(|| self.own_listing(known_peers.key))
             }
             Want::ConfirmedRecords { have } => {
-                let key = known_peers.key;
                 let confirmed = self.world.within(RECURSION_TIMEOUT, self.confirm(key, None));
                 let (confirmed, awake) = join(confirmed, self.prepare_answer(from, key, 0, asked)).await;
                 let is_awake = awake.is_some() && self.state().awake.covers(asked);
                 is_awake.then(|| self.listing(key, have, ReadPriority::Awaited, confirmed == Some(true)))
             }
         };
-        FindReply { role: self.role(), referrals: self.referrals(from, &[known_peers]), listing }
+        // A reader that has never heard of the silent servers would take their empty successors for the key's own.
+        let is_incomplete = wants_records && !listing.as_ref().is_some_and(|listing| listing.complete);
+        let mut missed = Vec::new();
+        if is_incomplete {
+            missed = self.state().table.missed_servers(key, self.world.now());
+            missed.retain(|&server| known_peers.lacks(server));
+        }
+        let mut referrals = self.referrals(from, &[known_peers]);
+        referrals.extend(missed.into_iter().filter_map(|server| self.net.contact_of(server)));
+        FindReply { role: self.role(), referrals, listing }
     }
 
     /// Returns whether the listing is now complete, or `None` if this node can't vouch for its leases.

@@ -44,6 +44,8 @@ struct RoutingEntry {
 struct Silence {
     since: Instant,
     vouched_for: bool,
+    /// When another peer last named it.
+    named: Option<Instant>,
 }
 
 impl RoutingEntry {
@@ -77,7 +79,7 @@ impl RoutingTable {
     pub fn referred(&mut self, peer: PeerId, now: Instant) {
         let Some(entry) = self.admit(peer) else { return };
         if let Some(silence) = &mut entry.silence {
-            silence.vouched_for = true;
+            (silence.vouched_for, silence.named) = (true, Some(now));
         } else if entry.role == DhtRole::Member && !within(PING_EVERY, entry.heard, now) {
             *entry = RoutingEntry::REFERRED;
             self.revision += 1;
@@ -89,7 +91,7 @@ impl RoutingTable {
         if let Some(entry) = self.entries.get_mut(&peer)
             && entry.silence.is_none()
         {
-            entry.silence = Some(Silence { since: asked, vouched_for: false });
+            entry.silence = Some(Silence { since: asked, vouched_for: false, named: None });
             self.revision += 1;
         }
     }
@@ -145,8 +147,25 @@ impl RoutingTable {
     }
 
     /// The key's servers, with those that have fallen silent so lately that its writers may have found no others yet.
-    pub fn recent_servers(&self, key: Key, now: Instant) -> Vec<PeerId> {
-        nearest(key, REPLICAS, self.servers_with_writers(now))
+    ///
+    /// It may be only this node that doesn't hear them. So a silence counts from when it came back `online`, and not at
+    /// all if another has named the server since a read `began`.
+    pub fn recent_servers(&self, key: Key, online: Instant, began: Instant, now: Instant) -> Vec<PeerId> {
+        let may_have_writers = |silence: Silence| {
+            now < silence.since.max(online) + SETTLED_AFTER || silence.named >= Some(began)
+        };
+        let is_recent = |entry: &RoutingEntry| {
+            entry.role == DhtRole::Server && entry.silence.is_none_or(may_have_writers)
+        };
+        nearest(key, REPLICAS, self.select(is_recent))
+    }
+
+    /// The key's servers that have just fallen silent, if fewer than two are left.
+    pub fn missed_servers(&self, key: Key, now: Instant) -> Vec<PeerId> {
+        let mut silent = nearest(key, REPLICAS, self.servers_with_writers(now));
+        let is_missed = |entry: &RoutingEntry| entry.silence.is_some() && entry.heard.is_some();
+        silent.retain(|server| self.entries.get(server).is_some_and(is_missed));
+        if silent.len() >= REPLICAS - 1 { silent } else { Vec::new() }
     }
 
     fn servers_with_writers(&self, now: Instant) -> impl Iterator<Item = PeerId> {

@@ -10,7 +10,8 @@ use crate::Key;
 use crate::announcement::{AnnouncementId, SignedAnnouncement};
 use crate::key::leading_bits;
 use crate::limits::{
-    ANNOUNCEMENT_BYTES_MAX, KEY_WRITERS_MAX, KEYS_PER_RENEWAL_MAX, LEASE, PAGE_BYTES, SHORTLIST, TTL_UNIT,
+    ANNOUNCEMENT_BYTES_MAX, KEY_WRITERS_MAX, KEYS_PER_RENEWAL_MAX, LEASE, PAGE_BYTES, REPLICAS, SHORTLIST,
+    TTL_UNIT,
 };
 
 /// More than the longest contact.
@@ -50,6 +51,12 @@ pub(crate) struct KnownPeers {
     pub known: Vec<ShortId>,
     /// Known to the asker, but not answering it.
     pub unresponsive: Vec<ShortId>,
+}
+
+impl KnownPeers {
+    pub fn lacks(&self, peer: PeerId) -> bool {
+        !self.known.iter().chain(&self.unresponsive).any(|&known| known == ShortId::of(peer))
+    }
 }
 
 /// What is left of a lease. It is counted from when the request was sent, so it can only shrink as it is
@@ -178,7 +185,7 @@ impl Rpc for Find {
     const PURPOSE: Purpose = Purpose::Dht;
     const BYTES_MAX: usize = 32 + KNOWN_PEERS_BYTES_MAX;
     const REPLY_BYTES_MAX: usize = 32
-        + (SHORTLIST + 1) * CONTACT_BYTES_MAX
+        + (SHORTLIST + 1 + REPLICAS) * CONTACT_BYTES_MAX
         + 2 * KEY_WRITERS_MAX * (size_of::<AnnouncementId>() + 1)
         + PAGE_BYTES_MAX;
 }

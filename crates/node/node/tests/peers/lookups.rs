@@ -1,6 +1,6 @@
 //! A lookup's answer is whole, or it is an error.
 
-use futures::future::join;
+use futures::future::{join, join_all};
 
 use super::*;
 
@@ -134,4 +134,34 @@ fn a_client_whose_clocks_stood_still_calls_no_expert_live_whose_host_died_meanwh
         bed.sleep(seconds(20)).await;
         assert_eq!(guest.client.live_experts().await.len(), 16, "with the heirs");
     });
+}
+
+/// It goes on asking meanwhile, and so gives up on every server.
+#[test]
+fn a_client_that_was_cut_off_is_told_of_every_live_host_or_of_nothing() {
+    let mut wrong = Vec::new();
+    for cut_s in [5, 14, 25] {
+        let wrong = &mut wrong;
+        run(seed() + cut_s, |bed| async move {
+            let swarm = Swarm::of(&bed, 16, 16).await;
+            let (machine, guest) = swarm.guest().await;
+            let look_up_for = async |time_s| {
+                let (until, mut answers) = (bed.now() + seconds(time_s), Vec::new());
+                while bed.now() < until {
+                    let all = join_all((0..16).map(|part| guest.client.lookup(PartId(part))));
+                    answers.push(join(all, bed.sleep(seconds(1) / 4)).await.0);
+                }
+                answers
+            };
+            look_up_for(10).await;
+            bed.partition(&[&machine], &Vec::from_iter(swarm.members.iter().map(|member| &member.machine)));
+            let mut answers = look_up_for(cut_s).await;
+            bed.heal();
+            answers.extend(look_up_for(45).await);
+            assert!(answers.last().unwrap().iter().all(Result::is_ok), "lookups are not answered again");
+            let empty = answers.iter().flatten().flatten().filter(|hosts| hosts.is_empty()).count();
+            wrong.extend((empty > 0).then_some((cut_s, empty)));
+        });
+    }
+    assert!(wrong.is_empty(), "live hosts were left out after so many seconds, so often: {wrong:?}");
 }

@@ -1,0 +1,15 @@
+# Lookups that passed over a key's servers said that live experts had no host
+
+**How it showed.** In two tests, in which nobody lies. Each is below, with its fix.
+
+**The cause.** A reader went on to the next nearest members, which had none of the key's records, and took their word. [The rule against that](bug-partial-lookup.md#a-server-that-lies) held only for servers
+that the reader itself had found silent in the last 12 s.
+
+**A client that had been cut off.** After 14 and 25 s without a link, 21 and 14 of its lookups were answered with no host. It had given up on every server more than 12 s before, and asked the first few that it heard again.
+Now those 12 s begin when the client is back online, and a silent server also counts as missed if any peer names it during the read.
+`a_client_that_was_cut_off_is_told_of_every_live_host_or_of_nothing` failed before.
+
+**A newcomer, just after the servers had died.** The members that it asked had given them up already, and so never named them. Now a member whose listing is not complete also names the key's servers that it has lost in the last 12 s, if they are at least two.
+The newcomer then finds them silent itself. `a_newcomer_is_told_of_servers_that_have_just_fallen_silent` failed before. A window is left if no member that is asked has ever heard those servers, which is unlikely of their nearest neighbours.
+
+**The cost.** Such lookups time out, until two servers are heard or a successor has the key's writers. A reply can have three more contacts. Neither case was run on real processes.
