@@ -61,7 +61,10 @@ A node that hears nobody else for 3 s can still be misled, since it sees just wh
 **Tried against it.** Its test passes on 12 other seeds. On real processes one join was still late, to an owner that had been banned and unbanned in a blackout ([run 45](../check/PROMISES.md)).
 By the record, that owner answered other newcomers all the while. This one came through a member that had gone down between the ban and its end, and had been back for 7 s. So it most likely took the old ban, and a pure client asks for orders again only after 30 s.
 `a_member_that_was_down_when_a_ban_was_lifted_keeps_no_newcomer_from_an_expert` forces that, and failed before. Now a node that holds any ban, and has missed a comparison of orders, also catches up before it answers a newcomer,
-which can take 2.5 s. One that was away only between two comparisons still doesn't. Run 45 was not repeated.
+which can take 2.5 s. Run 45 was not repeated.
+One that was away only between two comparisons can't know that it has missed anything. So a pure client that is given any ban now compares its orders with three members at once, which costs it up to two handshakes and delays no call.
+`a_member_that_missed_the_end_of_a_ban_by_seconds_gives_a_newcomer_no_old_ban_for_long` is that case. A member that has a ban and hears nobody still lets a newcomer in within 6 s at round trips of 1 s
+(`a_member_that_has_a_ban_and_hears_nobody_lets_newcomers_in_on_a_slow_link`).
 
 **The late joins of run 34 were a failover.** A restarted owner was given its parts just as the leader died, and the next leader died 6 s later. Its `status` says that it did not serve them for those 14 s, and the judge took them for live.
 Each of the joins was answered within 3 s of its serving them.

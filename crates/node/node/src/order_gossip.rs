@@ -33,6 +33,8 @@ pub(crate) const MET_MAX: usize = 64;
 const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
 /// The same for a pure client.
 const ORDERS_FETCH_EVERY: Duration = Duration::from_secs(30);
+/// How often a new one that has been given bans looks for more members to ask.
+const SECOND_OPINION_EVERY: Duration = Duration::from_millis(500);
 /// A handshake and a call, on the slowest path.
 const CATCH_UP_TIME: Duration = Duration::from_millis(2500);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
@@ -223,18 +225,39 @@ impl OrderGossip {
     /// For a pure client, which nobody calls: it asks for what it lacks, and passes nothing on.
     pub async fn keep_fetching(self: Arc<Self>) {
         let (world, mut rng) = (self.net.world(), self.net.world().rng());
-        loop {
-            world.sleep(ORDERS_FETCH_EVERY).await;
+        let mut members = || {
             let mut peers = self.dht.members();
             peers.shuffle(&mut rng);
             peers.sort_by_cached_key(|&peer| (self.net.is_silent(peer), !self.net.is_connected(peer)));
-            let question = CompareOrders(self.read(OrderSet::digest));
-            if let Some(&peer) = peers.first()
-                && let Ok(Some(theirs)) = self.net.call(peer, &question, world.now() + ASK_TIMEOUT).await
-            {
-                self.merge(theirs);
-            }
+            peers.into_iter()
+        };
+        // The member that let it in may have missed the end of a ban, and can't know that.
+        let (mut answered, mut next) = (BTreeSet::new(), world.now() + ORDERS_FETCH_EVERY);
+        while self.has_bans() && answered.len() < WITNESSES && world.now() < next {
+            let unasked = members().filter(|peer| !answered.contains(peer)).take(WITNESSES - answered.len());
+            let fetches = join_all(unasked.map(|peer| self.fetch_from(peer)));
+            answered.extend(fetches.await.into_iter().flatten());
+            world.sleep(SECOND_OPINION_EVERY).await;
         }
+        loop {
+            world.sleep_until(next).await;
+            if let Some(peer) = members().next() {
+                self.fetch_from(peer).await;
+            }
+            next = world.now() + ORDERS_FETCH_EVERY;
+        }
+    }
+
+    /// Returns the peer if it answered.
+    async fn fetch_from(&self, peer: PeerId) -> Option<PeerId> {
+        let question = CompareOrders(self.read(OrderSet::digest));
+        let theirs = self.net.call(peer, &question, self.net.world().now() + ASK_TIMEOUT).await.ok()?;
+        theirs.into_iter().for_each(|theirs| self.merge(theirs));
+        Some(peer)
+    }
+
+    fn has_bans(&self) -> bool {
+        self.read(|set| !set.membership().banned.is_empty())
     }
 
     /// Reconciles sets with up to `count` members. Returns how many now have all of ours.
@@ -248,9 +271,7 @@ impl OrderGossip {
     pub async fn catch_up_on_bans(&self) {
         let is_recent = |then| self.net.world().since(then) < ORDERS_COMPARE_EVERY + ASK_TIMEOUT;
         let has_been_away = !self.compared.lock().is_some_and(is_recent);
-        if self.net.is_banned_itself()
-            || (has_been_away && self.read(|set| !set.membership().banned.is_empty()))
-        {
+        if self.net.is_banned_itself() || (has_been_away && self.has_bans()) {
             // Those who refuse it count as silent, and the rest are banned too.
             let mut peers = self.dht.met();
             peers.shuffle(&mut self.net.world().rng());
