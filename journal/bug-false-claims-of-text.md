@@ -28,11 +28,14 @@ a thousand pieces, and a lie about just one of them can go unseen for as long. A
 On virtual time, a corpus of eight caches took a tenth more of the processor to become safe, on four seeds. One of its longer tests took half as much again.
 
 **Left.** A member that really has a piece can show it, and then refuse to send it, or delete it until a spot check finds that.
-Liars can hide from volunteers that a piece with no copy left is lost.
 
-**Tried against it.** [The pleas could be abused](bug-pleas.md). Both things that are left were shown, and are expected failures.
+**Tried against it.** [The pleas could be abused](bug-pleas.md), and [a liar could hide a loss](bug-hidden-loss-of-text.md). Both are mended.
 
-- `known_bug_holders_that_show_the_text_and_will_not_send_it_let_no_volunteer_go` takes all three of a piece's other holders. No check can help, since they could send it to the
-  leaver and refuse everybody afterwards.
-- `known_bug_a_liar_does_not_hide_that_the_text_is_lost` takes one liar. Only the warning is missing. Without the piece nobody can check a claim but by fetching it, and a liar
-  that lets the fetch time out looks the same as a true holder with a crowded uplink. A warning for that would often be false, so none was tried.
+## Holders that show a piece and won't send it
+
+It takes all three of a piece's other holders: `known_bug_holders_that_show_the_text_and_will_not_send_it_let_no_volunteer_go`.
+
+**An attempt that failed.** We had the leaver also fetch a random piece from each holder that it counts. That test then passed. With the same three holders refusing only once the leaver had gone, the text was lost as before.
+So it stops no liar who knows the rule, and it would make an honest leaver wait for a whole piece from each busy uplink. We didn't keep it.
+
+**No rule can mend it.** Until the folder is deleted, such holders send the very packets that honest ones do. Whatever lets a volunteer go among honest holders lets it go among these.

@@ -3,6 +3,7 @@
 mod availability;
 mod batches;
 mod cache;
+mod excerpt;
 pub mod limits;
 mod losses;
 mod manifest;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Digest;
 use crate::availability::Bitfield;
+use crate::excerpt::Excerpt;
 use crate::limits::{PIECE_BYTES_MAX, PIECES_MAX, RETRY_EVERY};
 
 /// Chunks yield the link to calls, so this is far more than their size needs.
@@ -92,6 +93,19 @@ impl Rpc for AskProof {
     const PURPOSE: Purpose = Purpose::Saves;
     const BYTES_MAX: usize = 40 + 32 * PROOFS_AT_ONCE;
     const REPLY_BYTES_MAX: usize = 8 + 33 * PROOFS_AT_ONCE;
+}
+
+/// Asks for the part of a piece that this number picks. Unlike a proof, it can be checked without the piece.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskExcerpt(pub Digest, pub u32);
+
+impl Rpc for AskExcerpt {
+    type Reply = Option<Excerpt>;
+    const METHOD: u8 = 219;
+    const CLASS: Class = Class::Call;
+    const PURPOSE: Purpose = Purpose::Saves;
+    const BYTES_MAX: usize = 40;
+    const REPLY_BYTES_MAX: usize = 8 + Excerpt::BYTES_MAX;
 }
 
 /// Asks the peer to fetch this piece of this manifest from the caller, and keep it. The reply is whether it will try.
@@ -187,6 +201,7 @@ fn golden() {
     hivemesh_testbed::golden::call::<AskPiece>();
     hivemesh_testbed::golden::call::<AskFirstCopy>();
     hivemesh_testbed::golden::call::<AskProof>();
+    hivemesh_testbed::golden::call::<AskExcerpt>();
     hivemesh_testbed::golden::call::<AskToKeep>();
     hivemesh_testbed::golden::call::<AskMirroredChunk>();
 }

@@ -6,6 +6,7 @@
 
 mod audit;
 mod feeder;
+mod hearsay;
 mod leave;
 mod neighbours;
 mod overflow;
@@ -22,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::future::{Either, join, join5, select};
+use futures::future::{Either, join3, join5, select};
 use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{Net, Turns};
@@ -38,7 +39,8 @@ use crate::originals::Originals;
 use crate::piece::FILE_PREFIX;
 use crate::seeding::Seeding;
 use crate::transfer::{
-    self, AskBitfield, AskFirstCopy, AskMirroredChunk, AskPiece, AskProof, AskToKeep, AskToTakeOver,
+    self, AskBitfield, AskExcerpt, AskFirstCopy, AskMirroredChunk, AskPiece, AskProof, AskToKeep,
+    AskToTakeOver,
 };
 use crate::{Attachment, Batches, Digest, Manifest, Mirror, Token};
 use feeder::Mixture;
@@ -131,6 +133,8 @@ struct Corpus {
     agreed: Mutex<BTreeMap<PeerId, usize>>,
     /// Pieces of this node's that too few of those who claim them have shown, when asked.
     disputed: Mutex<BTreeSet<usize>>,
+    /// A piece that this node lacks, of which nobody has shown anything for minutes.
+    falsely_claimed: Mutex<Option<usize>>,
 }
 
 impl CorpusStore {
@@ -192,6 +196,14 @@ impl CorpusStore {
             async move {
                 let inner = inner?;
                 inner.proving.take(inner.net.member_behind(from), inner.prove(question)).await
+            }
+        });
+        let weak = Arc::downgrade(&inner);
+        net.serve::<AskExcerpt, _, _>(move |from, question| {
+            let inner = weak.upgrade();
+            async move {
+                let inner = inner?;
+                inner.proving.take(inner.net.member_behind(from), inner.excerpt(question)).await?
             }
         });
         let weak = Arc::downgrade(&inner);
@@ -305,7 +317,11 @@ impl StoreInner {
             self.replicate_forever(corpus),
             self.fill_ahead(manifest),
             self.feed(corpus),
-            join(self.challenge_forever(corpus), self.audit_forever(corpus)),
+            join3(
+                self.challenge_forever(corpus),
+                self.audit_forever(corpus),
+                self.check_hearsay_forever(corpus),
+            ),
         )
         .await
         .0
@@ -365,6 +381,7 @@ impl StoreInner {
             in_flight,
             agreed,
             disputed,
+            falsely_claimed: Mutex::default(),
         }))
     }
 

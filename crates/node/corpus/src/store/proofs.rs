@@ -17,9 +17,9 @@ use crate::limits::{COPIES_WANTED, SURVEY_EVERY};
 use crate::transfer::{AskProof, PROOFS_AT_ONCE};
 
 /// Time for a slow disk to read [`PROOFS_AT_ONCE`] pieces, behind a few other callers.
-const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
+pub(super) const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 /// A question costs its asker almost nothing, so answers are held to a disk's pace, of 100 MB/s.
-const PAUSE_PER_BYTE: Duration = Duration::from_nanos(10);
+pub(super) const PAUSE_PER_BYTE: Duration = Duration::from_nanos(10);
 const CALLS_AT_ONCE: usize = 4;
 /// Of one peer in one round, so that none holds up the others for long.
 const PIECES_PER_ROUND: usize = 16 * PROOFS_AT_ONCE;

@@ -59,9 +59,10 @@ impl StoreInner {
             let is_judged =
                 |digest| self.originals.is_some() || self.is_among_nearest(&members, digest, NEAREST_HOLDERS);
             let pieces = || corpus.manifest.pieces.iter().copied().enumerate();
-            let seen = |(piece, digest)| {
-                self.holds(digest) || corpus.availability.lock().is_seen(piece) || !is_judged(digest)
-            };
+            let falsely_claimed = *corpus.falsely_claimed.lock();
+            let is_offered =
+                |piece| corpus.availability.lock().is_seen(piece) && falsely_claimed != Some(piece);
+            let seen = |(piece, digest)| self.holds(digest) || is_offered(piece) || !is_judged(digest);
             let has_spread = |&piece: &usize| corpus.availability.lock().replicas(piece).next().is_some();
             let spread = (0..corpus.manifest.pieces.len()).filter(has_spread).collect();
             corpus.losses.lock().note_spread(spread);
