@@ -15,7 +15,11 @@ The four drills of `add-data` on real processes now pass.
 **Four keys on one disk.** "Safe to leave" counted keys. A node now says which computer it is on, by a hash. Those on one
 count once, and those on the organiser's not at all, unless the invite leads only to loopback; `status` then says that all
 are on this machine. The tests are `nodes_that_share_a_machine_count_as_one_disk_...` and
-`nodes_on_the_organisers_own_machine_do_not_make_it_safe_...`. Containers with their own networks still count separately.
+`nodes_on_the_organisers_own_machine_do_not_make_it_safe_...`.
+
+Containers with networks of their own still counted separately, since the hash took in the network. Now it does so only for a node whose network is not that of its own system's first process, which is how `ip netns` emulates a swarm.
+`containers_on_one_computer_are_that_computer` failed before. A real process had its host's name in new namespaces for the network and for processes, and another name with only the first. It was not run under Docker.
+A trial in containers on one computer is now never called safe. Virtual machines are still taken for separate computers, as are nodes that lie.
 
 **A large corpus.** When the text filled twenty caches, a sample of 24 peers made every piece look rare. Caches filled
 with the first pieces, others got no copy, and volunteers warned of losses that were none. Now the 16 members nearest to a

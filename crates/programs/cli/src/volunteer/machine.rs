@@ -1,15 +1,58 @@
 //! Which computer a node runs on, so that several nodes on one are not taken for several disks.
 
+use std::fs;
+use std::path::Path;
+
 use hivemesh_ids::PeerId;
 
-/// It differs from run to run, and gives away no name. A container with a network of its own is a computer to itself,
-/// as it is to its peers.
+/// It differs from run to run, and gives away no name.
 pub fn machine_id(organiser: PeerId) -> Option<u64> {
-    let on_linux = || {
-        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-        Some(format!("{boot}{}", std::fs::read_link("/proc/self/ns/net").ok()?.display()))
-    };
-    let name = on_linux().or_else(sysinfo::System::host_name)?;
+    let name = name_on_linux(Path::new("/proc")).or_else(sysinfo::System::host_name)?;
     let hash = blake3::keyed_hash(&organiser.0, name.as_bytes());
     Some(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
+}
+
+/// Containers have their host's name. A node that was put in another network than its own system's, as `ip netns` does
+/// to emulate a swarm, is a computer to itself.
+fn name_on_linux(proc: &Path) -> Option<String> {
+    let boot = fs::read_to_string(proc.join("sys/kernel/random/boot_id")).ok()?;
+    // Unlike `ns/net`, anyone may look at this file of another user's process.
+    let network = |process: &str| inode(&proc.join(process).join("net/dev"));
+    Some(match (network("self"), network("1")) {
+        (Some(own), Some(systems)) if own != systems => format!("{boot}{own}"),
+        _ => boot,
+    })
+}
+
+#[cfg(unix)]
+fn inode(path: &Path) -> Option<u64> {
+    Some(std::os::unix::fs::MetadataExt::ino(&fs::metadata(path).ok()?))
+}
+
+#[cfg(not(unix))]
+fn inode(_: &Path) -> Option<u64> {
+    None
+}
+
+#[cfg(unix)]
+#[test]
+fn containers_on_one_computer_are_that_computer() {
+    use std::os::unix::fs::symlink;
+    let root = tempfile::tempdir().unwrap();
+    let name = |system: &str, boot: &str, systems_network: &str, own_network: &str| {
+        let proc = root.path().join(system);
+        fs::create_dir_all(proc.join("sys/kernel/random")).unwrap();
+        fs::write(proc.join("sys/kernel/random/boot_id"), boot).unwrap();
+        for (process, network) in [("1", systems_network), ("self", own_network)] {
+            let (process, network) = (proc.join(process), root.path().join(format!("{network}.net")));
+            [&network, &process].into_iter().for_each(|dir| fs::create_dir_all(dir).unwrap());
+            fs::write(network.join("dev"), "").unwrap();
+            symlink(&network, process.join("net")).unwrap();
+        }
+        name_on_linux(&proc).unwrap()
+    };
+    let host = name("host", "first", "host", "host");
+    assert_eq!(name("container", "first", "bridged", "bridged"), host);
+    assert_ne!(name("emulated", "first", "host", "apart"), host);
+    assert_ne!(name("other", "second", "host", "host"), host);
 }
