@@ -18,7 +18,12 @@ The first test then passed 48 of 48 runs on those cores.
 
 **Tried against it.** Members left banned issuers out of their answer. So if a thief had banned an issuer that the backup lacked, and its members
 were off, `replace-key --lift-bans` voided it unasked. The command now leaves those out only if it keeps the bans.
-`a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned` failed before. By reading, a thief can also push
-absent issuers out of a member's list with 256 of its own, at each member that it meets
-(`known_bug_a_thiefs_issuers_push_no_absent_issuer_out`). No list of bounded length can keep them all: if old entries stayed, the thief would fill it first, and a backup lacks just the
-newest issuers. Another `replace-key --keep-issuer ID` makes the invites good again.
+`a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned` failed before.
+
+## A thief's issuers pushed absent ones out
+
+A member kept the last 256 issuers that it had met, so a thief could push an absent one out with 256 of its own. Now it also keeps the first 128, which a thief comes too late to be among.
+`a_thiefs_issuers_push_no_absent_issuer_out` had been expected to fail, and `the_newest_issuers_are_remembered_however_many_came_before` guards the other side. The list and its reply can be 4 KB longer.
+
+**That is not enough** once a member has met over 128 issuers, true or false: `known_bug_a_thiefs_issuers_push_out_none_that_came_after_many_others`. No bounded list can be. The thief's issuers are signed by the same key,
+and it can show any number before and after a true one, so a member has nothing to choose by. Another `replace-key --keep-issuer ID` makes the invites good again.

@@ -16,7 +16,9 @@ use crate::order_gossip::OrderGossip;
 use crate::state_file::StateFile;
 
 /// Members meet different peers, so between them they remember far more.
-const ISSUERS_MAX: usize = 256;
+const ISSUERS_MAX: usize = OLDEST_KEPT + 256;
+/// These never make way. A thief can show any number of issuers, but only after those from before the theft.
+const OLDEST_KEPT: usize = 128;
 /// If each member names so many of its peers at random, all but a few newcomers are named by somebody.
 pub(crate) const MEMBERS_NAMED: usize = 16;
 const NOTE_EVERY: Duration = Duration::from_secs(2);
@@ -86,7 +88,9 @@ fn note<T: Copy + PartialEq>(met: &mut Vec<T>, present: &[T]) -> Option<Vec<T>> 
             continue;
         }
         if met.len() >= ISSUERS_MAX {
-            let Some(absent) = met.iter().position(|one| !present.contains(one)) else { break };
+            let Some(absent) = (OLDEST_KEPT..met.len()).find(|&at| !present.contains(&met[at])) else {
+                break;
+            };
             met.remove(absent);
         }
         met.push(*issuer);
@@ -95,11 +99,26 @@ fn note<T: Copy + PartialEq>(met: &mut Vec<T>, present: &[T]) -> Option<Vec<T>> 
 }
 
 #[test]
-#[should_panic(expected = "the absent issuer was pushed out")]
-fn known_bug_a_thiefs_issuers_push_no_absent_issuer_out() {
+fn a_thiefs_issuers_push_no_absent_issuer_out() {
     let mut met = vec![0];
     (1..=ISSUERS_MAX).for_each(|thiefs| _ = note(&mut met, &[thiefs]));
     assert!(met.contains(&0), "the absent issuer was pushed out");
+}
+
+#[test]
+fn the_newest_issuers_are_remembered_however_many_came_before() {
+    let mut met = Vec::new();
+    (0..1000).for_each(|issuer| _ = note(&mut met, &[issuer]));
+    assert!((1000 - 256..1000).all(|issuer| met.contains(&issuer)));
+}
+
+/// See `journal/bug-brief-members-issuer.md`.
+#[test]
+#[should_panic(expected = "the absent issuer was pushed out")]
+fn known_bug_a_thiefs_issuers_push_out_none_that_came_after_many_others() {
+    let mut met = Vec::from_iter(0..=OLDEST_KEPT);
+    (1000..1000 + ISSUERS_MAX).for_each(|thiefs| _ = note(&mut met, &[thiefs]));
+    assert!(met.contains(&OLDEST_KEPT), "the absent issuer was pushed out");
 }
 
 #[test]
