@@ -165,6 +165,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [An export without links](bug-swap-without-links.md): a kill during the swap left no model, on Windows and FAT.
 - [Copies of the text](bug-text-copies.md): a holder that lies, a piece that stayed at three, and lost text that was added again.
 - [False claims kept a piece of the text from being copied](bug-false-claims-of-text.md)
+- [One false claim hid that a piece of the text was lost](bug-hidden-loss-of-text.md)
 - [A clock that jumped ahead](bug-clock-ahead.md): it cleared the month's count of traffic.
 - [A crash in the background](bug-background-crash.md): the node stayed down.
 - [A half-written file](bug-half-written.md): it warned for good.
@@ -247,6 +248,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A leader that neglected parts led until it was banned](bug-neglected-parts.md): its followers now elect another, and accuse nobody.
 - [One member had honest members named for a week](bug-framed-members.md)
 - [A partial lookup](bug-partial-lookup.md): a node that held some of a key's records called them all.
+- [Lookups that passed over a key's servers said that live experts had no host](bug-lookups-past-silent-servers.md)
 - [An unconfirmed heir](bug-unconfirmed-heir.md): the checker of joins took it for a running owner.
 - [False sleep](bug-false-sleep.md): one member's timestamps stopped every host.
 - [A busy impostor](bug-busy-impostor.md): it hid an expert from new clients.

@@ -36,3 +36,10 @@ We had argued that neither could be mended, since one round of alarms and denial
 Records and leases then run up to 26 s too long, on which no safety rests. [`lookup` is not misled](bug-lookups-left-out-live-hosts.md) if any honest peer's timestamp reaches the client.
 
 **Tried against it,** by reading, for honest members that share an address. An open run used to count all its peers as one, so they have no less say than they had. On real processes, 98 nodes of an open run on one address formed a swarm and hosted every part.
+
+**Two attempts that failed.**
+
+- We let a member that has raised four alarms keep half of its say. The test of many sleeps then passed. But three lying members went on interrupting a node that hears one honest member, 8 times in the last 40 s of
+  `three_members_do_not_go_on_interrupting_a_node_that_hears_one_honest_member`, which passes without it. Three honest peers and one denier send just what three liars and one honest peer do, so a rule must give up one of the two cases.
+  We gave up the one that needs a node's clocks to stand still five times in five minutes.
+- We let an alarm win a tie. The test of many addresses then passed, with its three against three. That only raises the price by one address, and lets one liar outvote one honest peer, so we didn't keep it.

@@ -10,3 +10,5 @@ reported success, and the folder had only the void key. `invite`, held up in the
 **The test** is `no_passphrase_is_set_and_no_invite_printed_while_the_key_is_being_replaced`. It was run only with the fix. On real processes `replace-key` is now refused in both races.
 
 **The cost.** No invite is printed while `replace-key` runs.
+
+**Tried against it,** by reading, for an organiser who is locked out. Orders finish a replacement that was cut off, and the organiser's node restarts with the invite that it has. Only a node in a new folder is refused, until `replace-key` has reached a member.

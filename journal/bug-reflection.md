@@ -56,13 +56,17 @@ No call failed that began after the cut had ended (`an_honest_caller_is_answered
   `challenges_from_a_peers_forged_address_crowd_out_none_of_its_own`.
 
 Each new proof of a true route also gave a peer its 16 KB again, which it could then turn on a forged address. With 20 moves, 3,564 forged bytes drew 412,959. Now a proof earns nothing: `proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address`.
-So a peer that moves twice within 16 s may wait a round trip for a shorter reply too. A new connection still begins with 16 KB.
+So a peer that moves twice within 16 s may wait a round trip for a shorter reply too. One that moved every 3 s, with 1% loss and round trips of up to 700 ms, still had nine in ten calls for 12 KB answered in time, or more:
+`a_caller_that_keeps_moving_on_a_slow_lossy_path_is_answered_between_its_moves`.
 
 Honest peers held. Behind every pair of routers, with 3% loss, 1 MB went each way in under 9 s while one end changed its address. On real processes behind routers, 40% of 16 nodes moved twice, and no promise broke.
 
 ## What is left
 
 A relay's own client can draw replies onto it, which is what a relay is for, and a relay passes its bytes on to public addresses, one for one.
+
+Each new connection begins with 16 KB, which its peer can turn on a forged address: `known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address`. Forty drew 886,511 bytes, but cost 272,275 with their handshakes.
+That is 3.3 times, where QUIC allows any stranger 3, though a leaner handshake would gain more. An allowance for each address, in place of one for each connection, was not reached.
 
 A member can name any address in its contact, and each peer that calls it then dials there for 10 s: `known_bug_an_address_that_a_contact_names_is_sent_little_more_than_the_contact`. A contact of 118 bytes drew 32,200 from one peer.
 Only a packet to that address can show whether it is true, and QUIC's first has 1,200 bytes. A small probe before it would add a round trip to every first call, and at 1 s that no longer fits the deadline.

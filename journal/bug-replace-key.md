@@ -25,7 +25,7 @@ its passphrase.
 **Tried against it.** A backup that lacked both an issuer and the organiser's own added text was asked only about the
 issuer, and `--void-unknown` then dropped the text unasked. Both questions now come together
 (`a_backup_that_lacks_both_issuers_and_text_asks_about_both_at_once`). The invites of members who were off were voided
-unasked too. Each member of a run with personal invites now keeps the last 256 issuers that it has met in a file, and the command asks
+unasked too. Each member of a run with personal invites now keeps the first 128 and the last 256 issuers that it has met in a file, and the command asks
 for those. `a_backup_asks_before_it_voids_the_invites_of_members_that_are_off` failed before. A member can make issuers
 up, which costs the organiser a `--void-unknown`.
 
@@ -34,3 +34,8 @@ that the councils name, and for up to five minutes whomever those name in turn: 
 `the_issuer_of_every_member_is_found_however_many_there_are` has 600, and its first form missed 345 of them before. By our estimate it costs
 a few minutes and 40 MB among 4,000, which was not run. No member can know of invites that nobody has used. If they are voided by mistake,
 another `replace-key --keep-issuer ID` makes them good again.
+
+## A newcomer that joins through the thief
+
+The replaced key can still sign a run file, and a newcomer that asks the thief takes it: `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file`. Its invite names only the run's first key.
+If it hears only the thief, it gets the very packets that it would if that key had never been replaced, so no rule can mend this for such an invite. Later invites could name the new key too. That changes their format, and was not reached.

@@ -61,7 +61,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [`replace-key` voided invites unasked](bug-brief-members-issuer.md) | fixed | `a_backup_asks_before_it_voids_the_invites_of_members_that_are_off`, `the_issuer_of_a_member_that_stayed_for_a_moment_is_remembered` |
 | [An order was lost to a replacement that was cut off or running](bug-half-spread-replacement.md) | fixed | `an_order_stands_though_a_member_returns_with_a_replacement_that_was_cut_off` |
 | [`passphrase` wrote the old key over the new](bug-old-key-written-back.md) | fixed | `no_passphrase_is_set_and_no_invite_printed_while_the_key_is_being_replaced` |
-| [A thief's issuers push absent ones out of members' lists](bug-brief-members-issuer.md) | **impossible** | No bounded list keeps them all. `known_bug_a_thiefs_issuers_push_no_absent_issuer_out` |
+| [A thief's issuers pushed absent ones out of members' lists](bug-brief-members-issuer.md) | fixed | For a member's first 128. `a_thiefs_issuers_push_no_absent_issuer_out` |
+| [They still push out later ones](bug-brief-members-issuer.md) | **impossible** | No bounded list keeps them all. `known_bug_a_thiefs_issuers_push_out_none_that_came_after_many_others` |
 | [Two overlapping exports published zeros](bug-exports.md) | fixed | `an_export_publishes_no_drafts_but_its_own` |
 | [A kill during the swap left nothing that loads](bug-exports.md) | fixed | `a_swap_that_is_cut_off_after_any_step_leaves_the_old_export_or_the_new` |
 | [The same without symbolic links](bug-swap-without-links.md) | fixed | `without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new` |
@@ -102,14 +103,14 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [`add-data` lost the tokenizer or earlier text, and blocked later additions](bug-text.md) | fixed | `added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_nor_later_nor_the_export`, `a_newcomer_keeps_the_text_that_was_added_before_while_the_last_addition_has_not_gone_out` |
 | [`add-data` refused lost text, and other text of the same name and length](bug-text-copies.md) | fixed | `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again`, `other_text_of_the_same_name_and_length_is_no_repeat` |
 | [Text was called safe on four keys that shared one disk](bug-text.md) | fixed | `nodes_that_share_a_machine_count_as_one_disk_and_those_beside_the_organiser_as_none` |
-| [Containers with networks of their own still count as separate disks](bug-text.md) | **not reached** |  |
+| [Containers with networks of their own counted as separate disks](bug-text.md) | fixed | `containers_on_one_computer_are_that_computer` |
 | [A large corpus was never called safe](bug-text.md) | fixed | `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave` |
 | [A holder that lied about its text was believed](bug-text-copies.md) | fixed | `a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` |
 | [A piece stayed at three copies, and a last copy was given up](bug-text-copies.md) | fixed | `a_piece_whose_keepers_have_no_room_is_kept_by_members_that_are_further_from_it`, `the_last_holder_of_a_piece_does_not_count_on_those_that_have_just_died` |
 | [False claims kept a piece from being copied](bug-false-claims-of-text.md) | fixed | `volunteers_copy_the_pieces_that_only_liars_claim` |
 | [One member's pleas stopped the copying](bug-pleas.md) | fixed | `one_members_pleas_do_not_keep_volunteers_from_copying_the_text` |
 | [Three holders show a piece to a leaver, and then won't send it](bug-false-claims-of-text.md) | **impossible** | They can refuse after any check. `known_bug_holders_that_show_the_text_and_will_not_send_it_let_no_volunteer_go` |
-| [A liar hides that a piece is lost](bug-false-claims-of-text.md) | **not reached** | `known_bug_a_liar_does_not_hide_that_the_text_is_lost` |
+| [A liar hid that a piece was lost](bug-hidden-loss-of-text.md) | fixed | `a_liar_does_not_hide_that_the_text_is_lost` |
 | [Text whose first copies have not gone out dies with its machines](bug-text.md) | no bug | Nobody is told that it is safe. `every_piece_is_synced_on_four_other_disks_at_the_moment_that_the_organiser_may_leave` |
 | [A passing read error was taken for corruption](bug-read-errors.md) | fixed | `files_that_fail_to_be_read_for_a_while_are_not_taken_for_corrupt` |
 | [A node overwrote a user's files](bug-read-errors.md) | fixed | `a_node_refuses_a_folder_in_which_it_would_overwrite_somebodys_files` |
@@ -152,7 +153,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A lookup was called complete with 11 of 19 writers](bug-partial-lookup.md) | fixed | `a_server_calls_a_listing_complete_only_once_writers_have_come_to_it_for_that_key` |
 | [A lying server hid a host](bug-partial-lookup.md#a-server-that-lies) | fixed | `a_server_that_calls_a_partial_listing_complete_keeps_no_host_out_of_a_lookup`, `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` |
 | [The only member that a newcomer knows hides a host](bug-partial-lookup.md#a-server-that-lies) | **impossible** | A lone founder says just the same. `known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` |
-| [So can a liar whose fellow servers have been given up, or one person who is all three](bug-partial-lookup.md#a-server-that-lies) | **not reached** | Known by reading. |
+| [So can one person who is all three servers, in an open run](bug-partial-lookup.md#a-server-that-lies) | **impossible** | Nothing tells the keys from three members. `known_bug_one_persons_three_keys_hide_no_host_in_an_open_run` |
+| [Lookups passed over silent servers, and left live hosts out](bug-lookups-past-silent-servers.md) | fixed | `a_client_that_was_cut_off_is_told_of_every_live_host_or_of_nothing`, `a_newcomer_is_told_of_servers_that_have_just_fallen_silent` |
 | [Lookups left out paused hosts, and often timed out](bug-lookups-left-out-live-hosts.md) | fixed | `a_lookup_leaves_out_no_host_that_is_paused_for_a_moment` |
 | [`export --from-folders` passed off a snapshot's copy as the last save](bug-read-errors.md) | fixed | `stopped_nodes_do_not_pass_off_a_snapshot_as_the_last_save_of_a_part_in_census` |
 | [The exported tokenizer added `<s>`, and couldn't pad](bug-python-gradients.md) | fixed | `test_a_tokenizer_that_adds_tokens_is_exported_as_the_model_knows_it` |
@@ -193,7 +195,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [In an open run, false keys fill a council's list](bug-holder-never-asked.md) | **impossible** | A bounded list must choose among claims that it can't tell apart. `known_bug_a_holder_is_enrolled_however_many_false_keys_claim_copies` |
 | [One trainer's flood made the others count for nothing, or hid a reversed gradient](bug-floods.md) | fixed | `one_trainer_of_twelve_cannot_outweigh_the_rest_by_a_flood_of_tiny_gradients`, `no_flood_of_gradients_that_agree_hides_a_reversed_one` |
 | [One member's timestamps put every host to sleep](bug-false-sleep.md) | fixed | `one_members_timestamps_put_no_host_to_sleep` |
-| [One member hides the fifth sleep in five minutes](bug-false-sleep.md#two-liars-and-an-open-run) | **not reached** | `known_bug_one_member_hides_none_of_many_sleeps` |
+| [One member hides the fifth sleep in five minutes](bug-false-sleep.md#two-liars-and-an-open-run) | **tried and failed** | Three liars could then keep interrupting a node. `known_bug_one_member_hides_none_of_many_sleeps` |
 | [In an open run, many addresses hide a sleep](bug-false-sleep.md#two-liars-and-an-open-run) | **impossible** | The two sides differ in nothing that the node can see. `known_bug_one_person_with_many_addresses_hides_no_sleep` |
 | [An impostor hid an expert by saying `Busy`](bug-busy-impostor.md) | fixed | `an_impostor_that_says_it_is_busy_hides_no_expert`, `a_crowd_of_impostors_hides_no_expert_in_an_open_run` |
 | [One member kept a dead host listed, and so did a client that had slept](bug-dead-hosts-listed.md) | fixed | `a_crashed_host_is_gone_from_lookups_in_thirty_seconds_whatever_one_member_says`, `a_client_whose_clocks_stood_still_lists_no_host_that_died_meanwhile` |
@@ -202,11 +204,12 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A relay wrote into its own loopback or LAN](bug-reflection.md) | fixed | `a_relay_sends_nothing_to_its_own_loopback_or_lan` |
 | [A mirror's redirects reached the volunteer's machine, and its failures escaped the cap](bug-reflection.md) | fixed | `a_mirror_redirects_to_itself_but_to_no_other_service_on_this_machine`, `a_file_that_is_too_long_counts_against_the_monthly_limit` |
 | [Replies could be turned on another member, or on a forged address](bug-reflection.md#a-forged-address) | fixed | `replies_cannot_be_turned_on_another_node_of_the_run`, `a_forged_address_is_sent_little_more_than_was_sent_in_its_name` |
+| [Each new connection can turn 16 KB on a forged address](bug-reflection.md#what-is-left) | **not reached** | `known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address` |
 | [A contact can name any address, which is then dialled for 10 s](bug-reflection.md#what-is-left) | **not reached** | A probe would cost every first call a round trip. `known_bug_an_address_that_a_contact_names_is_sent_little_more_than_the_contact` |
 | [Other users of a computer read a key and deleted a node](bug-other-users.md) | fixed | `other_users_get_neither_a_members_key_nor_the_pages_token` |
 | [An invite that is given as an argument is public for an instant](bug-other-users.md) | **impossible** | The system lists it before the program runs. `known_bug_an_invite_that_is_given_as_an_argument_is_never_public` |
 | [A thief's text survived the key's replacement](bug-replace-key.md) | fixed | `a_new_key_undoes_a_thiefs_text_and_bans` |
-| [A replaced key can still give a newcomer a false run file, or sign a rival first council](../SECURITY.md#what-is-not) | **not reached** | Nor can the recovery key be replaced. |
+| [A replaced key can still give a newcomer a false run file, or sign a rival first council](../SECURITY.md#what-is-not) | **not reached** | Nor can the recovery key be replaced. `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file` |
 | [A connected client never learned of a later ban](bug-late-bans.md) | fixed | `a_client_that_connected_before_a_ban_refuses_the_banned_key` |
 | [One member had honest members named for a week](bug-framed-members.md) | fixed | `trainers_that_a_shards_owner_has_framed_are_not_left_named_once_it_is_banned`, `one_trainer_cannot_have_an_honest_owner_named_for_false_saves` |
 | [A shard's owner stalled training or framed trainers, and newcomers believed any lender](bug-shard-owners.md) | fixed | `a_shards_owner_that_answers_no_pulls_is_relieved_of_its_shards`, `trainers_that_a_shards_owner_has_framed_find_it_out` |

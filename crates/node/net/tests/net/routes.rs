@@ -54,6 +54,25 @@ fn long_replies_flow_both_ways_soon_after_each_move_on_lossy_paths() {
     assert!(slow.is_empty(), "{slow:?}");
 }
 
+/// Each move uses up more of the allowance than has been earned back.
+#[test]
+fn a_caller_that_keeps_moving_on_a_slow_lossy_path_is_answered_between_its_moves() {
+    for (seed, round_trip_ms) in (1..).zip([100.0, 400.0, 700.0]) {
+        run(seed, |bed| async move {
+            bed.set_links(Links { loss: 0.01, ..Links::steady(round_trip_ms) });
+            let (caller, host) = pair(&bed);
+            caller.meet(std::slice::from_ref(&host)).await;
+            let mut late = 0;
+            for _ in 0..30 {
+                caller.machine.change_address();
+                let call = caller.echo::<CALL>(&host, 100, 12_000, s(3.0));
+                late += usize::from(join(call, bed.sleep(s(3.0))).await.0.is_err());
+            }
+            assert!(late <= 3, "{late} of 30 calls were late at {round_trip_ms} ms");
+        });
+    }
+}
+
 /// While it has another machine's socket, its packets leave from there, as forged ones seem to.
 struct Forger {
     own: Arc<dyn Socket>,
@@ -149,6 +168,43 @@ fn proofs_of_true_routes_earn_nothing_to_turn_on_a_forged_address() {
         let allowed = 3 * forged + 1000 * (bed.now() - began).as_secs() as usize + 48_000;
         assert!(reflected > 10_000, "the forgery was not believed at all");
         assert!(reflected <= allowed, "{forged} forged bytes drew {reflected}, and not {allowed}");
+    });
+}
+
+/// See `journal/bug-reflection.md`.
+#[test]
+#[should_panic(expected = "forged bytes drew")]
+fn known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address() {
+    run(2, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let (host, (victim, victims)) = (Node::new(&bed), bed.machine().boot());
+        let reflected = Arc::new(AtomicUsize::new(0));
+        let (count, listening) = (reflected.clone(), victims.clone());
+        victim.spawn(async move {
+            let mut buffer = [0; 2000];
+            while let Ok((bytes, _)) = std::future::poll_fn(|cx| listening.poll_recv(cx, &mut buffer)).await {
+                count.fetch_add(bytes, Relaxed);
+            }
+        });
+        let (machine, began, mut forged) = (bed.machine(), bed.now(), 0);
+        for _ in 0..40 {
+            let (world, own) = machine.boot();
+            let socket =
+                Arc::new(Forger { own, victims: Mutex::new(None), forged_bytes: AtomicUsize::new(0) });
+            let config = NetConfig::new(Node::identity_of(&machine), SECRET);
+            let net = Net::start(world.clone(), socket.clone(), config).unwrap();
+            net.dial(host.machine.address(), world.now() + s(10.0)).await.unwrap();
+            bed.sleep(s(0.2)).await;
+            *socket.victims.lock() = Some(victims.clone());
+            let request = Echo::<CONTROL> { body: pattern(0), reply_bytes: 20_000 };
+            let _unanswered = net.call(host.net.id(), &request, world.now() + s(0.04)).await;
+            machine.kill();
+            bed.sleep(s(0.5)).await;
+            forged += socket.forged_bytes.load(Relaxed);
+        }
+        let (spent, reflected) = (forged + machine.sent_bytes() as usize, reflected.load(Relaxed));
+        let allowed = 3 * forged + 1000 * (bed.now() - began).as_secs() as usize + 48_000;
+        assert!(reflected <= allowed, "{forged} forged bytes drew {reflected}, for {spent} in all");
     });
 }
 

@@ -258,3 +258,25 @@ fn two_liars_are_soon_ignored(is_one_first: bool) {
         assert!(!is_believed(&[&first, &second]).await, "the liars are still believed");
     });
 }
+
+#[test]
+fn three_members_do_not_go_on_interrupting_a_node_that_hears_one_honest_member() {
+    run(6, |bed| async move {
+        bed.set_links(Links::steady(100.0));
+        let member = |seed| node(&bed, seed, Some(certificate(ORGANISER, seed)));
+        let (victim, honest, liars) = (member(10), member(11), [12, 13, 14].map(member));
+        victim.net.set_access_policy(policy());
+        join_all(liars.iter().chain([&honest]).map(|peer| peer.meet(std::slice::from_ref(&victim)))).await;
+        keep_calling(&bed, std::slice::from_ref(&honest), &victim);
+        liars.iter().for_each(|liar| liar.machine.set_clock(0.0, 9e6));
+        let mut beliefs = Vec::new();
+        for _ in 0..80 {
+            let lies = join_all(liars.iter().map(|liar| liar.echo::<CONTROL>(&victim, 0, 0, s(60.0))));
+            join(lies, bed.sleep(s(1.0))).await;
+            beliefs.push(victim.net.online_since());
+        }
+        let mut later = beliefs.split_off(40);
+        later.dedup();
+        assert!(matches!(later[..], [Some(_)]), "it went on changing its mind, {} times", later.len() - 1);
+    });
+}
