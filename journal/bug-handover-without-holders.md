@@ -12,4 +12,14 @@ The owner was alive and had them.
 
 **Cost.** Such a part answers forward calls, but learns nothing until three disks take it, or its owner stops. `status` names it after a minute.
 
-Nobody else has yet tried to break this fix.
+## On a link under 1 Mbps
+
+**Tried against it.** An owner of two experts of 2 MB was limited to 0.5 Mbps, the least that a volunteer may set, and was asked to hand them over while they trained. After 40 minutes both were still frozen.
+
+**Cause.** A transfer was given up if it got under 1 Mbps, and each attempt begins from nothing. Before the fix above, such a part was given back after 45 s, without its last steps.
+
+**Fix** (`owner/replicate.rs`). On a link that is rated slow, each attempt gets twice the time of the one that failed, up to 16 times the first. Other links are as they were.
+
+**Test.** `a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less` failed before. The handover now takes 188 s at that limit, and 334 s on a link of 0.3 Mbps.
+
+**Cost.** A holder that answers but never stores can keep a slow node's batch waiting for longer. An ordinary batch still gives way to a repair.

@@ -44,6 +44,8 @@ pub struct Draft {
     /// How many earlier attempts running were refused, and whether a holder has refused this one.
     pub refusals: u32,
     pub is_refused: bool,
+    /// See [`Setback::misses`](super::setback::Setback).
+    pub misses: u32,
     pub heir: Option<PeerId>,
     /// Those who were chosen to hold it, and those of them who have synced it.
     pub asked: Vec<PeerId>,
@@ -284,6 +286,7 @@ impl Draft {
             is_stretched: false,
             refusals: owned.refusals(),
             is_refused: false,
+            misses: owned.misses(),
             heir: job.heir,
             asked: Vec::new(),
             holders: Vec::new(),

@@ -36,6 +36,8 @@ pub struct Setback {
     pub retry_at: Instant,
     /// How many attempts running a holder has refused.
     pub refusals: u32,
+    /// How many attempts running have reached too few holders, of whom none refused.
+    pub misses: u32,
 }
 
 impl OwnedPart {
@@ -45,7 +47,8 @@ impl OwnedPart {
             Hindrance::Refused => (SAVE_RETRY, self.refusals().saturating_add(1)),
             Hindrance::Unreached => (SAVE_RETRY, 0),
         };
-        self.setback = Some(Setback { why, retry_at: now + pause, refusals });
+        let misses = if why == Hindrance::Unreached { self.misses().saturating_add(1) } else { 0 };
+        self.setback = Some(Setback { why, retry_at: now + pause, refusals, misses });
     }
 
     pub fn hindrance(&self) -> Option<Hindrance> {
@@ -54,6 +57,10 @@ impl OwnedPart {
 
     pub fn refusals(&self) -> u32 {
         self.setback.map_or(0, |setback| setback.refusals)
+    }
+
+    pub fn misses(&self) -> u32 {
+        self.setback.map_or(0, |setback| setback.misses)
     }
 }
 

@@ -215,3 +215,33 @@ fn a_node_that_leaves_during_such_a_handover_keeps_its_steps_and_says_so() {
         assert_eq!((left.needs_folder, left.unsaved_parts, steps_dropped(&swarm)), (true, 1, 0));
     });
 }
+
+/// Six nodes, each with two experts of 2 MB that change all over at every step.
+async fn with_large_experts(bed: hivemesh_testbed::Testbed) -> Swarm {
+    let mut swarm = Swarm::new(bed, 14);
+    (swarm.config.checkpoint_bytes, swarm.config.retention.tiers) = ((2_000_000, 2000), Vec::new());
+    swarm.grow(6).await;
+    swarm.settle(120).await;
+    swarm.train(true);
+    swarm.save_all(300).await;
+    swarm
+}
+
+/// The first is the lowest limit that a volunteer may set.
+#[test]
+fn a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less() {
+    for (is_limit, mbps) in [(true, 0.5), (false, 0.3)] {
+        run(942, async |bed| {
+            let swarm = with_large_experts(bed).await;
+            let (_, slow) = swarm.ordinary_part();
+            match is_limit {
+                true => swarm.life(slow).net.set_upload_limit(Some((mbps * 125_000.0) as u64)),
+                false => swarm.machine(slow).set_mbps(mbps, 10.0),
+            }
+            swarm.life(slow).custody.set_parts_max(Some(0));
+            swarm.until("it has handed over", 900, |swarm| owned(swarm, slow) == 0).await;
+            swarm.serve_all(60).await;
+            assert_eq!(steps_dropped(&swarm), 0);
+        });
+    }
+}
