@@ -18,5 +18,6 @@ the drafts were made, and 42 times later in an export or just after one. The exp
 
 - A part that was put and given up between two syncs came back into the journal, since its line was still waiting. `export` handles each part once, so only other users of `ExportWriter` could meet it.
   `an_export_does_not_go_on_from_a_save_that_it_gave_up_before_syncing_it` failed before the fix.
-- A writer that follows a killed one trusted two things that might be only in the cache: a line that gives up a save, and the turn to the new files. It now syncs both first. No test shows this, since it takes a kill
-  within one sync and then a power cut.
+- A writer that follows a killed one trusted two things that might be only in the cache: a line that gives up a save, and the turn to the new files. It now syncs both first. It would take a kill
+  within one sync and then a power cut, so the tests see only that the syncs come first: `a_writer_syncs_the_journal_that_it_goes_on_from_before_it_can_put_a_part` and
+  `the_turn_of_a_writer_that_was_killed_is_synced_before_anything_is_removed`. Each fails without its sync.

@@ -18,6 +18,9 @@ An older export brings its own code, which has no such check, and which a reader
 **The tokenizer** is a load of its own, for `transformers` and for `eval`, `generate` and `init --from` too, so no check within a load can tie it to the weights. But it differs only between runs.
 So an export now refuses to replace one with another tokenizer. `no_export_takes_the_place_of_one_with_another_tokenizer` failed before. The cost is that such a model must be moved away first, and that the refusal comes only when the weights have been fetched. They are kept for the next attempt.
 
+**Tried against it.** With `--partial`, an export that couldn't get its tokenizer kept the folder's, even one of another size than the run file names, and could replace a model of bytes. It is now refused
+(`a_partial_export_keeps_no_tokenizer_that_cannot_be_its_own`, which failed before). One of the same size is kept with a warning, since nothing else can be compared.
+
 **Cost.** Two more surveys of every council, and an empty `.export-lock` in the folder. An export from the swarm that
 1.0.0-rc.1 left unfinished begins anew.
 
@@ -31,3 +34,8 @@ The cost is that an export of a swarm that trains fetches nearly everything agai
 
 **Tried against it.** The Python tests of exports pass with the real native module, and a swarm of real processes. By reading, an export of a swarm that trains never ends if every attempt is cut off sooner than a whole one takes,
 with `--partial` or without. No export can both keep week-old parts and have only the last saves, so the guide sends large exports to a snapshot. `known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off` shows it, and `an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off` the way round. The error after a failed fetch no longer says that the next attempt goes on from there.
+
+We tried keeping what earlier attempts had fetched. The export then ends, but that is the rule which broke the promise above. No rule does both. If every part has been saved again since the last attempt, an attempt that ends with the last saves
+must fetch them all, and one that is cut off sooner can't. The cost is only time, since the folder's earlier export stays whole.
+
+The refusal of folders from both halves of a split has `folders_of_both_halves_of_a_split_are_refused_and_all_of_the_later_half_are_named`. It tests the words alone, and `the_folders_of_a_second_council_are_told_from_the_first_ones` which folders they are.

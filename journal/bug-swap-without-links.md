@@ -21,5 +21,6 @@ For a few steps `transformers` still has the old one when ours have the new. Not
 
 **What no rule can mend.** If the config or the tokenizer differs too, no one rename changes all that `transformers` reads.
 `config.json` is then missing during the swap, so that it refuses. `versions.json` is always missing for that time.
+`known_bug_without_links_transformers_finds_a_model_all_through_a_swap_to_another_config` shows it.
 
 **Cost.** Without hard links, as on FAT, an export that replaces another is written twice.

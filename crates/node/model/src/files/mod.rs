@@ -78,6 +78,17 @@ fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
     file.sync_all()
 }
 
+/// Opens a file or a folder, and syncs it. No test can cut the power, so tests see a list of these.
+fn open_synced(path: &Path, options: &fs::OpenOptions) -> io::Result<fs::File> {
+    #[cfg(test)]
+    SYNCED.with_borrow_mut(|synced| synced.push(path.into()));
+    let file = options.open(path)?;
+    file.sync_all().map(|()| file)
+}
+
+#[cfg(test)]
+thread_local!(static SYNCED: std::cell::RefCell<Vec<PathBuf>> = const { std::cell::RefCell::new(Vec::new()) });
+
 fn unreadable(path: &Path) -> impl FnOnce(io::Error) -> FileError {
     move |source| FileError::Read { path: path.into(), source }
 }

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use super::config::{CONFIG, VERSIONS};
 use super::tensors::{self, INDEX};
-use super::{names, write_synced};
+use super::{names, open_synced, write_synced};
 
 pub const SWAP: &str = ".export-swap";
 const CURRENT: &str = "current";
@@ -206,7 +206,7 @@ fn take(steps: impl IntoIterator<Item = Step>) -> io::Result<()> {
             removed => removed,
         },
         // Windows can't open a directory, and journals names by itself.
-        Step::SyncDir(path) if cfg!(unix) => File::open(path)?.sync_all(),
+        Step::SyncDir(path) if cfg!(unix) => open_synced(&path, File::options().read(true)).map(drop),
         Step::SyncDir(_) => Ok(()),
     })
 }
@@ -269,6 +269,16 @@ mod tests {
             }
         }
         assert_eq!(seen.len(), 2);
+    }
+
+    #[test]
+    fn the_turn_of_a_writer_that_was_killed_is_synced_before_anything_is_removed() {
+        let folder = tempfile::tempdir().unwrap();
+        // The first removal fails on this, which stops the swap there.
+        fs::create_dir_all(folder.path().join(SWAP).join(SPARE)).unwrap();
+        super::super::SYNCED.take();
+        settle(folder.path()).unwrap_err();
+        assert_eq!(super::super::SYNCED.take(), [folder.path().join(SWAP), folder.path().into()]);
     }
 
     /// An export whose weights are in these files. Each file says which `model` or which `save` of it it is from.
@@ -343,6 +353,21 @@ mod tests {
         settle(dir).unwrap();
         assert!(contents(dir) == found && !dir.join(SWAP).exists());
         (left == 0).then_some(which)
+    }
+
+    /// No rename changes both the config and the weights. See `journal/bug-swap-without-links.md`.
+    #[test]
+    #[should_panic(expected = "`transformers` finds no model")]
+    fn known_bug_without_links_transformers_finds_a_model_all_through_a_swap_to_another_config() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
+        let (old, _) = export(dir, "same", "old", &[tensors::ONLY_FILE], &[]);
+        let (new, _) = export(&drafts, "other", "new", &[tensors::ONLY_FILE], &[]);
+        take(gather(dir, &drafts, &new).into_iter().chain(turn_by_note(dir, &old, &new))).unwrap();
+        for step in follow_note(dir).unwrap() {
+            take([step]).unwrap();
+            assert!(as_transformers_reads(dir).is_some(), "`transformers` finds no model");
+        }
     }
 
     #[test]

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::config::{self, CONFIG, TRANSFORMERS_FILES, VERSIONS};
 use super::tensors::{self, BIAS, FileLayout, FloatType, INDEX, Location, SKEW, Storage};
-use super::{FileError, PartVersions, names, swap, write_synced};
+use super::{FileError, PartVersions, names, open_synced, swap, write_synced};
 use crate::ModelSpec;
 use crate::checkpoint::Checkpoint;
 
@@ -76,8 +76,7 @@ impl ExportWriter {
             };
             let files = layout.files.iter().map(draft).collect::<io::Result<_>>()?;
             // The last writer may have been killed before it had synced a line that gives up a save.
-            let journal = File::options().append(true).open(drafts.join(JOURNAL))?;
-            journal.sync_data().map(|()| (files, journal))
+            open_synced(&drafts.join(JOURNAL), File::options().append(true)).map(|journal| (files, journal))
         };
         let (files, journal) = open().map_err(|source| FileError::Write { path: dir.into(), source })?;
         let versions = resumed.unwrap_or_default();
@@ -255,4 +254,20 @@ fn publish(dir: &Path, layout: &FileLayout, small_files: &[(&str, &[u8])]) -> io
     let new: Vec<_> = weights.chain(present().map(|&(name, _)| name.into())).collect();
     swap::replace(dir, &drafts, &old, &new)?;
     fs::remove_dir_all(drafts)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::SYNCED;
+    use super::*;
+
+    #[test]
+    fn a_writer_syncs_the_journal_that_it_goes_on_from_before_it_can_put_a_part() {
+        let (out, spec) = (tempfile::tempdir().unwrap(), ModelSpec::tiny().with_layers(1));
+        let open = || ExportWriter::open(out.path(), &spec, Storage::COMPACT, Some("swarm")).unwrap();
+        drop(open());
+        SYNCED.take();
+        let _writer = open();
+        assert_eq!(SYNCED.take(), [out.path().join(DRAFTS).join(JOURNAL)]);
+    }
 }

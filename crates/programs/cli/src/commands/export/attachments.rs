@@ -27,6 +27,8 @@ pub struct Attachments {
     /// A model of words is of no use without its tokenizer. Any model is of use without its held-out text.
     pub lacks_tokenizer: bool,
     lacks_held_out: bool,
+    /// The run file has its tokenizer's size, though the tokenizer itself can't be had.
+    vocab: usize,
 }
 
 impl Attachments {
@@ -54,6 +56,7 @@ impl Attachments {
         Self {
             lacks_held_out: held_out.is_none(),
             lacks_tokenizer,
+            vocab: data.vocab,
             end_of_text,
             tokenizer_config: if tokenizer.is_empty() { String::new() } else { config.to_string() },
             tokenizer,
@@ -65,9 +68,12 @@ impl Attachments {
     /// they stay beside its weights only if the export may be `partial`.
     pub fn to_keep(&self, out: &Path, partial: bool) -> Result<Vec<&'static str>> {
         // Readers load the weights and the tokenizer at two moments, so no swap may change the tokenizer.
+        let may_be_ours = |old: Tokenizer| match self.lacks_tokenizer {
+            true => old.vocab() == self.vocab,
+            false => old.json_as_applied() == self.tokenizer,
+        };
         ensure!(
-            self.lacks_tokenizer
-                || tokenizer_in(out).is_none_or(|old| old.json_as_applied() == self.tokenizer),
+            tokenizer_in(out).is_none_or(may_be_ours),
             "{} holds a model with another tokenizer, which its readers could mix with this one; move that model's \
              files away and run this again, or name another folder",
             out.display()
@@ -145,15 +151,29 @@ mod tests {
         Tokenizer::from_json(file.to_string().into()).unwrap()
     }
 
+    fn may_replace(old: &[u8], new: Attachments) -> bool {
+        let out = tempfile::tempdir().unwrap();
+        let spec = ModelSpec { grid: vec![2, 2], ..ModelSpec::tiny().with_layers(1) };
+        let writer = ExportWriter::open(out.path(), &spec, Storage::COMPACT, None).unwrap();
+        writer.finish(&[(TOKENIZER_FILE, old)]).unwrap();
+        new.to_keep(out.path(), true).is_ok()
+    }
+
+    #[test]
+    fn a_partial_export_keeps_no_tokenizer_that_cannot_be_its_own() {
+        let lacking = |vocab| Attachments { lacks_tokenizer: true, vocab, ..Attachments::default() };
+        assert!(may_replace(words("cat").json(), lacking(2)));
+        assert!(
+            !may_replace(words("cat").json(), lacking(3)),
+            "its weights would be read with another's words"
+        );
+        assert!(!may_replace(&[], lacking(3)));
+    }
+
     #[test]
     fn no_export_takes_the_place_of_one_with_another_tokenizer() {
         let may_follow = |old: &[u8], new: Tokenizer| {
-            let out = tempfile::tempdir().unwrap();
-            let spec = ModelSpec { grid: vec![2, 2], ..ModelSpec::tiny().with_layers(1) };
-            let writer = ExportWriter::open(out.path(), &spec, Storage::COMPACT, None).unwrap();
-            writer.finish(&[(TOKENIZER_FILE, old)]).unwrap();
-            let attachments = Attachments { tokenizer: new.json_as_applied(), ..Attachments::default() };
-            attachments.to_keep(out.path(), true).is_ok()
+            may_replace(old, Attachments { tokenizer: new.json_as_applied(), ..Attachments::default() })
         };
         let cat = words("cat").json_as_applied();
         assert!(may_follow(&cat, words("cat")) && may_follow(&[], Tokenizer::Bytes));

@@ -48,15 +48,7 @@ impl FolderSource {
         let folders =
             Self { run, disks, archive: archive.context("can't read the folders")?, reading: Mutex::new(()) };
 
-        let split_off =
-            folders.archive.split_off().into_iter().map(|place| dirs[place].display().to_string());
-        let split_off: Vec<_> = split_off.collect();
-        ensure!(
-            split_off.is_empty(),
-            "these folders are from both halves of a council that had split, and each half has its own saves; leave out those \
-             of the half that seems to have begun again from an old disk, or give them alone: {}",
-            split_off.join(", ")
-        );
+        refuse_a_split(dirs, &folders.archive.split_off())?;
         let missing =
             folders.parts().filter(|&part| matches!(folders.archive.find(part), FoundOnDisk::Missing { .. }));
         let missing: Vec<_> = missing.map(|part| folders.run.model.part_name(part)).collect();
@@ -87,6 +79,17 @@ impl FolderSource {
     fn parts(&self) -> impl Iterator<Item = PartId> + use<> {
         (0..self.run.model.parts()).map(PartId)
     }
+}
+
+/// `split_off` has places in `dirs`.
+pub(super) fn refuse_a_split(dirs: &[PathBuf], split_off: &[usize]) -> Result<()> {
+    ensure!(
+        split_off.is_empty(),
+        "these folders are from both halves of a council that had split, and each half has its own saves; leave out those \
+         of the half that seems to have begun again from an old disk, or give them alone: {}",
+        Vec::from_iter(split_off.iter().map(|&place| dirs[place].display().to_string())).join(", ")
+    );
+    Ok(())
 }
 
 /// `dir` is a node's folder, or the store in it, which is all that the lab's nodes have.

@@ -74,3 +74,11 @@ fn an_export_of_a_run_at_rest_ends_though_every_attempt_is_cut_off() {
 fn known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off() {
     assert!(ends_within_ten_brief_attempts(1), "it never ends");
 }
+
+#[test]
+fn folders_of_both_halves_of_a_split_are_refused_and_all_of_the_later_half_are_named() {
+    let dirs = Vec::from_iter((0..12).map(|place| PathBuf::from(format!("v{place}"))));
+    assert!(folders::refuse_a_split(&dirs, &[]).is_ok());
+    let refusal = folders::refuse_a_split(&dirs, &[0, 3, 4, 5, 6, 7, 8, 11]).unwrap_err().to_string();
+    assert!(refusal.ends_with("give them alone: v0, v3, v4, v5, v6, v7, v8, v11"), "{refusal}");
+}
