@@ -59,3 +59,12 @@ An expert stayed in use if no later check could be made, as without a council, w
 `a_large_expert_is_left_out_again_when_it_cannot_be_compared_with_its_save` failed before. The cost is that one failed fetch leaves an honest large expert out until the next check.
 The time before a trainer's first check is what the first test of this showed, so that is an expected failure again: `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert`.
 Only the save tells such an expert from noise. To use it unchecked would let every `garbage` host in, and to give no score meanwhile would let one stop the curve.
+
+**Tried against it again.** Only the first eight rows of an answer were compared, and an expert that is borne out is exempt from the filter. So a host could answer those truly and the rest with noise of any size, and be used and never named.
+A check now takes the loudest row and seven that the trainer draws. In `an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out` all 64 checks bore such a host out before, and none does now. No whole swarm has played that attack.
+
+A verdict also lasted for as long as no check reached the expert. Its host can fail the calls that are sampled, and a shard that keeps jumping takes all the checks. A verdict now lapses after 20 minutes
+(`a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked`, which failed before). So after a pause of that length a trainer leaves a large expert out until it has checked it again.
+
+We tried using an expert until a check refutes it, for the time before the first check. An answer of a thousand times the usual size then went into the step, and `an_expert_is_left_out_only_while_it_is_huge_or_steadily_too_large` failed.
+Until the save has come, a trainer has the same numbers from an honest large expert as from a liar that imitates one, so no rule can use the one and leave out the other.

@@ -47,6 +47,9 @@ In the simulator, a calm `home` of 12 nodes and 64 experts ended after 150 s at 
 and the liar's own word would have named it. A tighter bound only moves the line: honest shards have been seen 0.5 from their saves, and an owner can serve each trainer other versions, so comparing hashes doesn't help.
 Nor can hosts spare the victims, since a trainer that lies can send just what a victim would. `known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false` shows it.
 For the same reason one version can still name two sets of weights: a caller could know that only by asking all the others before each answer.
+For an expert even that can't tell, since callers send different inputs, and only the owner has the weights of a version that is not saved.
+
+We tried a bound of 0.6. It caught the seventh, and three stories of honest swarms passed. But a twelfth that is negated is 0.58 away, and honest shards reach 0.5, so we didn't keep it.
 
 ## While nothing is saved
 
@@ -77,13 +80,20 @@ and believes the owner again once it serves what it saves (`a_trainer_keeps_its_
 A newcomer has no copy, and can't tell which of the two is false. It takes the save, as the owner's heir will (`known_bug_a_newcomer_does_not_train_on_a_false_save`).
 To take the answer would let an owner frame it, and to take neither would let any owner keep all newcomers from training.
 
+We built the rule that takes neither. Ten stories with whole nodes passed, since there the liar is named and its shard moves. But `a_newcomer_doubts_a_first_answer_that_is_unlike_the_shards_save` failed: with 18 shards of 19, the newcomer had not
+begun after two minutes. By reading, an honest shard that has outrun its save would keep newcomers out in the same way, while they complain of its owner, who can lose unsaved work by that. So we left it out.
+A newcomer sees the same two sets of weights whichever of them is false, so a rule that ever takes one takes the false one in one of the two cases.
+
 ## Framing through an expert
 
 One of very few trainers can make an expert's outputs unrelated to its save in 20 steps, so that an honest trainer accused the owner. Excusing what so many steps could have done
 would excuse any answer. So a trainer now keeps its answers during the 45 s before its second look, and compares the one whose version is nearest to the save. If that is
-over two steps away it looks again, up to six times in all. An owner that never serves a version near one that it saves is then accused as before, so a swing that goes on for all those looks, with no near answer, still frames it.
-`known_bug_a_swing_through_all_six_looks_gets_no_owner_accused` does that on four seeds of four, at ten times the rate, to trainers that call an expert about once a minute and never just after a save. At the usual rate, with one trainer, it got no further than the third look.
-More looks only move the line, and to accuse nobody would excuse every owner that skips the versions that it saves.
+over two steps away it looks again, up to six times in all. An owner that never serves a version near one that it saves is then accused as before, so a swing that went on for all those looks, with no near answer, still framed it.
+It did so on four seeds of four, at ten times the rate, to trainers that call an expert about once a minute and never just after a save. At the usual rate, with one trainer, it got no further than the third look.
+
+So from the third look on, a trainer calls the expert itself, about once in three of its steps and at most five times a second. One of those answers is then near the save.
+`a_swing_through_all_six_looks_gets_no_owner_accused` was an expected failure, fails without those calls, and passes with them. They cost up to 225 calls of eight rows in a look.
+An owner can tell them from training's, and answer them truly. So they never bear out a large expert, and a liar that does so escapes only the accusation, as it could before by saving no more.
 
 `a_member_that_swings_experts_about_gets_none_of_their_owners_accused` failed without it. `the_steps_that_count_as_near_cannot_swing_an_expert` holds the two steps.
 It costs up to three more minutes before such an owner is accused.

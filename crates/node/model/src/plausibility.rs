@@ -56,22 +56,27 @@ const EXPERT_STEPS_NEAR: u64 = 2;
 const BORNE_OUT_DISAGREEMENT_MAX: f32 = 0.2;
 const ROWS_COMPARED_MAX: usize = 8;
 
-/// What an owner answered to one forward call.
+/// What an owner answered to one forward call. Only an expert's first rows are compared, so see [`Served::trimmed`].
 pub enum Served {
     Expert { input: Quantized, output: Quantized },
     Shard { weights: Quantized },
 }
 
 impl Served {
-    /// Only as much of an expert's answer as is compared, so that many can be kept.
-    pub fn trimmed(&self, spec: &ModelSpec) -> Option<Self> {
-        let Self::Expert { input, output } = self else { return None };
-        let trim = |rows: &Quantized| {
-            let mut rows = rows.dequantize(spec.expert_width).ok()?;
-            rows.truncate(ROWS_COMPARED_MAX * spec.expert_width);
-            Some(Quantized::new(&rows, spec.expert_width, Bits::Eight))
+    /// As many of an expert's rows as are compared: the loudest, and a run of others that begins by the secret `draw`. An
+    /// owner that knew which they are could answer the rest with noise.
+    pub fn trimmed(&self, spec: &ModelSpec, draw: u32) -> Option<Self> {
+        let (Self::Expert { input, output }, width) = (self, spec.expert_width) else { return None };
+        let (input, output) = (input.dequantize(width).ok()?, output.dequantize(width).ok()?);
+        let sizes = Vec::from_iter(output.chunks(width).map(root_mean_square));
+        let loudest = (0..sizes.len()).max_by(|&one, &other| sizes[one].total_cmp(&sizes[other]))?;
+        let drawn = (0..sizes.len()).map(|row| (row + draw as usize % sizes.len()) % sizes.len());
+        let kept = [loudest].into_iter().chain(drawn.filter(|&row| row != loudest)).take(ROWS_COMPARED_MAX);
+        let trim = |rows: &[f32]| {
+            let kept: Option<Vec<_>> = kept.clone().map(|row| rows.chunks(width).nth(row)).collect();
+            Some(Quantized::new(&kept?.concat(), width, Bits::Eight))
         };
-        Some(Self::Expert { input: trim(input)?, output: trim(output)? })
+        Some(Self::Expert { input: trim(&input)?, output: trim(&output)? })
     }
 }
 
@@ -484,6 +489,34 @@ mod tests {
             assert!(disagreement <= 0.5, "{disagreement}");
             saved = expert.checkpoint();
         }
+    }
+
+    #[test]
+    fn an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out() {
+        let spec = Arc::new(ModelSpec::tiny());
+        let mut expert = TrainablePart::initial(&spec, PART);
+        let (saved, input, width) = (train(&mut expert, &spec, 0..100), rows(&spec, 999), spec.expert_width);
+        let quantize = |rows: &[f32]| Quantized::new(rows, width, Bits::Eight);
+        // How many of 64 checks bear it out, and how many find it false, with noise of that size in those rows.
+        let judge = |false_rows: std::ops::Range<usize>, ratio: f32| {
+            let mut output = expert.forward(&input);
+            let size = ratio * root_mean_square(&output);
+            for (at, value) in output[false_rows.start * width..false_rows.end * width].iter_mut().enumerate()
+            {
+                *value = size.copysign((at as f32).powi(2).cos());
+            }
+            let answer = Served::Expert { input: quantize(&input), output: quantize(&output) };
+            let checks = || (0..64).map(|draw| answer.trimmed(&spec, draw).unwrap());
+            let is_false = |one: &Served| spec.disagreement(PART, &saved, one, true).unwrap() > 0.5;
+            (
+                checks().filter(|one| spec.bears_out(PART, &saved, one)).count(),
+                checks().filter(is_false).count(),
+            )
+        };
+        assert_eq!(judge(0..0, 1.0), (64, 0));
+        assert_eq!([judge(8..64, 100.0), judge(40..41, 100.0)], [(0, 64); 2]);
+        let (borne_out, found_false) = judge(8..64, 1.0);
+        assert!(borne_out <= 8 && found_false >= 48, "{borne_out} and {found_false}");
     }
 
     #[test]

@@ -163,7 +163,14 @@ impl Node {
             world.spawn(crate::shards::keep_complaining(world.clone(), trainer.clone(), archive.clone()));
             world.spawn(count::find_untrained(client.clone(), archive.clone()));
             world.spawn(
-                SpotCheck { client: client.clone(), archive, trainer, suspects: suspects.clone() }.run(),
+                SpotCheck {
+                    client: client.clone(),
+                    archive,
+                    trainer,
+                    suspects: suspects.clone(),
+                    borne_out: Mutex::default(),
+                }
+                .run(),
             );
         }
         world.spawn(address_book::keep_updating(net.clone(), dht.clone(), remembered));

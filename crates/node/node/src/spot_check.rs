@@ -8,11 +8,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_client::{CallSample, Client};
+use futures::future::join_all;
+use hivemesh_client::{Answer, CallSample, Client};
 use hivemesh_custody::{Archive, PartState};
 use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_model::{Bits, Quantized, Served};
 use hivemesh_train::Trainer;
 use hivemesh_world::{Offence, Suspicion};
+use parking_lot::Mutex;
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
 
@@ -37,16 +40,39 @@ const DOUBT_AGAIN_AFTER: Duration = Duration::from_secs(600);
 const SAMPLES_KEPT_MAX: usize = 256;
 /// An owner that never serves a version near one that it saves is accused after this many looks that all differ.
 const LOOKS_MAX: usize = 6;
+/// From the third look on, the trainer itself calls an expert once in so many of its steps, so that one answer is near
+/// the save. An owner takes at least 50 ms for a step.
+const STEPS_PER_CALL: f64 = 3.0;
+const CALLED_EVERY_MIN: Duration = Duration::from_millis(200);
+/// Other parts' checks can hold up a large expert's next one for any time, and its host can fail the calls that are sampled.
+const BORNE_OUT_FOR: Duration = DOUBT_AGAIN_AFTER.saturating_mul(2);
 
 pub(crate) struct SpotCheck {
     pub client: Client,
     pub archive: Archive,
     pub trainer: Trainer,
     pub suspects: Arc<Suspects>,
+    /// When each large expert's save last bore it out.
+    pub borne_out: Mutex<BTreeMap<PartId, Instant>>,
 }
 
 impl SpotCheck {
     pub async fn run(self) {
+        tokio::join!(biased; self.keep_checking(), self.let_verdicts_lapse());
+    }
+
+    async fn let_verdicts_lapse(&self) {
+        let world = self.client.world();
+        loop {
+            world.sleep(SAMPLE_PATIENCE).await;
+            let is_old = |_: &PartId, since: &mut Instant| world.since(*since) >= BORNE_OUT_FOR;
+            for (part, _) in self.borne_out.lock().extract_if(.., is_old) {
+                self.trainer.set_borne_out(part, false);
+            }
+        }
+    }
+
+    async fn keep_checking(&self) {
         let (world, mut checked) = (self.client.world(), BTreeMap::<PartId, Instant>::new());
         let mut rng = world.rng();
         loop {
@@ -88,11 +114,11 @@ impl SpotCheck {
 
     /// `Some` if it has accused the owner.
     async fn check(&self, part: PartId, offence: Offence) -> Option<()> {
-        let first = self.find_mismatch(part, VecDeque::new()).await?;
-        let mut second = self.look_again(part, &first).await?;
+        let first = self.find_mismatch(part, VecDeque::new(), Vec::new()).await?;
+        let mut second = self.look_again(part, &first, None).await?;
         for _ in 2..LOOKS_MAX {
             if second.may_be_swung {
-                second = self.look_again(part, &second).await?;
+                second = self.look_again(part, &second, Some(second.call_interval(&first))).await?;
             }
         }
         let evidence = format!(
@@ -104,29 +130,74 @@ impl SpotCheck {
     }
 
     /// One of few trainers can swing an expert far between two saves, so its answers are kept meanwhile.
-    async fn look_again(&self, part: PartId, before: &SaveMismatch) -> Option<SaveMismatch> {
+    async fn look_again(
+        &self,
+        part: PartId,
+        before: &SaveMismatch,
+        call_every: Option<Duration>,
+    ) -> Option<SaveMismatch> {
+        let until = self.client.world().now() + SECOND_LOOK_AFTER;
+        let (samples, own) =
+            tokio::join!(biased; self.keep_answers(part, until), self.call_often(part, before, call_every));
+        self.find_mismatch(part, samples, own).await.filter(|found| found.confirms(before))
+    }
+
+    /// Training may call an expert too seldom to meet a version that is near a save.
+    async fn call_often(
+        &self,
+        part: PartId,
+        before: &SaveMismatch,
+        every: Option<Duration>,
+    ) -> Vec<CallSample> {
         let (world, spec) = (self.client.world(), self.client.spec());
-        let (until, mut samples) = (world.now() + SECOND_LOOK_AFTER, VecDeque::<CallSample>::new());
+        let (Some(every), Some(Served::Expert { input, .. })) = (every, &before.answer) else {
+            return Vec::new();
+        };
+        let rows = &input.dequantize(spec.expert_width).unwrap_or_default();
+        let call = async |turn| {
+            world.sleep(every * turn).await;
+            let Answer { output, version, ticket, .. } = self.client.forward(part, rows).await.ok()?;
+            let output = Quantized::new(&output, spec.expert_width, Bits::Eight);
+            Some(CallSample {
+                host: ticket.host,
+                version,
+                answer: Served::Expert { input: input.clone(), output },
+            })
+        };
+        let turns = (0..).take_while(|&turn| every * turn < SECOND_LOOK_AFTER);
+        join_all(Vec::from_iter(turns.map(call))).await.into_iter().flatten().collect()
+    }
+
+    async fn keep_answers(&self, part: PartId, until: Instant) -> VecDeque<CallSample> {
+        let (world, spec) = (self.client.world(), self.client.spec());
+        let mut samples = VecDeque::<CallSample>::new();
         while spec.is_expert(part)
             && let Some(sample) = world.before(until, self.client.sample(part)).await
         {
             if let Some(sample) =
                 sample.filter(|new| samples.back().is_none_or(|old| old.version != new.version))
-                && let Some(answer) = sample.answer.trimmed(spec)
+                && let Some(answer) = sample.answer.trimmed(spec, world.rng().random())
             {
                 samples.drain(..(samples.len() + 1).saturating_sub(SAMPLES_KEPT_MAX));
                 samples.push_back(CallSample { answer, ..sample });
             }
         }
         world.sleep_until(until).await;
-        self.find_mismatch(part, samples).await.filter(|found| found.confirms(before))
+        samples
     }
 
-    /// Of the next call and the `earlier` ones, it compares that which is nearest to the save.
-    async fn find_mismatch(&self, part: PartId, earlier: VecDeque<CallSample>) -> Option<SaveMismatch> {
+    /// Of the next call and the `earlier` ones, it compares that which is nearest to the save. An owner can tell the check's
+    /// `own` calls from others, so a look that has any bears no expert out.
+    async fn find_mismatch(
+        &self,
+        part: PartId,
+        earlier: VecDeque<CallSample>,
+        own: Vec<CallSample>,
+    ) -> Option<SaveMismatch> {
         let (world, spec) = (self.client.world(), self.client.spec().clone());
         let latest = world.within(SAMPLE_PATIENCE, self.client.sample(part)).await??;
         let (owner, epoch) = (latest.host, latest.version);
+        let (looked, is_ordinary) = ((world.now(), latest.version.step), own.is_empty());
         let save = self.archive.fetch_avoiding(part, spec.checkpoint_bytes(part), Some(owner)).await;
         // A later epoch may have begun from a snapshot.
         let is_comparable = |save: &PartState| save.version <= epoch || save.version.same_epoch(epoch);
@@ -135,10 +206,13 @@ impl SpotCheck {
             self.trainer.set_borne_out(part, false);
             return None;
         };
-        let earlier = earlier.into_iter().filter(|one| one.host == owner && one.version.same_epoch(epoch));
+        let earlier =
+            earlier.into_iter().chain(own).filter(|one| one.host == owner && one.version.same_epoch(epoch));
         let CallSample { version: served, answer, .. } =
             [latest].into_iter().chain(earlier).min_by_key(|one| one.version.step.abs_diff(saved.step))?;
         let is_large = self.trainer.large_experts().contains(&part);
+        let draw = world.rng().random();
+        let (kept, answer) = (answer.trimmed(&spec, draw), answer.trimmed(&spec, draw).unwrap_or(answer));
         let compare = move || {
             let is_drift = |steps| spec.is_drift(part, &bytes, &answer, steps) == Some(true);
             let (steps, is_expert) = (served.step.abs_diff(saved.step), spec.is_expert(part));
@@ -147,14 +221,23 @@ impl SpotCheck {
                     disagreement > DISAGREEMENT_MAX && !is_drift(if is_expert { 0 } else { steps });
                 (disagreement, is_mismatch, is_mismatch && is_drift(steps))
             };
-            let is_borne_out = is_large && spec.bears_out(part, &bytes, &answer);
+            let is_borne_out = is_large && is_ordinary && spec.bears_out(part, &bytes, &answer);
             (is_borne_out, spec.disagreement(part, &bytes, &answer, !is_large).map(judge))
         };
         let (is_borne_out, judged) = world.compute(compare).await;
         self.trainer.set_borne_out(part, is_borne_out);
+        self.borne_out.lock().extend(is_borne_out.then(|| (part, world.now())));
         let (disagreement, is_mismatch, may_be_swung) = judged?;
         world.meter().observe("served_disagreement_percent", 100.0 * f64::from(disagreement));
-        is_mismatch.then_some(SaveMismatch { owner, served, saved, disagreement, may_be_swung })
+        is_mismatch.then_some(SaveMismatch {
+            owner,
+            served,
+            saved,
+            disagreement,
+            may_be_swung,
+            looked,
+            answer: kept,
+        })
     }
 }
 
@@ -165,9 +248,19 @@ struct SaveMismatch {
     disagreement: f32,
     /// The answer was an expert's, and so many steps from the save that gradients could have made it.
     may_be_swung: bool,
+    /// When that was, and the step that the owner had reached.
+    looked: (Instant, u64),
+    /// An expert's.
+    answer: Option<Served>,
 }
 
 impl SaveMismatch {
+    /// How long the expert has taken for [`STEPS_PER_CALL`] since the `first` look.
+    fn call_interval(&self, first: &Self) -> Duration {
+        let (time, steps) = (self.looked.0 - first.looked.0, self.looked.1.saturating_sub(first.looked.1));
+        time.mul_f64(STEPS_PER_CALL / steps.max(1) as f64).max(CALLED_EVERY_MIN)
+    }
+
     /// An owner that can't save, or whose leader won't let it, drifts from its save through no fault of its own.
     fn confirms(&self, first: &Self) -> bool {
         let is_recent = self.served.step.saturating_sub(self.saved.step) <= self.saved.step / 8;

@@ -102,10 +102,8 @@ async fn swing_ever_onwards(client: Client, expert: PartId) {
     }
 }
 
-/// An owner that never serves what it saves looks the same. See `journal/bug-shard-owners.md`.
 #[test]
-#[should_panic(expected = "an honest owner is accused")]
-fn known_bug_a_swing_through_all_six_looks_gets_no_owner_accused() {
+fn a_swing_through_all_six_looks_gets_no_owner_accused() {
     let sets = [
         "swarm.nodes=6",
         "swarm.train_share=0.8",

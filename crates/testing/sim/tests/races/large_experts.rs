@@ -68,3 +68,23 @@ fn a_large_expert_is_left_out_again_when_it_cannot_be_compared_with_its_save() {
         assert_eq!(trainer.large_experts(), [PART]);
     });
 }
+
+/// As when its host fails the calls that are sampled, or other parts' checks take all the time.
+#[test]
+fn a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked() {
+    play(&SETS, async |swarm| {
+        let node = swarm.node(stop_with_a_large_expert(swarm).await[0]).unwrap();
+        let (trainer, client) = (node.trainer().unwrap(), node.client().clone());
+        let calling = node.client().world().spawn_owned(async move {
+            loop {
+                let _lost = client.forward(PART, &ROW).await;
+                client.world().sleep(std::time::Duration::from_secs(1)).await;
+            }
+        });
+        swarm.until("its save bears it out", 300, || trainer.is_borne_out(PART)).await;
+        drop(calling);
+        swarm.wait(900).await;
+        assert!(trainer.is_borne_out(PART));
+        swarm.until("it is left out", 420, || !trainer.is_borne_out(PART)).await;
+    });
+}
