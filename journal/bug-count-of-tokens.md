@@ -39,3 +39,6 @@ A trainer that had only just come waited too, and so lost what was learned meanw
 **Still open: an open run.** Three keys make a point, and its count is every trainer's floor (`known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve`). No fix is possible while keys are free.
 A larger quorum costs only more keys, and an interval's nearest keys can be found by trying. Counting only scorers that a node has met, or that own experts, fails because each key can join and be given experts.
 With those the same person can also raise the count directly. Scorers can't be counted by IP address, since scores come second-hand and from disk. Taking no floor from others in an open run would bring back the dips above, for honest runs. Personal invites are the remedy, and the default.
+
+**Still open: an owner that visits the model slowly.** An heir goes on from the count in its save. So one member that has had most experts in turn has raised the median too, and can end the run early
+(`known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count`). Only the owner sees the rows, and an honest count can leap when a crowd joins. We tried no fix. A rollback undoes it, and no save is lost.

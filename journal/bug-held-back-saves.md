@@ -47,3 +47,6 @@ On real processes the two cases from Python now pass: the expert was saved after
 
 **Cost.** A pass over an expert's weights at each step, and up to six checkpoints in memory between two saves. They count against the node's limit, and without room none is kept, so that the work waits as before.
 Shards have no waypoints.
+
+**Tried against it.** Just after a waypoint had been saved, we killed the owner, killed two holders, cut the owner off for 5 s, cut all power, and rolled back, each in a run of its own. No promise broke. Where the owner lived its last step was saved,
+and otherwise the part went on from the waypoint (`faults_between_a_young_experts_waypoints_lose_no_save`). By reading, a node whose memory is full can't load another part until a save has freed its waypoints. That costs only time.

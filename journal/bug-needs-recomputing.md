@@ -9,10 +9,14 @@ check of the saves alone tells the two apart. A tighter bound only makes the lia
 [holds back honest saves](bug-held-back-saves.md). Telling them apart takes gradients that their trainers have signed, sent
 to a second member that replays every step. That doubles the traffic and the work that limit a run. We didn't build it.
 
+We did try the tighter bound. At a half of it the liar took the saved model from 1.86 bits to 3.63 within the test's two minutes, and at a quarter from 2.65 to 3.22. Both
+held honest work back: the two stories of a young expert failed, and its owner took 111 s and 362 s to leave.
+
 **One of only two trainers** reverses its gradients. An owner sees two members that oppose each other, with gradients of
 the same size, and would see just the same if the other were the liar. So any rule that it applies names the honest one
 as often. The tie is broken only by a third gradient, and an owner has neither the text nor the rest of the model with
 which to make one. A lone trainer is the same case with nobody to oppose it.
+We tried having owners accuse a member that keeps opposing the only other one. Both trainers were named.
 
 | | expected to fail | undone |
 | --- | --- | --- |
@@ -24,3 +28,10 @@ The organiser must find out which of the two trainers to ban, by pausing one or 
 An earlier test held that one of only two trainers can stop the learning but not wreck the model. That was true of its
 seed and not of others, so the two above have taken its place. They keep its bound of 8 bits per byte, which holds for
 their seed and is no promise.
+
+## A host that lies only in backward calls
+
+We know of it from reading. A trainer bounds the size of an input's gradient, and spot checks compare only forward calls. So a false one of the usual size is used, and nobody is named
+(`known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used`). Checking backward calls against the save too could name such a host. We didn't reach that.
+
+The Python client makes no checks of either kind. Its callers are shown what a lying owner serves, which is in the known issues.

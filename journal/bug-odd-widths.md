@@ -13,7 +13,7 @@ as long as the largest power of two that fits, so they overlap. The error at 100
 200, and 25 scales. The same measures, taken of the old code apart, were over the bound at 169 widths of 199 for 4 bits.
 
 **Not mended.** Rows of under 8 numbers are still not rotated, and at one bit the errors of rows under 64 cancel less well. Both
-get 8 bits unless `row_bits` says otherwise.
+get 8 bits unless `row_bits` says otherwise. That is no bug: it is the rounding that such a run has asked for.
 
 **Cost.** Rows of those widths take four transforms where they took one or none; we didn't time it. Their bytes on the wire mean
 something else, which is part of wire 5. Disks hold only 8 bits.

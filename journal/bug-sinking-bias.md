@@ -4,7 +4,7 @@
 
 **The cause.** Matrices of one column had no weight decay, and Adam's steps don't add up to zero.
 
-**The fix.** The head's bias decays like the rest. A PyTorch trainer's dense parameters still don't.
+**The fix.** The head's bias decays like the rest. A PyTorch trainer's dense parameters still don't. That is no bug: we don't know what they mean, and to decay a norm's gain would change its model.
 
 **Cost.** It was not measured apart from [the other fixes to learning](bug-large-experts.md).
 

@@ -183,6 +183,18 @@ mod tests {
         }
     }
 
+    /// An heir goes on from the count in its save. See `journal/bug-count-of-tokens.md`.
+    #[test]
+    #[should_panic(expected = "the count is inflated")]
+    fn known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count() {
+        let (mut count, mut before, mut experts) = (RowCount::default(), 0.0, vec![Reported(10.0); 100]);
+        for visited in 0..60 {
+            experts[visited] = Reported(1e9);
+            before = count.update(&experts, before).unwrap();
+        }
+        assert!(before <= 4000.0, "the count is inflated: {before} rows, of 1000");
+    }
+
     #[test]
     fn the_count_falls_only_once_every_expert_has_been_heard_of() {
         let totals = [Unheard, Unowned, Reported(9.0)].map(|rest| total(60, Reported(9.0), rest, 1000.0));

@@ -120,6 +120,15 @@ mod tests {
         assert!(answers[7][0] < 0.1);
     }
 
+    /// Its size is all that a trainer judges. See `journal/bug-needs-recomputing.md`.
+    #[test]
+    #[should_panic(expected = "a reversed gradient is used")]
+    fn known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used() {
+        let mut answers = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, -1.0].map(|value| vec![value]);
+        clip(answers.iter_mut().map(|answer| (root_mean_square(answer), answer)));
+        assert!(answers[7][0] > -0.1, "a reversed gradient is used");
+    }
+
     #[test]
     fn an_expert_that_its_save_bears_out_is_used_until_it_is_not_or_has_shrunk() {
         let (spec, mut filter) = (ModelSpec::tiny(), OutputFilter::default());

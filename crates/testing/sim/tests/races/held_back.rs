@@ -1,6 +1,7 @@
 //! A young expert that honest steps take further than holders believe of one save.
 
 use hivemesh_ids::Version;
+use hivemesh_scenario::DiskLeft;
 use rand::Rng as _;
 
 use crate::harness::{Harness, PART, race_in};
@@ -56,4 +57,55 @@ fn the_owner_of_a_young_expert_that_has_grown_many_times_over_soon_leaves_with_e
         assert!(took.as_secs() < 80, "it left after {took:?}");
         assert!(swarm.saved().step >= last.step);
     });
+}
+
+/// The harness holds each to the promises: no save falls or is lost, and no version names two sets of weights.
+#[test]
+fn faults_between_a_young_experts_waypoints_lose_no_save() {
+    for fault in 0..5 {
+        race_in(ONE_FAST_NETWORK, async |swarm| {
+            let ((probe, guest), organiser) = (swarm.organiser_probe(), swarm.organiser());
+            let snapshot =
+                swarm.machine(probe).run(guest.take_snapshot(organiser)).await.unwrap().unwrap().id;
+            let last = swarm.teach_one_thing_fast(80).await;
+            let (waypoint, owner) = (swarm.next_save().await, swarm.owner(PART).unwrap());
+            println!("{fault}: {waypoint:?} of {last:?}");
+            match fault {
+                0 => swarm.kill(&[owner], DiskLeft::Own),
+                1 => {
+                    swarm.blackout();
+                    swarm.restart(&swarm.nodes());
+                }
+                2 => {
+                    let mut holders = swarm.holders_of(PART);
+                    holders.retain(|&holder| holder != owner);
+                    swarm.kill(&holders[..2], DiskLeft::Own);
+                    swarm.until("its last step is saved", 120, || swarm.saved() >= last).await;
+                    swarm.restart(&holders[..2]);
+                }
+                3 => {
+                    swarm.cut_off(&[owner]);
+                    swarm.wait(5).await;
+                    swarm.bed().heal();
+                    swarm.until("its last step is saved", 120, || swarm.saved().step >= last.step).await;
+                }
+                _ => {
+                    swarm
+                        .machine(probe)
+                        .run(guest.roll_back(organiser, snapshot, false))
+                        .await
+                        .unwrap()
+                        .unwrap();
+                }
+            }
+            swarm.wait(40).await;
+            println!("{fault}: then {:?}", swarm.saved());
+            assert!(fault == 4 || swarm.saved().step >= waypoint.step);
+            if fault == 0 {
+                swarm.restart(&[owner]);
+            }
+            swarm.set_working(true);
+            swarm.recovers().await;
+        });
+    }
 }
