@@ -29,6 +29,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A young expert was held back for minutes](bug-held-back-saves.md#a-young-expert-that-moves-very-far) | fixed | `a_young_expert_that_has_grown_many_times_over_is_saved_within_85_s` |
 | [`leave` and elections cut that wait short](bug-held-back-waits.md) | fixed | `an_owner_that_leaves_waits_until_work_that_is_held_back_is_saved` |
 | [A handover that no holder took dropped its steps](bug-handover-without-holders.md) | fixed | `a_handover_that_no_holder_takes_for_minutes_drops_no_steps` |
+| [On a link under 1 Mbps a handover never ended](bug-handover-without-holders.md#on-a-link-under-1-mbps) | fixed | `a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less` |
 | [Work that waited for a suspended council was dropped](bug-council-stood-still.md) | fixed | `work_that_waited_for_a_council_whose_clocks_keep_stopping_is_saved_in_the_end` |
 | [Three or more stale voters undid saves, and versions were made twice](bug-stale-voters.md) | fixed | `three_stale_voters_undo_no_save` |
 | [A stale holder dropped its older copy on the reply that showed it to lack the last](bug-stale-voters.md) | fixed | `stale_holders_keep_their_older_copies_while_they_lack_the_last_save` |
@@ -61,16 +62,17 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [`replace-key` voided invites unasked](bug-brief-members-issuer.md) | fixed | `a_backup_asks_before_it_voids_the_invites_of_members_that_are_off`, `the_issuer_of_a_member_that_stayed_for_a_moment_is_remembered` |
 | [An order was lost to a replacement that was cut off or running](bug-half-spread-replacement.md) | fixed | `an_order_stands_though_a_member_returns_with_a_replacement_that_was_cut_off` |
 | [`passphrase` wrote the old key over the new](bug-old-key-written-back.md) | fixed | `no_passphrase_is_set_and_no_invite_printed_while_the_key_is_being_replaced` |
-| [A thief's issuers pushed absent ones out of members' lists](bug-brief-members-issuer.md) | fixed | For a member's first 128. `a_thiefs_issuers_push_no_absent_issuer_out` |
-| [They still push out later ones](bug-brief-members-issuer.md) | **impossible** | No bounded list keeps them all. `known_bug_a_thiefs_issuers_push_out_none_that_came_after_many_others` |
+| [A thief's issuers pushed absent ones out of members' lists](bug-brief-members-issuer.md#a-thiefs-issuers-pushed-absent-ones-out) | fixed | For a member's first 128. `a_thiefs_issuers_push_no_absent_issuer_out` |
+| [They still push out later ones](bug-brief-members-issuer.md#a-thiefs-issuers-pushed-absent-ones-out) | **impossible** | No bounded list keeps them all. `known_bug_a_thiefs_issuers_push_out_none_that_came_after_many_others` |
 | [Two overlapping exports published zeros](bug-exports.md) | fixed | `an_export_publishes_no_drafts_but_its_own` |
 | [A kill during the swap left nothing that loads](bug-exports.md) | fixed | `a_swap_that_is_cut_off_after_any_step_leaves_the_old_export_or_the_new` |
 | [The same without symbolic links](bug-swap-without-links.md) | fixed | `without_links_a_swap_that_is_cut_off_leaves_the_old_export_or_the_new` |
-| [Without links, `transformers` refuses a folder in mid-swap if the two configs differ](bug-swap-without-links.md) | **impossible** | No one rename changes all that it reads. |
+| [Without links, `transformers` finds no model in mid-swap if the two configs differ](bug-swap-without-links.md) | **impossible** | No one rename changes all that it reads. `known_bug_without_links_transformers_finds_a_model_all_through_a_swap_to_another_config` |
 | [An export deleted the earlier one's files](bug-exports.md) | fixed | `an_export_that_cant_get_the_held_out_text_keeps_the_earlier_ones` |
 | [After a power cut an export had no header](bug-export-without-a-header.md) | fixed | `an_export_is_whole_after_a_power_cut_before_its_first_sync` |
 | [A resumed export kept old parts](bug-exports.md) | fixed | `a_resumed_export_keeps_only_the_parts_that_are_still_the_last_saves` |
 | [A load that spanned the swap mixed two exports](bug-exports.md) | fixed | `test_an_export_that_is_replaced_between_two_of_its_files_is_refused`, `no_export_takes_the_place_of_one_with_another_tokenizer` |
+| [`export --partial` kept a tokenizer that couldn't be its own](bug-exports.md) | fixed | `a_partial_export_keeps_no_tokenizer_that_cannot_be_its_own` |
 | [An earlier release's export doesn't notice that it is replaced](bug-exports.md) | **impossible** | Its code is loaded before we can change it. `test_known_bug_an_older_exports_code_notices_that_it_is_replaced` |
 | [An export of a swarm that trains never ends if every attempt is cut off](bug-exports.md) | **impossible** | It can't both keep old parts and have the last saves. `known_bug_an_export_of_a_swarm_that_trains_ends_though_every_attempt_is_cut_off` |
 | [A few wrong clocks expired every snapshot, and an id was retaken](bug-snapshots-and-dates.md) | fixed | `four_wrong_clocks_of_twelve_change_no_snapshot` |
@@ -103,7 +105,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [`add-data` lost the tokenizer or earlier text, and blocked later additions](bug-text.md) | fixed | `added_text_that_was_lost_with_the_organisers_disk_costs_neither_earlier_text_nor_later_nor_the_export`, `a_newcomer_keeps_the_text_that_was_added_before_while_the_last_addition_has_not_gone_out` |
 | [`add-data` refused lost text, and other text of the same name and length](bug-text-copies.md) | fixed | `added_text_whose_pieces_were_lost_before_they_spread_can_be_added_again`, `other_text_of_the_same_name_and_length_is_no_repeat` |
 | [Text was called safe on four keys that shared one disk](bug-text.md) | fixed | `nodes_that_share_a_machine_count_as_one_disk_and_those_beside_the_organiser_as_none` |
-| [Containers with networks of their own counted as separate disks](bug-text.md) | fixed | `containers_on_one_computer_are_that_computer` |
+| [Containers with networks of their own counted as separate disks](bug-text.md) | fixed | `containers_on_one_computer_are_that_computer`. Virtual machines still do. |
 | [A large corpus was never called safe](bug-text.md) | fixed | `an_organiser_whose_corpus_fills_twenty_caches_is_told_when_it_may_leave` |
 | [A holder that lied about its text was believed](bug-text-copies.md) | fixed | `a_holder_that_lies_about_its_pieces_does_not_make_it_safe_to_leave` |
 | [A piece stayed at three copies, and a last copy was given up](bug-text-copies.md) | fixed | `a_piece_whose_keepers_have_no_room_is_kept_by_members_that_are_further_from_it`, `the_last_holder_of_a_piece_does_not_count_on_those_that_have_just_died` |
@@ -128,7 +130,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | --- | --- | --- |
 | [The export got worse in a calm run](bug-large-experts.md) | fixed | `honest_experts_never_grow_past_the_trainers_filter`, and `scripts/long-run.py` |
 | [An expert that was outside the filter stayed there, or only in the export](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `an_expert_that_is_far_outside_the_filter_comes_back`, `trainers_see_what_is_exported_though_training_stopped_with_an_expert_outside_their_filter` |
-| [Until a trainer has checked a large expert, its scores differ from the export's](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | **not reached** | Giving no score meanwhile was not tried. `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert` |
+| [Until a trainer has checked a large expert, its scores differ from the export's](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | **tried and failed** | Using it unchecked let a liar's noise in. `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert` |
+| [That fix let in a host that answered only its first rows truly](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out`, `a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked` |
 | [The export routed differently from the trainers](bug-export-routing.md) | fixed | `the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow` |
 | [With few rows for each expert, all biases rose to their limit](bug-biases-at-their-limit.md) | fixed | `biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows` |
 | [Scoring the held-out text moved the model](bug-score-moved-biases.md) | fixed | `a_score_leaves_the_model_as_it_is` |
@@ -150,6 +153,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A crash took hours off the curve](bug-count-of-tokens.md) | fixed | `a_crash_late_in_a_long_run_takes_no_old_points_off_the_curve` |
 | [A finished run trained again after a blackout](bug-count-of-tokens.md) | fixed | `the_count_falls_only_once_every_expert_has_been_heard_of`. That this was the cause is our reading; the failure was never traced. |
 | [In an open run, three keys make a point of the curve](bug-count-of-tokens.md) | **impossible** | Keys are free. `known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve` |
+| [An owner that has had most experts in turn inflates the count](bug-count-of-tokens.md) | **not reached** | A rollback undoes it. `known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count` |
 | [A lookup was called complete with 11 of 19 writers](bug-partial-lookup.md) | fixed | `a_server_calls_a_listing_complete_only_once_writers_have_come_to_it_for_that_key` |
 | [A lying server hid a host](bug-partial-lookup.md#a-server-that-lies) | fixed | `a_server_that_calls_a_partial_listing_complete_keeps_no_host_out_of_a_lookup`, `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` |
 | [The only member that a newcomer knows hides a host](bug-partial-lookup.md#a-server-that-lies) | **impossible** | A lone founder says just the same. `known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` |
@@ -209,14 +213,15 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Other users of a computer read a key and deleted a node](bug-other-users.md) | fixed | `other_users_get_neither_a_members_key_nor_the_pages_token` |
 | [An invite that is given as an argument is public for an instant](bug-other-users.md) | **impossible** | The system lists it before the program runs. `known_bug_an_invite_that_is_given_as_an_argument_is_never_public` |
 | [A thief's text survived the key's replacement](bug-replace-key.md) | fixed | `a_new_key_undoes_a_thiefs_text_and_bans` |
-| [A replaced key can still give a newcomer a false run file, or sign a rival first council](../SECURITY.md#what-is-not) | **not reached** | Nor can the recovery key be replaced. `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file` |
+| [A replaced key can still give a newcomer a false run file](bug-replace-key.md#a-newcomer-that-joins-through-the-thief) | **not reached** | No rule can mend it for an old invite, but later ones could name the new key. `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file` |
+| [It can also sign a rival first council, and the recovery key can't be replaced](../SECURITY.md#what-is-not) | **not reached** |  |
 | [A connected client never learned of a later ban](bug-late-bans.md) | fixed | `a_client_that_connected_before_a_ban_refuses_the_banned_key` |
 | [One member had honest members named for a week](bug-framed-members.md) | fixed | `trainers_that_a_shards_owner_has_framed_are_not_left_named_once_it_is_banned`, `one_trainer_cannot_have_an_honest_owner_named_for_false_saves` |
 | [A shard's owner stalled training or framed trainers, and newcomers believed any lender](bug-shard-owners.md) | fixed | `a_shards_owner_that_answers_no_pulls_is_relieved_of_its_shards`, `trainers_that_a_shards_owner_has_framed_find_it_out` |
 | [An owner sends false weights that stay near its save](bug-shard-owners.md#framing-without-a-jump) | **tried and failed** | The comparison catches only far ones, since honest shards move as much. `known_bug_a_newcomer_doubts_a_shard_of_which_a_seventh_is_false` |
 | [Or any, while no save can be had](bug-shard-owners.md#while-nothing-is-saved) | **tried and failed** | Doubting them stopped honest shards. `known_bug_an_owner_cannot_turn_a_shard_round_slowly_while_no_save_can_be_had` |
-| [A newcomer trains on a false save](bug-shard-owners.md#when-it-is-the-save-that-lies) | **not reached** | It can't tell which is false, and taking neither was not tried. `known_bug_a_newcomer_does_not_train_on_a_false_save` |
-| [A long swing of an expert has its honest owner accused](bug-shard-owners.md#framing-through-an-expert) | **tried and failed** | Six looks only moved the line. `known_bug_a_swing_through_all_six_looks_gets_no_owner_accused` |
+| [A newcomer trains on a false save](bug-shard-owners.md#when-it-is-the-save-that-lies) | **tried and failed** | It can't tell which is false, and taking neither kept it from training. `known_bug_a_newcomer_does_not_train_on_a_false_save` |
+| [A long swing of an expert had its honest owner accused](bug-shard-owners.md#framing-through-an-expert) | fixed | `a_swing_through_all_six_looks_gets_no_owner_accused` |
 | [A lying owner serves other weights than its version names](bug-blind-judges.md) | **impossible** | The hash is the owner's word too. `known_bug_a_lying_owner_cannot_serve_other_weights_than_its_version_names` |
 | [A leader that recorded no saves was never accused](bug-ignored-saves.md) | fixed | `a_leader_that_records_no_saves_is_accused_though_it_keeps_ending_epochs` |
 | [A leader that gave out no parts, or ignored complaints, led until it was banned](bug-neglected-parts.md) | fixed | `a_leader_that_gives_out_no_parts_is_replaced` |
@@ -233,9 +238,10 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A member has a false loss reported after a recovery](bug-pure-clients.md) | **tried and failed** | Wanting a second witness hid true losses. `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery` |
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |
 | [Any peer kept a small council from electing, with a huge revision](bug-councils-that-never-elect.md) | fixed | `a_newcomers_made_up_revision_does_not_keep_a_small_council_from_electing` |
+| [A host that lies only in backward calls is not named](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | `known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used` |
 | [A lie about room starts a run early, and the Python client screens no answers](../SECURITY.md#what-is-not) | **not reached** |  |
-| [A patient owner spoils its parts](bug-needs-recomputing.md) | **impossible** | Only recomputing its work would tell, which was not built. `known_bug_a_patient_owner_cannot_spoil_the_saved_model`. A ban and a rollback undo it: `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` |
-| [One of only two trainers reverses its gradients](bug-needs-recomputing.md) | **impossible** | The same. `known_bug_one_of_only_two_trainers_that_reverses_its_gradients_is_named`. Undone in `a_ban_and_a_rollback_undo_what_one_of_only_two_trainers_has_done` |
+| [A patient owner spoils its parts](bug-needs-recomputing.md) | **tried and failed** | Tighter bounds only slowed it, and held honest work back. Only recomputing would tell, which was not built. `known_bug_a_patient_owner_cannot_spoil_the_saved_model`. A ban and a rollback undo it: `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` |
+| [One of only two trainers reverses its gradients](bug-needs-recomputing.md) | **tried and failed** | The rule that we tried named both. `known_bug_one_of_only_two_trainers_that_reverses_its_gradients_is_named`. A ban and a rollback undo it: `a_ban_and_a_rollback_undo_what_one_of_only_two_trainers_has_done` |
 
 ## Stalls, crashes and deadlines
 
