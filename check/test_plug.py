@@ -38,7 +38,10 @@ class Planted(test_strict.Record):
         self.breaks("P27")
         with patch.dict(self.status, state="resting"):
             self.breaks("P27")
-            self.add("limit", 60, what="month", used=0.1, limit=0.2)
+            self.add("limit", 60, "c", what="month", used=0.1, limit=0.2)
+            self.add("limit", 60, "d", what="disk", used=0.1, limit=0.2)
+            self.breaks("P27")
+            self.add("limit", 60, "d", what="month", used=0.1, limit=0.2)
             self.breaks()
         self.breaks("P27")
         fault["t"] = 100

@@ -295,3 +295,12 @@ Someone else read that reader's changes.
 **Changed by this second reader, and yet to be read by someone else.** A council no longer grows while the organiser's folder is full, so three stories can't use that to lose the note.
 `a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners` and `known_bug_a_founder_whose_organisers_folder_has_gone_back_too_starts_no_second_council` now empty the folder once the founder is down. It returns to the same empty folder, with the same seeds and assertions.
 `a_founder_that_could_write_no_note_starts_no_second_council` waits two minutes longer, and frees the folder once `status` asks for that. Its last assertions are the old ones.
+
+## Two more changes to the strict check
+
+**Yet to be read by someone else.**
+
+| test | what was wrong, and what replaced it |
+| --- | --- |
+| the story `give_up` | It killed a part's holders by a list that could be 5 s old. Once the part had just moved, so it never waited, and the judge complained of warnings that weren't due. Now the story starts those nodes and aims again, but only if an answer of `saved` from after the kill names a holder that runs, and the part is served. Otherwise it is judged as before, after the same 45 s. P5 still covers the save that was served. Three misses end the story with an error. On real processes, with one holder left off the first list on purpose, it noticed the miss, aimed again, and held. |
+| P27 | In the story with a monthly cap it excused any resting node. Now it excuses only the one that was given that cap. The planted test has a cap on another node, and another limit on this one. |

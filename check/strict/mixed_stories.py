@@ -239,4 +239,32 @@ def recovery(rig, how="off", count="5", away="50"):
     time.sleep(20)
 
 
-ALL = (mix, recovery)
+def nights(rig, count="2", gap="10", stay="0", how="kill,kill,leave,sleep"):
+    """Members go off one by one until `stay` run, each with its own disk. Those who went first come back first."""
+    rig.found()
+    snapshots = [take_snapshot(rig)]
+    rig.take("--midway", "--snapshot", snapshots[0])
+
+    def off(node, way, goes_s, is_back_s):
+        time.sleep(goes_s)
+        if way == "sleep":
+            node.pause(is_back_s - goes_s)
+            return
+        back_t = time.time() + is_back_s - goes_s
+        leave(rig, node, is_back_s - goes_s) if way == "leave" else node.kill()
+        time.sleep(max(0, back_t - time.time()))
+        node.start()
+
+    for _ in range(int(count)):
+        going, gap_s = rig.those(lambda s: True)[int(stay) :], float(gap)
+        ways = {node: rig.random.choice(how.split(",")) for node in going}
+        rig.say("night", going={node.host: way for node, way in ways.items()})
+        morning_s = gap_s * (len(going) + 1)
+        together(*(partial(off, n, ways[n], gap_s * i, morning_s + gap_s * i / 2) for i, n in enumerate(going)))
+        recover_if_stuck(rig, "a night")
+        snapshots.append(take_snapshot(rig, kill_after_s=150))
+    for snapshot in filter(None, snapshots):
+        rig.take("--midway", "--snapshot", snapshot)
+
+
+ALL = (mix, recovery, nights)

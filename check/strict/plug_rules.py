@@ -44,12 +44,12 @@ def failover_times(judge):
 
 
 def way_back_to_peers(judge):
-    has_cap = any(e["what"] == "month" for e in judge.ev["limit"])
+    capped = {e["host"] for e in judge.ev["limit"] if e["what"] == "month"}
     for e in judge.ev["finish"]:
         last = {s["host"]: s for s in judge.ev["status"] if e["t"] - 5 < s["t"] <= e["t"]}
         for host, status in last.items():
             # One that rests at the cap that its story gave it is meant to use no network.
-            is_excused = has_cap and status["state"] == "resting"
+            is_excused = host in capped and status["state"] == "resting"
             if not is_excused and not judge.faults_on(host, e["t"] - FINDS_ITS_WAY_S, e["t"]):
                 judge.need("P27", status["peers"], "a node is still alone, long after its fault", host)
 

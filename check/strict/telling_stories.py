@@ -14,9 +14,13 @@ NOTICED_WITHIN_S = 45
 SPREADS_WITHIN_S = 20
 
 
+def _all_pass(rig, test):
+    return all(node.status and test(node.status) for node in rig.nodes if node.process)
+
+
 def _look(rig, ev, test, limit_s, **fields):
     """Gives every running member this long to pass the test. The judge reads their next statuses for itself."""
-    rig.wait(lambda: all(node.status and test(node.status) for node in rig.nodes if node.process), limit_s)
+    rig.wait(lambda: _all_pass(rig, test), limit_s)
     t0 = time.time()
     time.sleep(3.5)
     rig.log.write(ev, t0=t0, **fields)
@@ -63,6 +67,28 @@ def damage(rig, wait="60"):
     rig.take("--midway", "--snapshot", snapshot)
 
 
+def _all_away(rig, part, tries=3):
+    """Kills every holder of the part's last save, and gives the members their time to say that it waits.
+
+    The list of holders is up to 5 s old. Only if a later answer of `saved` names a holder that runs, and the part is
+    served, has the fault missed. The judge still compares that save with the earlier ones.
+    """
+    number = rig.part_names().index(part)
+    for _ in range(tries):
+        each(lambda node: node.kill(), holders := rig.holders(part))
+        killed_t = time.time()
+        rig.wait(lambda: _all_pass(rig, lambda s: part in s["waiting"]), NOTICED_WITHIN_S)
+        spared = [node.host for node in rig.holders(part) if node.process]
+        is_served = rig.those(lambda s: any(p == number and serving for p, _, serving in s["parts"]))
+        if not (spared and is_served and rig.saves[part]["t0"] > killed_t):
+            _look(rig, "waits", lambda s: True, 0, part=part)
+            return holders
+        rig.say("the fault missed", part=part, killed=[node.host for node in holders], spared=spared)
+        each(lambda node: node.start(), holders)
+        recover_if_stuck(rig, "the return of some holders")
+    raise RuntimeError(f"{part} had a holder that wasn't listed, {tries} times: no part was made to wait")
+
+
 def give_up(rig):
     """An expert waits, and one holder brings it back. It waits again and is given up, and then its holders return."""
     rig.found()
@@ -70,12 +96,7 @@ def give_up(rig):
     subprocess.run([rig.options.hivemesh, "init", out / "other", "--address", "127.0.0.1"], capture_output=True)
     rig.order("give-up", part, ev="must_be_refused", promise="P36", kill_after_s=60)
 
-    def all_away():
-        each(lambda node: node.kill(), holders := rig.holders(part))
-        _look(rig, "waits", lambda s: part in s["waiting"], NOTICED_WITHIN_S, part=part)
-        return holders
-
-    first, *rest = all_away()
+    first, *rest = _all_away(rig, part)
     forged = rig.command("order", "--key", out / "other", "give-up", part, kill_after_s=60)
     rig.log.write("must_be_refused", promise="P36", **forged)
     rig.order("snapshot", kill_after_s=20)
@@ -87,7 +108,7 @@ def give_up(rig):
     each(lambda node: node.start(), rest)
     recover_if_stuck(rig, "a holder's return")
 
-    holders, number = all_away(), str(rig.part_names().index(part))
+    holders, number = _all_away(rig, part), str(rig.part_names().index(part))
 
     def copies():
         return sum(any(number in name.split("-")[2:] for name in files[n].keys() & n.files().keys()) for n in holders)
@@ -165,13 +186,13 @@ def capped(rig, mbps="1", disk_mb="12", memory_mb="120", monthly_gb="0.08"):
     t0, before = time.time(), _traffic(slow)[1]
     time.sleep(45)
     files = (path for path in small.folder.rglob("*") if path.is_file())
-    for what, used, limit in (
-        ("upload", (_traffic(slow)[1] - before) * 8e-6 / (time.time() - t0), mbps),
-        ("disk", sum(path.stat().st_size for path in files) / 1e6, disk_mb),
-        ("memory", memory_mb_of(small.process, "VmRSS"), memory_mb),
-        ("month", sum(_traffic(metered)) / 1e9, monthly_gb),
+    for node, what, used, limit in (
+        (slow, "upload", (_traffic(slow)[1] - before) * 8e-6 / (time.time() - t0), mbps),
+        (small, "disk", sum(path.stat().st_size for path in files) / 1e6, disk_mb),
+        (small, "memory", memory_mb_of(small.process, "VmRSS"), memory_mb),
+        (metered, "month", sum(_traffic(metered)) / 1e9, monthly_gb),
     ):
-        rig.log.write("limit", what=what, used=used, limit=float(limit))
+        rig.log.write("limit", host=node.host, what=what, used=used, limit=float(limit))
         rig.say("limit", what=what, used=round(used, 3), limit=limit)
     recover_if_stuck(rig, "limits")
 
