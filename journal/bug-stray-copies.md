@@ -41,3 +41,10 @@ failed before. A member that leaves just after a snapshot waits for the others' 
 
 **A lying leader needed no lying holder,** since the replica that seconds an entry didn't look at the mark. It now wants a witness that has marked its copy, unless the council began the snapshot since its
 last review or is still taking it: `no_replica_seconds_the_entry_of_a_stray_into_a_forgotten_snapshot` failed before. So a part whose only marked copy is the leader's own waits for another leader.
+
+**`leave` let the true copy go for a stray.** Once a council had inherited a stray of an earlier release, the holder of the copy that was first entered was told that its folder might go. It now gives up for another checkpoint only a copy
+that it has never marked: `a_member_does_not_leave_with_the_only_true_copy_of_a_part_for_which_a_stray_was_inherited` failed before. So whoever holds a stray of an earlier release, or a part of a second council's snapshot whose id the first
+has too, is told to keep its folder until that snapshot expires.
+
+Seven real processes of 1.0.0-rc.1 took four snapshots, were killed, and came back as 63c0676b. Two were replaced and one left. Three more were killed, and the council was recovered on the last three. Every snapshot stayed complete, and
+exported to the same weights and versions after the upgrade, the repair and the recovery, and after a rollback and a blackout.

@@ -85,6 +85,21 @@ fn a_member_does_not_leave_with_the_only_marked_copy_of_a_part() {
     });
 }
 
+/// The council has inherited a stray of an earlier release, and the copy that it once entered turns up afterwards.
+#[test]
+fn a_member_does_not_leave_with_the_only_true_copy_of_a_part_for_which_a_stray_was_inherited() {
+    run(486, async |bed| {
+        let (swarm, header, original, _) = with_strays(bed, [Standing::Entered; 3]).await;
+        let entered = council_state(&swarm).catalog.snapshots[&header.id].item(original.part);
+        assert!(entered.is_some_and(|entered| entered.label != original.label));
+        let leaver = reader(&swarm);
+        put(&swarm, leaver, (&header, &original), Standing::Entered).await;
+        swarm.wait(70).await;
+        let left_behind = swarm.machine(leaver).run(swarm.life(leaver).custody.hand_over()).await.unwrap();
+        assert!(left_behind.needs_folder, "the only true copy goes with the folder");
+    });
+}
+
 /// The leader tells a holder whose disk is full that five others have its copy.
 #[test]
 fn a_full_disk_gives_up_no_marked_copy_for_unmarked_ones() {

@@ -66,12 +66,12 @@ impl OtherCopies {
             let copies = if own.unentered.contains(item) { &self.items } else { &self.marked };
             copies.get(item).is_some_and(|holders| holders.len() >= COPIES_MIN)
         };
-        // A leader that died while it took a snapshot may have left a copy that the snapshot doesn't use.
-        let is_needless =
-            |&Item { id, part, .. }: &Item, recorded: &Recorded| match recorded.items.get(&(id, part)) {
-                Some(&(label, _)) => is_kept(&Item { id, part, label }),
-                None => has_expired(id) && recorded.contents.is_done_with(id),
-            };
+        // A leader that died while it took a snapshot may have left a copy that the snapshot doesn't use. But one that was
+        // once entered may be the true one, if the council has forgotten that.
+        let is_needless = |item: &Item, recorded: &Recorded| match recorded.items.get(&(item.id, item.part)) {
+            Some(&(label, _)) => own.unentered.contains(item) && is_kept(&Item { label, ..*item }),
+            None => has_expired(item.id) && recorded.contents.is_done_with(item.id),
+        };
         own.saves.iter().all(covers_save)
             && own.items.iter().all(|item| is_kept(item) || all_agree(&|one| is_needless(item, one)))
     }
