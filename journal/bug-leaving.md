@@ -23,7 +23,7 @@ exported from those. The drill in which the text's holders leave through the pag
 folders. So is a node with a copy that nobody replicates: a save that its part went on without, until `order discard`, or
 a stray copy for a snapshot that never took that part. Where peers have no room for its text, a node waits 10 s longer.
 
-**Limits.** A holder's answer comes from its index, and is believed. One liar among the three leaves two copies.
+**Limits.** A holder [reads what it can](bug-vouching-unread.md) before it answers, and is believed. One liar among the three leaves two copies.
 
 **Tried against it.** The `many_can_leave_...` stories have half or all of a swarm leave within 1 ms to 60 s and delete their
 folders when they may: in calm, during a rollback, a census, a partition or a snapshot, after the leader's death, and with leavers

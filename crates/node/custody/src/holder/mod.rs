@@ -9,6 +9,7 @@ mod spares;
 mod store;
 mod successors;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Turns;
 use hivemesh_world::World;
 use parking_lot::Mutex;
+use rand::seq::SliceRandom as _;
 
 use crate::checkpoint::{Digest, hashing};
 use crate::checkpoint_store::READ_RETRY;
@@ -84,6 +86,24 @@ impl CopyHolder {
         match self.context.store.fetch(part, digest).await {
             Some(bytes) => Some(bytes),
             None => self.snapshots.fetch(part, digest).await,
+        }
+    }
+
+    /// Reads the copies of these parts, so that none that has rotted is listed any more. The caller may not wait for all, so
+    /// the order is random.
+    pub async fn check_copies(&self, from: PeerId, parts: &BTreeSet<PartId>) {
+        let HeldCopies { saves, items, .. } = self.copies(|part| parts.contains(&part));
+        let items = items.into_iter().map(|item| (item.part, item.label));
+        let copies =
+            BTreeSet::from_iter(saves.into_iter().chain(items).map(|(part, label)| (part, label.digest)));
+        let mut copies = Vec::from_iter(copies);
+        copies.shuffle(&mut self.world().rng());
+        for (part, digest) in copies {
+            let read = async {
+                self.context.store.fetch(part, digest).await;
+                self.snapshots.check(part, digest).await;
+            };
+            self.reading.take(self.context.directory.net.member_behind(from), read).await;
         }
     }
 

@@ -1,16 +1,19 @@
 //! What a holder takes and drops when a member, or the part's owner, lies to it.
 
+use std::time::Duration;
+
 use hivemesh_ids::{PartId, Version};
 use hivemesh_net::Identity;
 use hivemesh_testbed::{Testbed, run};
 
-use super::claims::{forgery, offer, store_copy, villain};
+use super::claims::{call, forgery, offer, store_copy, villain};
 use super::fake_host::NOISE;
+use super::last_resort::order_snapshot;
 use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
 use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
-use crate::wire::{CopyOffer, LastSave};
+use crate::wire::{AskToVouch, CopyOffer, LastSave};
 use crate::{PartState, read_checkpoint};
 
 /// A resting part whose last save is in no snapshot, its owner, and its other holders.
@@ -170,4 +173,32 @@ fn complaints_move_a_shard(leader_listens: bool) -> bool {
 fn a_shard_moves_though_its_leader_ignores_complaints() {
     assert!(complaints_move_a_shard(true));
     assert!(complaints_move_a_shard(false), "the complaints were ignored");
+}
+
+#[test]
+fn a_holder_vouches_to_a_leaver_for_no_copy_that_it_has_lost() {
+    vouch_after_a_loss(Duration::from_millis(10));
+}
+
+/// It is the same with an ordinary disk that has more of the leaver's parts than it can read in a second.
+#[test]
+#[should_panic(expected = "it vouches for a lost copy")]
+fn known_bug_a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost() {
+    vouch_after_a_loss(Duration::from_secs(2));
+}
+
+fn vouch_after_a_loss(read_time: Duration) {
+    run(607, async |bed| {
+        let mut swarm = Swarm::invited(bed, 12, 12).await;
+        order_snapshot(&mut swarm).await;
+        swarm.wait(30).await;
+        swarm.rest().await;
+        let asked = AskToVouch { parts: swarm.parts().collect() };
+        let before = call(&swarm, 0, 1, &asked).await.unwrap();
+        assert!(!before.saves.is_empty() && !before.items.is_empty());
+        swarm.machine(1).disk().set_read_time(read_time);
+        swarm.machine(1).disk().wipe();
+        let after = call(&swarm, 0, 1, &asked).await.unwrap();
+        assert!(after.saves.is_empty() && after.items.is_empty(), "it vouches for a lost copy");
+    });
 }

@@ -27,6 +27,8 @@ const HELD_BACK_AWAITED: Duration = Duration::from_secs(3600);
 /// holder has died, and to take its word back.
 const CONFIRM_TIME: Duration = Duration::from_secs(12);
 const CONFIRM_EVERY: Duration = Duration::from_secs(1);
+/// A holder reads the copies that it vouches for, for this long at most. Gigabytes would outlast the leaver's patience.
+const VOUCH_READ_TIME: Duration = Duration::from_secs(1);
 
 /// Why a node that has left can't say that it has handed over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -157,9 +159,11 @@ impl Member {
     }
 
     /// `None` if this node is leaving too, or its disk is failing to read.
-    pub(super) fn vouch(&self, AskToVouch { parts }: AskToVouch) -> Option<HeldCopies> {
+    pub(super) async fn vouch(&self, from: PeerId, AskToVouch { parts }: AskToVouch) -> Option<HeldCopies> {
         let may_vouch =
-            !self.preferences.lock().is_leaving && !self.context.store.read_failures.is_in_doubt();
-        may_vouch.then(|| self.holder.copies(|part| parts.contains(&part)))
+            || !self.preferences.lock().is_leaving && !self.context.store.read_failures.is_in_doubt();
+        may_vouch().then_some(())?;
+        self.world().within(VOUCH_READ_TIME, self.holder.check_copies(from, &parts)).await;
+        may_vouch().then(|| self.holder.copies(|part| parts.contains(&part)))
     }
 }

@@ -69,7 +69,7 @@ impl Member {
                 is_leaving,
             }
         });
-        self.on(|member, _, asked| async move { member.vouch(asked) });
+        self.on(|member, from, asked| async move { member.vouch(from, asked).await });
         self.on(|member, from, AskLaterSaves { leader_certificate, saves }| async move {
             Some(member.testify(member.membership_led_by(from, leader_certificate)?, saves))
         });

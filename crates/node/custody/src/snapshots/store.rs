@@ -203,6 +203,13 @@ impl SnapshotStore {
         Some(self.verify(&self.name_of(part, digest)?).await?.checkpoint.bytes)
     }
 
+    /// Checks each file that has this checkpoint, since several snapshots may.
+    pub async fn check(&self, part: PartId, digest: Digest) {
+        for name in self.names(|_, item| (item.part, item.label.digest) == (part, digest)) {
+            self.verify(&name).await;
+        }
+    }
+
     /// Checks the file that follows `last`, going round for ever. Returns its name and its size.
     pub async fn scrub_after(&self, last: &str) -> Option<(String, u64)> {
         let (name, bytes) = {
