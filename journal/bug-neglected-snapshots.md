@@ -24,7 +24,7 @@ a snapshot has been due for three minutes and not begun, or has lacked a part fo
 
 `a_snapshot_is_taken_although_its_leader_neglects_it` failed before, and `an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_away` guards the other side.
 An honest leader that needs over three minutes may cost an election, two an hour at most. A liar can still spoil a snapshot by declaring a doubt, as an honest leader
-must after a blackout: `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt`. `snapshots` shows that, and the last complete one stays.
+must after a blackout: `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt`. `snapshots` shows that, and the last complete one stays, so it costs no data and no right answer.
 
 **Tried against it.** A leader that never dated its review stopped all snapshots and stayed, since none was then due. And it could put off the run's last for ever. Followers now stand against
 both, the second after the day for which any owner can delay it. `snapshots_go_on_although_a_leader_never_dates_its_review` and
@@ -33,8 +33,7 @@ both, the second after the day for which any owner can delay it. `snapshots_go_o
 We found no needless election. Ten members with 24 parts of 2 MB had every part taken within 30 s on 10 Mbps, and within 90 s on 2 Mbps, also with six full disks. That is half of what followers allow.
 On 2 Mbps the lead did pass on, but within the first minute, so not by this rule.
 
-Nobody watches whether a leader makes more copies: `known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that`. We didn't try that. Only the leader knows where they are, an honest one
-may need hours on slow links, and each election begins its count of them again.
+Nobody watched whether a leader made more copies. [Voters now make them](bug-unrepaired-snapshots.md).
 
 ## A chain that is too long
 

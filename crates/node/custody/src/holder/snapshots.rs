@@ -160,6 +160,12 @@ impl CopyHolder {
         }
     }
 
+    /// Copies a checkpoint that this node's own replica has as entered.
+    pub async fn keep_entered(&self, header: Header, item: Item, holders: Vec<PeerId>) {
+        let standings = std::future::ready(Arc::new([(item, Standing::Entered)].into()));
+        self.keep_item((&header, None), item, holders, standings).await;
+    }
+
     /// Drops a copy that was never its snapshot's, or that five staying members before this one say they have and have marked.
     async fn drop_surplus(
         &self,

@@ -2,16 +2,17 @@
 
 use std::time::Duration;
 
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_testbed::{Testbed, run};
 
-use super::last_resort::{council_state, export, list, order_snapshot, spread_orders};
+use super::last_resort::{council_state, export, list, order_snapshot, reader, spread_orders};
 use super::marks::hide_what_is_unmarked;
 use super::neglect::leader_of;
 use super::swarm::Swarm;
 use crate::snapshots::Item;
 use crate::snapshots::wire::Keep;
 use crate::state_machine::Command;
+use crate::wire::AskRecorded;
 use crate::{SnapshotId, Tier};
 
 async fn resting(bed: Testbed, councils: u16, tiers: &[(u64, u64)]) -> Swarm {
@@ -161,15 +162,28 @@ fn forget_all_but_the_first_leaders_copies(has_liar: bool) {
     });
 }
 
-/// An honest leader may need hours for it on slow links, and only the leader knows where the copies are.
 #[test]
-#[should_panic(expected = "the copies are not made again")]
-fn known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that() {
+fn a_snapshot_is_repaired_although_its_leader_neglects_that() {
+    neglect_repair(|_, _| ());
+}
+
+#[test]
+fn a_snapshot_is_repaired_although_its_leader_hides_its_holders_from_the_voters() {
+    neglect_repair(|holders, _| holders.clear());
+}
+
+#[test]
+fn a_snapshot_is_repaired_although_its_leader_names_members_that_lack_it() {
+    neglect_repair(|holders, members| *holders = members[..5].to_vec());
+}
+
+/// `lie` changes whom the leader names to a voter as a part's holders. It is given the running members.
+fn neglect_repair(lie: fn(&mut Vec<PeerId>, &[PeerId])) {
     run(474, async |bed| {
         let mut swarm = resting(bed, 1, &[]).await;
         let id = order_snapshot(&mut swarm).await;
         swarm.wait(40).await;
-        let liar = leader_of(&swarm, 0).0;
+        let (liar, replica) = leader_of(&swarm, 0);
         // As if it asked for no copy.
         for node in swarm.up() {
             let (member, liar) = (swarm.life(node).custody.member(), swarm.life(liar).net.id());
@@ -184,7 +198,34 @@ fn known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that() {
         };
         let others = Vec::from_iter(swarm.up().into_iter().filter(holds).filter(|&node| node != liar));
         swarm.kill(&others[..2]);
+        let members = Vec::from_iter(swarm.up().into_iter().map(|node| swarm.life(node).net.id()));
+        swarm.life(liar).net.serve(move |_, asked: AskRecorded| {
+            std::future::ready(replica.recorded(&asked.parts).map(|mut recorded| {
+                recorded.items.values_mut().for_each(|(_, holders)| lie(holders, &members));
+                recorded
+            }))
+        });
         swarm.wait(600).await;
+        assert_eq!(leader_of(&swarm, 0).0, liar);
         assert!(list(&swarm).await.get(id).unwrap().copies >= 5, "the copies are not made again");
+    });
+}
+
+#[test]
+fn voters_add_no_copies_to_those_of_an_honest_leader() {
+    run(476, async |bed| {
+        let mut swarm = resting(bed, 1, &[]).await;
+        let id = order_snapshot(&mut swarm).await;
+        swarm.wait(60).await;
+        swarm.kill(&[reader(&swarm)]);
+        swarm.wait(60).await;
+        let held = || {
+            let of = |node| swarm.life(node).custody.member().holder.snapshots.items();
+            Vec::from_iter(swarm.up().into_iter().map(of))
+        };
+        assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete() && one.copies >= 5));
+        let before = held();
+        swarm.wait(360).await;
+        assert_eq!(held(), before);
     });
 }

@@ -14,6 +14,7 @@ mod serve;
 mod starvation;
 mod successors;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -30,7 +31,7 @@ use crate::holder::CopyHolder;
 use crate::limits::{CHECKPOINT_SLACK_BYTES, MEMBER_TICK};
 use crate::membership::{CouncilMembership, Memberships};
 use crate::owner::PartOwner;
-use crate::replica::{LEADER_WATCHED_EVERY, Replica};
+use crate::replica::{COPIES_COUNTED_EVERY, LEADER_WATCHED_EVERY, Replica};
 use crate::snapshots::SnapshotStore;
 
 /// Half of the shortest time between two saves, so that a snapshot asks for a save before its holders drop it.
@@ -95,6 +96,7 @@ impl Member {
         self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_reviewing(one.clone())));
         world.spawn(self.owner.clone().keep_challenging());
         world.spawn(self.clone().keep_planning_snapshots());
+        self.memberships.iter().for_each(|one| world.spawn(self.clone().keep_counting_copies(one.clone())));
         world.spawn(self.holder.clone().keep_expiring_snapshots());
         world.spawn(self.holder.clone().keep_scrubbing_snapshots());
         world.spawn(self.holder.clone().keep_retrying_reads());
@@ -148,17 +150,41 @@ impl Member {
             self.world().sleep(LEADER_WATCHED_EVERY).await;
             let watch = async |replica: Arc<Replica>| {
                 let free_bytes = self.free_bytes(replica.council);
-                let (context, bytes) = (&self.context, self.context.config.checkpoint_bytes);
-                let has_room = !self.preferences.lock().is_leaving
-                    && context
-                        .store
-                        .has_room_for_snapshot((bytes.0.max(bytes.1) + CHECKPOINT_SLACK_BYTES) as u64);
+                let (context, has_room) = (&self.context, self.has_room_for_snapshot());
                 let rules = (&context.config.retention, *context.orders.lock());
                 let snapshots = async { if has_room { replica.watch_snapshots(rules).await } else { None } };
                 join(replica.watch_leader(free_bytes), snapshots).await
             };
             join_all(self.memberships.iter().filter_map(|membership| membership.replica()).map(watch)).await;
         }
+    }
+
+    /// Only a voter that follows, and has room, counts or copies anything.
+    async fn keep_counting_copies(self: Arc<Self>, membership: Arc<CouncilMembership>) {
+        let mut short = BTreeMap::new();
+        loop {
+            self.world().sleep(COPIES_COUNTED_EVERY).await;
+            let Some(replica) = membership.replica().filter(|_| self.has_room_for_snapshot()) else {
+                short.clear();
+                continue;
+            };
+            let own = self.holder.snapshots.items().into_iter().collect();
+            for (header, item, holders) in replica.find_unrepaired(&mut short, &own).await.unwrap_or_default()
+            {
+                if self.has_room_for_snapshot() {
+                    self.holder.keep_entered(header, item, holders).await;
+                }
+            }
+        }
+    }
+
+    fn has_room_for_snapshot(&self) -> bool {
+        let bytes = self.context.config.checkpoint_bytes;
+        !self.preferences.lock().is_leaving
+            && self
+                .context
+                .store
+                .has_room_for_snapshot((bytes.0.max(bytes.1) + CHECKPOINT_SLACK_BYTES) as u64)
     }
 
     /// Whether the council would miss this node. Until a leader has polled it, only its disk can say.

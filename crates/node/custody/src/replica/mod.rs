@@ -42,6 +42,7 @@ mod snapshot_check;
 mod snapshots;
 mod sole_voter;
 mod spares;
+mod unrepaired;
 mod untaken;
 mod validation;
 
@@ -75,6 +76,7 @@ pub use neglect::LEADER_WATCHED_EVERY;
 use neglect::Neglect;
 pub use review::OpenReview;
 pub use sole_voter::FirstMembers;
+pub use unrepaired::COPIES_COUNTED_EVERY;
 use validation::Candidacy;
 
 pub struct Replica {
