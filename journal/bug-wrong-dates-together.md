@@ -8,7 +8,8 @@
 gaps [doesn't count](../docs/snapshots.md#thinning) toward a lifetime. The same keeps the snapshots of a swarm that was off. No format changed.
 
 **What can't be mended.** A swarm has no other date than its members', so a snapshot that is taken meanwhile bears the wrong
-one. A jump can't be told from an outage, so it must be believed in the end: here after 256 snapshots, which is ten days.
+one. A jump can't be told from an outage, so it must be believed in the end: here after 256 snapshots, which is ten days
+(`known_bug_no_snapshot_is_lost_however_long_every_calendar_is_a_year_ahead`). A rule that never believed it would keep every snapshot of a swarm that was once off, until its disks were full.
 
 **Tests.** `no_snapshot_is_lost_while_every_calendar_is_a_year_ahead` failed before. Three stories begin from a snapshot that a
 wrong date has expired. They now let that date stand for 260 snapshots first, and assert what they did.

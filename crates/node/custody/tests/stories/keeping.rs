@@ -40,6 +40,22 @@ impl Swarm {
     }
 }
 
+/// No disk or clock shows that the swarm wasn't off for that year.
+#[test]
+#[should_panic(expected = "a wrong date has expired a snapshot")]
+fn known_bug_no_snapshot_is_lost_however_long_every_calendar_is_a_year_ahead() {
+    run(411, async |bed| {
+        let mut swarm = Swarm::forgetful(bed).await;
+        let (id, _) = swarm.take_snapshot().await;
+        swarm.set_clocks(0..7, YEAR_S);
+        swarm.come_to_believe_the_date().await;
+        swarm.wait(200).await;
+        swarm.set_clocks(0..7, 0.0);
+        swarm.wait(200).await;
+        assert!(swarm.snapshots().await.get(id).is_some(), "a wrong date has expired a snapshot");
+    });
+}
+
 #[test]
 fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_the_others() {
     run(410, async |bed| {
