@@ -68,6 +68,7 @@ swarm is often switched off when its run ends.
 **A date that comes twice.** If the calendars stay behind, or are put right within ten minutes of a forgotten automatic snapshot, and none of its holders runs, nothing
 shows that it was ever due: `known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time`.
 
-An order that is less than a minute ahead is closed only if two replicas have it when the review is dated:
-`known_bug_a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again`. An order bears nothing but its id, so one that is heard of at its date looks just like one that was given then.
-A margin of less than a minute would narrow the case, and close new orders when two councils' dates differ. To end it, an order would have to name the reviews that it follows, which we haven't tried.
+Every disk and calendar that runs then says just what it would if the date were coming for the first time, when the snapshot must be taken. So no rule can tell the two apart while an id is a date, and councils
+that don't talk to each other have no other name to agree on.
+
+An order that was heard of just before its date was taken again too. [That is mended](bug-outdated-order.md).

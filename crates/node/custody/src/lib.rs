@@ -53,10 +53,12 @@ pub use custody::{Custody, RecoverError, StartError};
 pub use gathering::{Gathering, ROOM_SLACK};
 pub use host::{InstallError, PartHost, PartState, Training};
 pub use import::{IMPORTED, Import};
-pub use limits::COPIES;
+pub use limits::{COPIES, COUNCILS_MAX};
 pub use member::LeftBehind;
 pub use offline::{FoundOnDisk, OfflineArchive};
 pub use outage::Outage;
 pub use snapshots::calendar::DATE_SLACK_S;
-pub use snapshots::{Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, Tier};
+pub use snapshots::{
+    Retention, RetentionError, ReviewDates, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, Tier,
+};
 pub use status::{AbandonedCopy, CustodyStatus, PartSurvey, ReplicaStatus, Saved, WaitingPart};

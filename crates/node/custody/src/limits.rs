@@ -26,6 +26,8 @@ pub const HOLDERS_MAX: usize = PARTNERS + 2;
 
 // Councils.
 
+/// An order of a snapshot has a place for each.
+pub const COUNCILS_MAX: u32 = 32;
 /// The fewest voters among whom one liar is outvoted. In a smaller council each signs alone.
 pub const VOTERS_OUTVOTING: usize = 3;
 pub use hivemesh_trust::REPLICAS_MAX;

@@ -40,7 +40,7 @@ const CATCH_UP_TIME: Duration = Duration::from_millis(2500);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
 pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 
-/// Version 1 has the same layout, and lacks only a kind of order.
+/// Version 1 has the same layout, and lacks only two kinds of order.
 const FILE: StateFile<Vec<SignedOrder>> = StateFile {
     name: "orders",
     format: Format::new("orders", 2).reading_older(|_, body| postcard::from_bytes(body).ok()),
@@ -312,4 +312,13 @@ fn golden() {
     hivemesh_testbed::golden::call::<CompareOrders>();
     hivemesh_testbed::golden::call::<PushOrders>();
     hivemesh_testbed::golden::call::<CheckOrder>();
+}
+
+#[test]
+fn the_largest_order_can_be_checked() {
+    use hivemesh_custody::{ReviewDates, SnapshotId};
+
+    let order = Order::SnapshotAfter(SnapshotId(u64::MAX), ReviewDates([u32::MAX; _]));
+    let signed = hivemesh_run::Organiser::from_seed([1; 32]).order(order, u64::MAX);
+    assert!(postcard::to_stdvec(&CheckOrder(Some(signed))).unwrap().len() <= CheckOrder::BYTES_MAX);
 }

@@ -31,7 +31,7 @@ pub enum SnapshotError {
     )]
     Unfinished(SnapshotId),
     #[error(
-        "a council restarted before snapshot {0} was complete, and adds nothing more to it; order another"
+        "a council restarted or was recovered before snapshot {0} was complete, and adds nothing more to it; order another"
     )]
     Interrupted(SnapshotId),
     #[error(
@@ -67,7 +67,7 @@ impl Guest {
         }
     }
 
-    /// Orders a snapshot, and waits until it is whole and safe. If a review interrupts it, another is ordered.
+    /// Orders a snapshot, and waits until it is whole and safe. If a review or a recovery interrupts it, another is ordered.
     pub async fn take_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
         match self.order_snapshot(organiser).await {
             Err(SnapshotError::Interrupted(_)) => self.order_snapshot(organiser).await,
@@ -89,12 +89,13 @@ impl Guest {
         }
         let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));
         let id = retention.ordered_id(list.now_s.max(after_s));
-        self.give_to_councils(organiser, Order::Snapshot(id)).await?;
+        self.give_to_councils(organiser, Order::SnapshotAfter(id, list.reviews)).await?;
         let is_safe = |snapshot: &SnapshotInfo| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED;
         let deadline = self.net.world().now() + PATIENCE;
         loop {
             let is_interrupted = |list: &SnapshotList| {
-                id.0 <= list.reviewed_s && !list.get(id).is_some_and(|one| one.is_complete())
+                (id.0 <= list.reviewed_s || list.closed.contains(&id))
+                    && !list.get(id).is_some_and(|one| one.is_complete())
             };
             let is_over =
                 |list: &SnapshotList| list.get(id).as_ref().is_some_and(is_safe) || is_interrupted(list);

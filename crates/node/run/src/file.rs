@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hivemesh_corpus::Digest;
-use hivemesh_custody::Retention;
+use hivemesh_custody::{COUNCILS_MAX, Retention};
 use hivemesh_ids::PeerId;
 use hivemesh_model::ModelSpec;
 use hivemesh_world::format::Format;
@@ -15,7 +15,6 @@ use crate::{SIGNED_RUN_FILE_BYTES_MAX, Schedule, Validation};
 const NAME_CHARS_MAX: usize = 60;
 /// A leader then commits about 100 saves a second, which costs it some 50 KB/s.
 const PARTS_PER_COUNCIL: u32 = 512;
-const COUNCILS_MAX: u32 = 32;
 
 /// The `format` key of `run.toml`. A file that was written by hand may leave it out.
 pub const RUN_FILE_FORMAT: Format<RunFile> = Format::new("run file", 1);

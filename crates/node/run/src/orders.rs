@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{Rollback, SnapshotId, SnapshotOrders};
+use hivemesh_custody::{ReviewDates, Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,7 @@ pub enum Order {
     ScaleRate(f32),
     /// Shuts out a member, or all the members of an issuer.
     Ban(PeerId),
+    /// As earlier releases gave it. It names no review, so a council that has had one adds nothing to that snapshot.
     Snapshot(SnapshotId),
     /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
     Rollback {
@@ -52,6 +53,8 @@ pub enum Order {
     ReplaceKey(Replacement),
     /// Names the manifest that the last `AddData` adds to. Nodes keep to that one until the new one has reached them.
     KeepData(Digest),
+    /// Has a snapshot taken, by each council that has had no review or recovery since the one that is named.
+    SnapshotAfter(SnapshotId, ReviewDates),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -87,7 +90,7 @@ impl Order {
             Self::ScaleRate(_) => Subject::Rate,
             Self::Ban(peer) | Self::Admit(peer) => Subject::Peer(peer),
             Self::ReplaceKey(replacement) => Subject::Key(replacement.number),
-            Self::Snapshot(_) => Subject::Snapshot,
+            Self::Snapshot(_) | Self::SnapshotAfter(..) => Subject::Snapshot,
             Self::Rollback { .. } => Subject::Rollback,
             Self::AddData(_) => Subject::Data,
             Self::KeepData(_) => Subject::EarlierData,
@@ -332,6 +335,7 @@ impl OrderSet {
         {
             match signed.order {
                 Order::Snapshot(id) => orders.snapshot = Some(id),
+                Order::SnapshotAfter(id, reviews) => (orders.snapshot, orders.follows) = (Some(id), reviews),
                 Order::Rollback { snapshot, partial, .. } => {
                     orders.rollback = Some(Rollback { number: signed.stamp, snapshot, partial });
                 }

@@ -1,6 +1,6 @@
 //! Reading a swarm's snapshots.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
 use hivemesh_ids::PartId;
@@ -13,15 +13,19 @@ use crate::snapshots::Elsewhere;
 use crate::snapshots::calendar::{DATE_SLACK_S, own_date_s, recent_date_s};
 use crate::snapshots::wire::{CheckListing, Contents, List, Listed};
 use crate::state_machine::Copies;
-use crate::{PartState, SnapshotId, council_of};
+use crate::{PartState, ReviewDates, SnapshotId, council_of};
 
 /// What all the councils say of their snapshots.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SnapshotList {
     /// The swarm's date in Unix seconds, from which an ordered snapshot takes its id.
     pub now_s: u64,
-    /// When a council last reviewed its record, or zero. It takes nothing more for ids up to this.
+    /// When a council last reviewed its record or was recovered, or zero. It takes nothing more for ids up to this.
     pub reviewed_s: u64,
+    /// The same for each council, as an order of a snapshot must name them.
+    pub reviews: ReviewDates,
+    /// Ordered snapshots for which a council takes nothing more, whatever their dates.
+    pub closed: BTreeSet<SnapshotId>,
     /// Oldest first.
     pub snapshots: Vec<SnapshotInfo>,
     /// For each rollback's number: the parts whose last rollback it is, and that have been saved since.
@@ -62,7 +66,11 @@ impl Archive {
     pub async fn snapshots(&self) -> Result<SnapshotList, ArchiveError> {
         let (mut snapshots, mut rolled_back, mut now_s) = (BTreeMap::new(), BTreeMap::new(), 0);
         let all = self.list_all(None).await?;
-        let reviewed_s = all.iter().map(|listed| listed.reviewed_s).max().unwrap_or(0);
+        let dates_s = all.iter().filter(|one| one.reviewed_s < one.now_s).map(|one| one.reviewed_s);
+        let reviewed_s = dates_s.max().unwrap_or(0);
+        let date_of = |council: usize| all.get(council).map_or(0, |listed| listed.reviewed_s as u32);
+        let reviews = ReviewDates(std::array::from_fn(date_of));
+        let closed = all.iter().filter_map(|listed| listed.closed).collect();
         for listed in all {
             now_s = listed.now_s.max(now_s);
             for (number, parts) in listed.rolled_back {
@@ -78,7 +86,8 @@ impl Archive {
             }
         }
         let now_s = self.checked_date_s(now_s).await;
-        Ok(SnapshotList { now_s, reviewed_s, snapshots: snapshots.into_values().collect(), rolled_back })
+        let snapshots = snapshots.into_values().collect();
+        Ok(SnapshotList { now_s, reviewed_s, reviews, closed, snapshots, rolled_back })
     }
 
     /// The leaders' date, unless this machine's calendar and most of its peers' agree on another. With a false one, a
@@ -114,6 +123,7 @@ impl Archive {
             let question = CheckListing {
                 council,
                 generation: self.directory.generation(council),
+                reviewed_s: listed.reviewed_s,
                 summaries: listed.summaries.clone(),
                 locate,
                 located: listed.located.iter().map(label).collect(),

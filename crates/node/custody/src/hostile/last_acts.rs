@@ -147,6 +147,7 @@ fn a_leader_cannot_give_an_ordered_snapshot_a_false_date() {
                 let (located, contacts) = Default::default();
                 std::future::ready(Some(Listed {
                     reviewed_s: 0,
+                    closed: None,
                     now_s,
                     summaries,
                     located,

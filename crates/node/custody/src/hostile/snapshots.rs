@@ -208,6 +208,7 @@ fn a_leader_can_neither_hide_a_snapshot_nor_say_that_parts_have_gone_back() {
                 let now_s = truth.now_s;
                 std::future::ready(Some(crate::snapshots::wire::Listed {
                     reviewed_s: 0,
+                    closed: None,
                     now_s,
                     summaries,
                     located,

@@ -175,8 +175,9 @@ impl Replica {
 
     /// Whether the leader has told a reader of the snapshots that there are, and of no more than is in them.
     pub async fn check_listing(&self, asked: CheckListing) -> Opinion {
-        let CheckListing { summaries, locate, located, rolled_back, .. } = asked;
-        self.opinion(|_, CouncilState { catalog, records, .. }| {
+        let CheckListing { reviewed_s, summaries, locate, located, rolled_back, .. } = asked;
+        self.opinion(|_, council_state| {
+            let CouncilState { catalog, records, .. } = council_state;
             let manifest = locate.and_then(|id| catalog.snapshots.get(&id));
             let is_in_it = |&(part, label): &_| {
                 manifest.is_some_and(|one| !one.lacks(part) && one.labels.get(&part).copied() == label)
@@ -186,7 +187,8 @@ impl Replica {
                 let back = records.values().filter(|record| !record.salvaged && record.rollback >= number);
                 number == 0 || claimed.sum::<u64>() <= back.count() as u64
             };
-            summaries.len() == catalog.snapshots.len()
+            reviewed_s == council_state.reviewed_s()
+                && summaries.len() == catalog.snapshots.len()
                 && summaries.iter().zip(catalog.snapshots.values()).all(|(summary, manifest)| {
                     (summary.id, summary.rate_scale.to_bits())
                         == (manifest.header.id, manifest.header.rate_scale_bits)

@@ -28,6 +28,7 @@ pub use store::{SnapshotStore, is_snapshot_file, read_snapshot_file};
 
 use crate::checkpoint::{Digest, Label};
 use crate::codec::encode;
+use crate::limits::COUNCILS_MAX;
 use crate::receipt::ReceiptEntry;
 
 /// With only three copies, nearly half of the week-old snapshots of a full-size run would have a hole.
@@ -49,11 +50,18 @@ impl fmt::Display for SnapshotId {
     }
 }
 
+/// For each council, the date of the last review or recovery that the organiser knew of when it ordered a snapshot. Zero if
+/// there had been none. The dates are only compared for equality, so their low bits are enough.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReviewDates(pub [u32; COUNCILS_MAX as usize]);
+
 /// What custody needs of the organiser's standing orders.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SnapshotOrders {
     /// The last snapshot that the organiser asked for.
     pub snapshot: Option<SnapshotId>,
+    /// A council that has had a review since these may have taken that snapshot, and forgotten it.
+    pub follows: ReviewDates,
     /// The snapshot that follows the run's end. It waits for the last steps to be saved, and has a place of its own.
     pub last: Option<SnapshotId>,
     pub rollback: Option<Rollback>,
@@ -63,7 +71,7 @@ pub struct SnapshotOrders {
 
 impl Default for SnapshotOrders {
     fn default() -> Self {
-        Self { snapshot: None, last: None, rollback: None, rate_scale: 1.0 }
+        Self { snapshot: None, follows: ReviewDates::default(), last: None, rollback: None, rate_scale: 1.0 }
     }
 }
 

@@ -19,6 +19,14 @@ pub struct Rules<'a> {
     pub now_s: u64,
 }
 
+impl CouncilState {
+    /// Nothing more is taken for ids up to this, since a review or a recovery came after them. Zero if there has been none.
+    pub fn reviewed_s(&self) -> u64 {
+        let recovered_s = self.catalog.since_s().filter(|_| self.generation() > 0);
+        self.catalog.reviewed_s().max(recovered_s.map(|date_s| date_s.saturating_sub(1))).unwrap_or(0)
+    }
+}
+
 impl Rules<'_> {
     /// Whether it bears a date that is yet to come. It was then taken while most calendars were wrong, or they are now.
     pub fn is_future(&self, id: SnapshotId) -> bool {
@@ -101,13 +109,20 @@ impl Rules<'_> {
             || catalog.awaits_reopening()
     }
 
-    /// An order whose date has yet to come when a review is dated. Most calendars are then behind, so the review's date
-    /// won't cover it, though it may have been taken and forgotten. Voters with old disks may hear of it only afterwards.
+    /// Whether the organiser's snapshot was ordered before this council's last review or recovery, whatever their dates.
+    fn is_order_outdated(&self) -> bool {
+        let council = usize::from(self.council_state.authority.chain.scope.council);
+        self.orders.follows.0.get(council) != Some(&(self.council_state.reviewed_s() as u32))
+    }
+
+    /// An order from before a review whose id is later than that review's date. Most calendars were then behind, so the date
+    /// doesn't cover it, though it may have been taken and forgotten. Voters with old disks may hear of it only afterwards.
     pub fn order_to_close(&self) -> Option<SnapshotId> {
         let (catalog, id) = (&self.council_state.catalog, self.orders.snapshot?);
         let is_recent = |date_s: u64| self.now_s < date_s.saturating_add(TAKING_S);
         let is_ahead = (self.needs_dating() && id.0 > self.now_s)
-            || (catalog.reviewed_s().is_some_and(is_recent) && self.is_future(id));
+            || (catalog.reviewed_s().is_some_and(is_recent) && self.is_future(id))
+            || (!self.needs_dating() && self.is_order_outdated() && id.0 > self.council_state.reviewed_s());
         (is_ahead && !catalog.is_spent(id)).then_some(id)
     }
 
@@ -203,7 +218,8 @@ impl Rules<'_> {
             self.later(late).next().is_some() || (catalog.reviewed_s().is_some() && self.now_s >= late.0)
         };
         let automatic = self.retention.due(self.now_s).chain(self.stand_in_due());
-        let mut ids: Vec<_> = orders.snapshot.into_iter().chain(automatic).collect();
+        let ordered = orders.snapshot.filter(|_| !self.is_order_outdated());
+        let mut ids: Vec<_> = ordered.into_iter().chain(automatic).collect();
         ids.retain(|&id| has_room(id) && !is_missed(id));
         ids.extend(orders.last);
         ids.retain(|&id| {

@@ -74,8 +74,11 @@ pub struct List {
 pub struct Listed {
     /// A snapshot that is ordered with this id or a later one will be taken.
     pub now_s: u64,
-    /// Nothing more is taken for ids up to this. Zero if there has been no review.
+    /// Nothing more is taken for ids up to this. Zero if there has been no review or recovery. It may lie ahead for a moment,
+    /// if most calendars have just been put back.
     pub reviewed_s: u64,
+    /// The organiser's last snapshot, if nothing more is taken for it whatever its date.
+    pub closed: Option<SnapshotId>,
     pub summaries: Vec<Summary>,
     /// `None` for a part at its initial weights. One that has yet to be taken is left out.
     pub located: Vec<(PartId, Option<Copies>)>,
@@ -100,6 +103,7 @@ pub struct Summary {
 pub struct CheckListing {
     pub council: u16,
     pub generation: u32,
+    pub reviewed_s: u64,
     pub summaries: Vec<Summary>,
     pub locate: Option<SnapshotId>,
     pub located: Vec<(PartId, Option<Label>)>,

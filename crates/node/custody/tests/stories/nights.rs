@@ -126,10 +126,9 @@ fn known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time
     });
 }
 
-/// The old disks lack the order too. It is heard of once the review is dated, and looks like one that was just given.
+/// The old disks lack the order too. It is heard of once the review is dated, when its date is that of one just given.
 #[test]
-#[should_panic(expected = "the id gives other weights")]
-fn known_bug_a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again() {
+fn a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again() {
     run(464, async |bed| {
         let mut swarm = resting(bed, &[(HOUR_S, HOUR_S)]).await;
         let (id, _) = forget_with_calendars_behind(&mut swarm, true, 0).await;

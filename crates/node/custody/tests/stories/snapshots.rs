@@ -23,8 +23,9 @@ impl Swarm {
     }
 
     pub async fn order_snapshot(&mut self) -> SnapshotId {
-        let id = self.config.retention.ordered_id(self.snapshots().await.now_s);
-        self.orders.snapshot = Some(id);
+        let list = self.snapshots().await;
+        let id = self.config.retention.ordered_id(list.now_s);
+        (self.orders.snapshot, self.orders.follows) = (Some(id), list.reviews);
         self.spread_orders();
         id
     }

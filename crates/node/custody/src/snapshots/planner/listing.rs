@@ -40,10 +40,11 @@ impl Planner {
             *rolled_back.entry(record.rollback).or_default() += 1;
         }
         let has_come = |&date_s: &u64| !view.is_future(SnapshotId(date_s));
-        let reviewed_s = catalog.reviewed_s().filter(has_come).unwrap_or(0);
+        let reopened_s = catalog.reviewed_s().filter(has_come).unwrap_or(0) + 1;
         Some(Listed {
-            now_s: view.now_s.max(catalog.since_s().filter(has_come)?).max(reviewed_s + 1),
-            reviewed_s,
+            now_s: view.now_s.max(catalog.since_s().filter(has_come)?).max(reopened_s),
+            reviewed_s: view.council_state.reviewed_s(),
+            closed: view.orders.snapshot.filter(|&id| catalog.is_spent(id)),
             summaries,
             located,
             contacts: Vec::new(),
