@@ -10,7 +10,8 @@ and the part waits. Test: `a_census_waits_for_a_save_of_which_the_holder_of_an_o
 
 If that holder has just started from an old disk, nothing that runs has heard of the later save. That looks exactly like
 the last save's only surviving holder, whom `a_census_believes_the_only_surviving_holder_whether_or_not_it_was_the_owner`
-requires a census to believe. So it stays, as a known issue: the later save is kept and reported when it turns up.
+requires a census to believe. We tried waiting for a second holder wherever no voter remembers the save, and undid it. The part then waited in both stories, and in the expected
+failure it still did when one true holder had returned. Two holders with old disks would defeat that rule as well, and nothing that runs knows whom else to wait for. So it stays, as a known issue: the later save is kept and reported when it turns up.
 
 **Saves across a partition.** A council that is only cut off goes on confirming saves after the order. It has a majority
 and three holders, and no message can reach it, so it could be stopped only by making every save wait for the organiser.

@@ -16,4 +16,15 @@ Those before the last were left out for 60 s, as impostors are. A client that ca
 ## While they stay split
 
 A client gives way by the members' rule, so it stays with a second council [that they stay with](bug-second-council.md): `known_bug_a_client_follows_the_first_council_while_two_stay_split`.
-We made no attempt in code. If it went over on fewer witnesses, it would do what we tried for members and undid: a few who return from a forgotten trial would take a large run's clients. If it refused both halves, they would stop that run.
+We tried making two witnesses enough for a client, and undid it: the test failed as before. No rule can pass it while versions never fall, since the client has shown the second council's, and the first one's are lower until a merge.
+It could only refuse both halves. But the story is also that of three members who return from a forgotten trial, and they would then stop every client of a run of eleven.
+
+## A client left the first council
+
+**How it showed.** The founder's clock had been a day ahead, so the true chain bore the later date and the halves stayed split. A client of the true council then went over to the second, and was given its weights.
+
+**Cause.** Members ask their own signers before they believe a witness, and a client didn't.
+
+**Fix.** It asks them too. `a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_ahead` failed before.
+
+**Cost.** Up to two small calls to each of its own signers during a split. If some of those are gone, a client joins the first council up to 8 s later.

@@ -36,7 +36,9 @@ and which its ban ends, over a save that is passed over with honest members only
 
 A save with fewer steps than the recorded one, after a leap and on newcomers alone, was taken for a second council's. It is now adopted if two old members bear out
 another part's later save after the same leap: `a_save_with_fewer_steps_is_taken_from_newcomers_if_old_members_have_saved_after_the_same_leap` fails without that.
-If only newcomers know of the leap, they say just what a second council's members would. A wait could end only in `give-up`, with the same result:
+It is also adopted from two members that have followed only the present chain, since they were in no second council:
+`a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcomers_know` fails without that. It costs a byte for each checkpoint that a member tells of.
+Newcomers that have left a second council, or seen a sole voter restart, can't say so. A wait could end only in `give-up`, with the same result:
 `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know`.
 
 The order that ends such a wait had [two bugs of its own](bug-give-up-in-a-review.md).

@@ -83,7 +83,7 @@ one. `status` says that the council has split, and `order recover` is allowed. A
 a day ahead. Numbers never fall, so its chain kept that date, and the second council's members all counted as witnesses. A member now first asks
 its own signers, and believes no witness if two of them have followed their chain for longer. The halves then stay split and say so:
 `the_first_council_stays_although_its_founders_clock_was_a_day_ahead`, which failed before. That costs a round of calls for each witness during a merge.
-A pure client doesn't ask, and may follow either half until `order recover`. [Clients](bug-clients-after-a-merge.md) had a bug of their own.
+[Clients](bug-clients-after-a-merge.md) now ask too, and had a bug of their own.
 
 That split stays, as `known_bug_two_councils_merge_although_the_founders_clock_was_a_day_ahead`. The second half could give way on its witnesses' dates alone. But it hears just what a true council
 would whose rival's members had clocks that were behind, and that one must stay. A split that is reported loses nothing.

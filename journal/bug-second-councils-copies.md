@@ -32,12 +32,22 @@ seven seeds. `a_member_that_leaves_a_second_council_still_shows_a_census_the_fir
 the second council's members that answer. It then reads those members' answers as if they had given way.
 
 **Tests.** `a_census_during_a_split_takes_nothing_of_the_second_council` and `a_census_takes_nothing_from_a_second_council_that_mostly_slept_through_the_merge` had been expected to fail.
-`a_census_disowns_nothing_of_the_first_council_although_its_founders_clock_was_a_day_ahead` guards the other side. Nobody else has tried to break this, and no test has a liar in it.
+`a_census_disowns_nothing_of_the_first_council_although_its_founders_clock_was_a_day_ahead` guards the other side.
 
-**Cost.** One call on the wire, made up to 16 times in a search whose members name several chains. A member that doesn't answer it can add 12 s to each search. Saves from before the split are passed over too, in the case that is still open below.
+**Cost.** One call on the wire, made up to 16 times in a search whose members name several chains. A member that doesn't answer it can add 12 s to each search. Saves from before the split can be passed over too, in the case that is still open below.
 
-**What is left.** Where the second council would not have given way, the order takes the highest versions, as `status` says during a split: `known_bug_a_census_that_hears_few_of_the_first_council_takes_nothing_of_the_second`. Fewer witnesses would let
-a forgotten trial undo a large run. And a member keeps its former chain only in memory, so one that restarts during the census counts for neither half. It could write that down, which we haven't tried.
+**Tried against it.** Three things still made the census take the second council's copies. Each has a test that failed before.
+
+- *A lying founder* showed a chain of its own making with the second council's history, which seemed too old to give way. Two members must now show the same chain up to its last sole signer:
+  `a_founder_cannot_make_its_second_council_seem_too_old_for_a_census_to_pass_over`. By reading, one liar can't have a census that has seen no split disown anything, since that takes two witnesses.
+- *Members that restarted* during the census had forgotten their former chain. They now write it down, before the new one (`membership/former.rs`).
+- *A second order* during the census replaced that chain. It now stays until the member has a copy from a later generation. `a_census_during_a_split_outlasts_restarts_and_a_second_order` has both, and fails without either.
+
+That costs one more file for each council that has been recovered, with a chain in it.
+
+**What is left.** Where the second council would not have given way, the order takes the highest versions, as `status` says during a split: `known_bug_a_census_that_hears_few_of_the_first_council_takes_nothing_of_the_second`.
+We tried making two witnesses enough, and undid it. The story's two survivors then outweighed the whole second council, and the swarm had not settled after five minutes. Two who return from a forgotten trial would
+do the same to a young run. No rule keeps everything here: both halves have confirmed saves of the same parts, and a part goes on from one. A census could wait, but only until the organiser stops one half, which `status` already offers.
 
 ## A true save is disowned too
 
@@ -57,6 +67,10 @@ that same chain who hold or remember a save of the epoch. Sleepers followed anot
 
 That costs about 20 bytes in that file, which no release has had, and in a search's reply. Nobody else has tried to break it.
 
-**Still open.** If at most one such member answers, it says what a liar would of a second council's copy: `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for`. A member that restarts during the census has forgotten its former chain, and doesn't count.
-The same story passes if the holders stop a minute later, so it holds the rule for audits. To name a copy only after an audit would let a sleeper's copy through in the same 30 s.
-A leader could instead tell its members the first epoch after its leap. We haven't tried that: after several restarts it takes the leap at which the two parted, so the council's state on disk would have to list them all.
+**The third fix.** That still failed if only one member of the first council answered. Every second council begins with a skip in the chain's number. So a member that hears of a skip writes down the highest epoch that it holds
+(`membership/skips.rs`), and neither it nor a census disowns that much if the two chains were still the same then. `a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for` had been expected to fail,
+and `a_census_during_a_split_finds_the_saves_from_before_it_on_the_second_councils_old_members` failed before. It costs one small file after a sole voter's restart, and up to 16 short entries in a search's reply. Nobody else has tried to break it.
+
+**Still open.** The second council's newcomers have heard of no skip, and were given the old saves just as they were its own: `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_newcomers_to_the_second_council_hold`.
+The third fix doesn't reach them, and no rule can while one member may lie. All that they know of those epochs came from the sole voter, which could as well have called its own epochs old. And one member of the first council that
+stands up for such a copy says what a liar would of a second council's. They take the true ones back at their next audit.

@@ -28,7 +28,6 @@ A last member without the key waited, said why, and went on after `order recover
 still miss one that grew on newcomers alone. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` shows it, and that second council does give way.
 We tried waiting for most of the former members, and undid it. `a_last_voter_that_restarts_says_why_it_waits_and_goes_on_with_any_old_member_or_the_order` then failed, and where the swarm
 had grown on newcomers alone a second council still began, with all four former members answering.
-The same holds after a later growth whose note the folder lacks, since only a run's first growth waits for it.
 
 ## A folder that can't be written
 
@@ -38,4 +37,17 @@ The same holds after a later growth whose note the folder lacks, since only a ru
 
 **Fix.** They wait until the first members are written down, which is tried every 10 s, and `status` says so. `a_founder_that_could_write_no_note_starts_no_second_council` has a full folder, with which it had been expected to fail, and an unreadable one.
 
-**Cost.** A new run saves nothing, and keeps its one voter, for as long as the organiser's folder is full or read-only. Nobody else has tried to break this.
+**Cost.** A new run saves nothing, and keeps its one voter, for as long as the organiser's folder is full or read-only.
+
+## A later growth
+
+**How it showed.** A swarm shrank to its founder and grew again, and the founder died before a slow drive had the note of that. With its disk from between it started a second council, since a founder with a folder waits for no former member.
+
+**Fix.** A sole voter first notes the configuration that has two learners, and saves and promotions wait for that. An older disk is then outgrown, and a newer one waits for those learners. That holds after `order recover` too.
+`a_founder_that_dies_just_as_its_council_grows_again_starts_no_second_one` failed before.
+
+**Cost.** One write to the organiser's folder, and up to a second. If that write hangs they go on waiting, and `status` says so. Nobody else has tried to break this.
+
+**What is left.** They don't wait for a write that fails: `known_bug_a_founder_that_could_write_no_note_of_a_later_growth_starts_no_second_council`. We built that too, and undid it. The expected failure then passed, but
+`a_swarm_grows_again_and_saves_although_the_organisers_folder_cannot_be_written` failed. A small swarm whose organiser has put the key's drive away would stop saving whenever it had been down to two. No rule passes both,
+since nothing else outlasts the founder's disk.

@@ -91,3 +91,6 @@ leader that lacks a committed entry, in 19 steps. Two voters must each lose a di
 theirs, all while one candidate's requests are on their way. A request is given up after 5 s, so that takes a candidate
 that sleeps as it sends them. A blank voter has no incarnation to name, so the fix above doesn't carry over. We have put
 it in [the assumptions](../docs/custody.md#what-we-assume): an election counts as one moment.
+
+That model has no review. By reading, in a node such an election has one: its only sure vote of five is the candidate's own, so the quorum isn't firm (`raft_node/doubt.rs`). Those votes are not counted, and a leader that is elected so later begins with
+[a review of the record](../docs/custody.md#a-record-that-has-gone-back), which looks for the saves that the log has lost. We have no test of this order of events: the model ran for 100 s without reaching it.

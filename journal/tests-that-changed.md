@@ -292,7 +292,7 @@ Someone else read that reader's changes.
 | the tests of hidden sleeps | As strict. With one pass, the seed, the pauses and both assertions are the old ones, in the old order. Each further pass takes its own `before`, so an earlier sleep can't stand in for a later one. |
 | P27 | Stricter than the form that it replaced, and the planted test fails with either half of the condition gone. It is still looser than it might be: the one story that gives a cap excuses any resting node in it, not only the capped one. |
 
-**Changed by this second reader, and yet to be read by someone else.** A council no longer grows while the organiser's folder is full, so three stories can't use that to lose the note.
+**Changed by this second reader, and read in the fourth batch.** A council no longer grows while the organiser's folder is full, so three stories can't use that to lose the note.
 `a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners` and `known_bug_a_founder_whose_organisers_folder_has_gone_back_too_starts_no_second_council` now empty the folder once the founder is down. It returns to the same empty folder, with the same seeds and assertions.
 `a_founder_that_could_write_no_note_starts_no_second_council` waits two minutes longer, and frees the folder once `status` asks for that. Its last assertions are the old ones.
 

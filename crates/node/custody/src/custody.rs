@@ -243,7 +243,7 @@ impl Custody {
         }
         if self.0.is_stuck_noting() {
             troubles.push(
-                "a write to the organiser's folder fails or has yet to end, and the run's first saves and voters wait for it; \
+                "a write to the organiser's folder fails or has yet to end, and saves and new voters wait for it; \
                  check that folder's drive, its permissions and its free space".into(),
             );
         }
@@ -298,7 +298,8 @@ impl Custody {
                 troubles.push(format!(
                     "council {council} has split in two, because a voter that was once its only one came back with an old \
                      disk; if this lasts for minutes, stop the members of the half that is to be given up, or join the \
-                     halves with `hivemesh order recover {council}`, which takes each part's highest version"
+                     halves with `hivemesh order recover {council}`, which takes each part's highest version unless \
+                     one half is plainly the older"
                 ));
             }
             status.replicas.extend(

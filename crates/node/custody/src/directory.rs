@@ -2,7 +2,7 @@
 
 mod rivals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,7 +36,7 @@ const BACKLOG_PER_SLOWDOWN: Duration = Duration::from_millis(750);
 /// The limit that Lifeguard uses.
 const SLOWDOWN_MAX: u32 = 8;
 
-/// The [histories](Chain::history) that a node has followed in a council's present generation and the one before, if it knows.
+/// The [histories](Chain::history) that a node has followed in a council's present generation and an earlier one, if it knows.
 pub type Histories = [Option<(u32, u64)>; 2];
 
 /// What this node knows of each council's leader and signers. Cheap to clone.
@@ -52,12 +52,12 @@ pub struct Directory {
 struct Known {
     /// The latest for each council. Only genuine ones are kept, so there are no more than there are councils.
     leader_certificates: BTreeMap<u16, LeaderCertificate>,
-    /// For each council, the chain that this node followed until it heard of the present generation.
+    /// For each council, the chain that this node followed until it heard of the present generation, until that is taken.
     former: BTreeMap<u16, Chain>,
     trust: TrustStore,
     rivals: BTreeMap<u16, rivals::Rival>,
-    /// The councils whose chains have just given way.
-    giving_way: BTreeSet<u16>,
+    /// The councils whose chains have just given way, each with the number of the last certificate that its rival has too.
+    giving_way: BTreeMap<u16, u64>,
     looked_up: BTreeMap<PeerId, Instant>,
     answered: Option<Instant>,
     rng: Rng,
@@ -71,7 +71,7 @@ impl Directory {
             former: BTreeMap::new(),
             trust: TrustStore::new(organiser.clone()),
             rivals: BTreeMap::new(),
-            giving_way: BTreeSet::new(),
+            giving_way: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             answered: None,
             rng: net.world().rng(),
@@ -154,14 +154,8 @@ impl Directory {
         true
     }
 
-    pub fn former_chain(&self, council: u16) -> Option<Chain> {
-        self.known.lock().former.get(&council).cloned()
-    }
-
-    pub fn histories(&self, council: u16) -> Histories {
-        let known = self.known.lock();
-        let present = known.leader_certificates.get(&council).map(|one| &one.chain);
-        [present, known.former.get(&council)].map(|chain| chain?.history())
+    pub fn take_former_chain(&self, council: u16) -> Option<Chain> {
+        self.known.lock().former.remove(&council)
     }
 
     /// Publishes in the DHT that this node leads. A leader certificate is too long for a record, so the record only

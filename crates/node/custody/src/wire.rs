@@ -13,6 +13,7 @@ use crate::codec::encode;
 use crate::consensus::{LogId, RaftMessage, ReplicaId, StateDigest};
 use crate::directory::Histories;
 use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_BYTES_MAX};
+use crate::membership::Skip;
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
@@ -468,6 +469,7 @@ pub struct DiskInventory {
     pub joined: Histories,
     pub followed: Histories,
     pub former: Option<FormerChain>,
+    pub skips: Vec<Skip>,
 }
 
 impl DiskInventory {
@@ -525,6 +527,8 @@ pub struct Testimony {
     pub since: Version,
     /// The member's own, and another's if one came with the copy.
     pub vouchers: Vec<Voucher>,
+    /// The member can't have been in a second council, so this is no copy of one.
+    pub is_of_one_history: bool,
 }
 
 /// Anyone to leader: where is this part, or every part?

@@ -78,6 +78,19 @@ impl Chain {
         self.signers().sole.is_empty().then_some((self.scope.generation, born.signers.number))
     }
 
+    /// Whether the two are the same up to the last certificate by a sole signer. No one member can make what follows that.
+    pub fn began_as(&self, other: &Self) -> bool {
+        let born = self.certificates().filter(is_sole_made).last();
+        self.history() == other.history()
+            && born.map(|one| one.signers.number) <= Some(self.last_shared_with(other))
+    }
+
+    /// The number of the last certificate up to which the two are the same, or zero.
+    pub fn last_shared_with(&self, other: &Self) -> u64 {
+        let shared = self.certificates().zip(other.certificates()).take_while(|(one, other)| one == other);
+        shared.last().map_or(0, |(one, _)| one.signers.number)
+    }
+
     /// The present signers, and those with whom the council first grew, who have followed it for longest.
     pub fn likely_witnesses(&self) -> BTreeSet<PeerId> {
         let born =

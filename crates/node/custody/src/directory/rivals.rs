@@ -30,7 +30,12 @@ impl Directory {
 
     /// Whether this node has left a second council, and has yet to [settle](Self::note_given_way) what it has of that.
     pub fn is_giving_way(&self, council: u16) -> bool {
-        self.known.lock().giving_way.contains(&council)
+        self.giving_way_since(council).is_some()
+    }
+
+    /// If so, the number of the last certificate that both councils had.
+    pub fn giving_way_since(&self, council: u16) -> Option<u64> {
+        self.known.lock().giving_way.get(&council).copied()
     }
 
     pub fn note_given_way(&self, council: u16) {
@@ -77,8 +82,9 @@ impl Directory {
                     "this council began from an old disk, so this node joins the one that it forgot"
                 );
                 rivals.remove(&council);
-                giving_way.insert(council);
-                leader_certificates.remove(&council);
+                let chains = leader_certificates.remove(&council).zip(trust.newest(council));
+                giving_way
+                    .insert(council, chains.map_or(0, |(own, first)| own.chain.last_shared_with(first)));
                 leader_certificates.extend(certificate.check(trust).map(|whole| (council, whole)));
                 return true;
             }

@@ -143,8 +143,9 @@ impl CopyHolder {
             first_council: membership.first_council(),
             disowned: Vec::new(),
             joined: membership.joined(),
-            followed: self.context.directory.histories(membership.council),
-            former: membership.former_chain(),
+            followed: membership.histories(),
+            former: membership.describe_former(),
+            skips: membership.skips(),
         };
         inventory.disown(|version| membership.is_disowned(version));
         inventory

@@ -17,7 +17,7 @@ use super::Member;
 use crate::limits::{MEMBER_TICK, MEMBERS_MAX};
 use crate::replica::FirstMembers;
 
-/// For each council, the generation and the revision of the last configuration that had another voter.
+/// For each council, the generation and the revision of the last configuration that had another voter, or was about to.
 type Note = BTreeMap<u16, (u32, u64)>;
 
 const NOTE: Format<Note> = Format::new("growth note", 1);
@@ -31,12 +31,12 @@ impl Member {
         self.world().spawn(self.clone().keep_noting(disk));
     }
 
-    /// Whether a write that the first saves and voters wait for takes long, or keeps failing.
+    /// Whether a write that saves and new voters wait for takes long, or keeps failing.
     pub fn is_stuck_noting(&self) -> bool {
         let mut replicas = self.memberships.iter().filter_map(|membership| membership.replica());
         let since = *self.noting_since.lock();
         since.is_some_and(|since| self.world().since(since) >= RETRY)
-            && replicas.any(|replica| !replica.possible_holders().is_empty())
+            && replicas.any(|one| !one.possible_holders().is_empty() || one.growing_configuration().is_some())
     }
 
     /// Only the note makes that safe. The members that this node meets may all be out of date.
@@ -64,6 +64,8 @@ impl Member {
             self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council, met.clone()));
         }
         let (mut written, mut met_written) = (note.clone(), met.clone());
+        // A later growth doesn't wait for a write that has failed. By then the drive may have been put away for good.
+        let mut tried = note.clone();
         loop {
             // Passing visitors must not keep a founder that is alone again from resuming.
             let that_matter = self.memberships.iter().map(|one| one.replica()?.members_that_matter());
@@ -76,19 +78,24 @@ impl Member {
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
                 let is_kept_up = met.len() < MEMBERS_MAX;
-                replica.compare_with_note(noted, FirstMembers { noted: lasting.clone(), is_kept_up });
-                note.extend(
-                    noted.max(replica.shared_configuration()).map(|newest| (replica.council, newest)),
+                let configuration = tried.get(&replica.council).copied();
+                replica.compare_with_note(
+                    noted,
+                    FirstMembers { noted: lasting.clone(), is_kept_up, configuration },
                 );
+                let newest = noted.max(replica.shared_configuration()).max(replica.growing_configuration());
+                note.extend(newest.map(|newest| (replica.council, newest)));
                 met.extend(
                     replica.possible_holders().into_iter().take(MEMBERS_MAX.saturating_sub(met.len())),
                 );
             }
             let mut pause = MEMBER_TICK;
-            if met == met_written {
+            if met == met_written && note == tried {
                 *self.noting_since.lock() = None;
             } else {
                 self.noting_since.lock().get_or_insert(self.world().now());
+            }
+            if met != met_written {
                 match disk.replace(&met_name, MET.encode(&met).into()).await {
                     Ok(()) => {
                         met_written.clone_from(&met);
@@ -109,6 +116,7 @@ impl Member {
                         pause = RETRY;
                     }
                 }
+                tried.clone_from(&note);
             }
             self.world().sleep(pause).await;
         }

@@ -46,7 +46,7 @@ pub struct Member {
     /// The named suspects, surest first. A leader relies on them for nothing.
     pub suspects: Mutex<Vec<PeerId>>,
     starvation: Mutex<Starvation>,
-    /// When the write of the first members to the organiser's folder began, while it lasts.
+    /// When a write to the organiser's folder began, while it lasts.
     noting_since: Mutex<Option<Instant>>,
 }
 

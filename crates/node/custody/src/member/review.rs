@@ -177,10 +177,10 @@ impl Member {
 
     pub(super) fn disown_if_giving_way(&self, membership: &Arc<CouncilMembership>) {
         let (directory, council) = (&self.context.directory, membership.council);
-        if directory.is_giving_way(council) {
+        if let Some(shared) = directory.giving_way_since(council) {
             let known = self.known_checkpoints(membership).into_keys().map(|(_, label)| label.version);
             // A save that is under way may yet reach this disk.
-            membership.disown(known.chain(self.owner.epochs_begun(council)));
+            membership.disown(known.chain(self.owner.epochs_begun(council)), shared);
             directory.note_given_way(council);
         }
     }
@@ -204,6 +204,8 @@ impl Member {
         };
         known.retain(|&(part, label), _| is_later(part, label) || is_spare(part, label));
 
+        membership.note_skip();
+        let is_of_one_history = membership.has_had_one_history();
         let parts: BTreeSet<PartId> = known.keys().map(|&(part, _)| part).collect();
         let of_part = |part: PartId| {
             let kept = context.store.vouchers(|wanted| wanted == part);
@@ -219,6 +221,7 @@ impl Member {
                     copies: Copies { label, holders: holders.clone() },
                     since: context.store.branch_of(part, label),
                     vouchers: [own].into_iter().chain(other.cloned()).collect(),
+                    is_of_one_history,
                 }
             };
             newest_first.take(TESTIMONIES_PER_PART_MAX).map(testimony).collect::<Vec<_>>()

@@ -141,9 +141,9 @@ impl Member {
                 .and_then(|replica| replica.hear_unseat(from, leader))
                 .is_some()
         });
-        self.on(|member, _, AskFormerChain { council }| async move {
-            member.context.directory.former_chain(council)
-        });
+        self.on(
+            |member, _, AskFormerChain { council }| async move { member.membership(council)?.former_chain() },
+        );
         self.on(|member, _, AskContents { council }| async move { member.replica(council)?.contents() });
     }
 

@@ -12,7 +12,7 @@ use hivemesh_world::Disk;
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use super::CouncilMembership;
+use super::{CouncilMembership, is_from_before_a_split};
 use crate::directory::Histories;
 use crate::state_machine::EPOCH_LEAP_MIN;
 
@@ -50,7 +50,7 @@ pub async fn peek_disowned(disk: &dyn Disk, council: u16) -> io::Result<Epochs> 
 /// Who holds a disowned copy of each part and epoch. A member that slept through the merge still shows its own, and the other
 /// holders of those saves know better. One member's word is not enough, or a liar could hide any save.
 ///
-/// Until its next audit, a member that has given way disowns the saves from before the two parted too. So its word doesn't
+/// Until its next audit, a member that has given way may disown saves from before the two parted too. So its word doesn't
 /// count against two members of the council that it has joined. A sleeper is not one of those, since it followed another chain.
 pub struct Disowners<Member>(BTreeMap<(PartId, (u32, u32)), Words<Member>>);
 
@@ -100,9 +100,11 @@ impl CouncilMembership {
         self.disowned.lock().as_ref().map(|one| one.joined).unwrap_or_default()
     }
 
-    /// They are written down with the fence.
-    pub fn disown(self: &Arc<Self>, versions: impl Iterator<Item = Version>) {
-        let joined = self.context.directory.histories(self.council);
+    /// They are written down with the fence. `shared` is the number of the last certificate that both councils had.
+    pub fn disown(self: &Arc<Self>, versions: impl Iterator<Item = Version>, shared: u64) {
+        self.note_former();
+        let (joined, skips) = (self.histories(), self.skips());
+        let versions = versions.filter(|&version| !is_from_before_a_split(&skips, shared, version));
         {
             let mut disowned = self.disowned.lock();
             let disowned = disowned.get_or_insert_default();

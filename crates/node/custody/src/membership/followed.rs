@@ -12,7 +12,6 @@ use hivemesh_world::format::Format;
 use super::CouncilMembership;
 use crate::limits::CALL_TIME;
 use crate::snapshots::calendar::own_date_s;
-use crate::wire::FormerChain;
 
 /// The chain's [history](Chain::history), and the date in Unix seconds.
 pub type Followed = ((u32, u64), u64);
@@ -29,16 +28,6 @@ impl CouncilMembership {
         self.followed.lock().filter(|&(followed, _)| followed == history).map(|(_, since_s)| since_s)
     }
 
-    pub fn former_chain(&self) -> Option<FormerChain> {
-        let chain = self.context.directory.former_chain(self.council)?;
-        let (history, before) = (chain.history()?, *self.followed_before.lock());
-        let before_s = before.filter(|&(followed, _)| followed == history).map(|(_, since_s)| since_s);
-        Some(FormerChain {
-            number: chain.signers().number,
-            since_s: self.followed_since_s(history).or(before_s),
-        })
-    }
-
     pub(super) async fn load_followed(&self) -> io::Result<()> {
         let followed = self.world().disk().load(&self.followed_name(), &FOLLOWED).await?;
         *self.followed.lock() = followed;
@@ -51,9 +40,6 @@ impl CouncilMembership {
         };
         let followed = &mut *self.followed.lock();
         if followed.is_none_or(|(known, _)| known != history) {
-            if followed.is_some_and(|(known, _)| known.0 < history.0) {
-                *self.followed_before.lock() = *followed;
-            }
             *followed = Some((history, own_date_s(self.world())));
             self.world().spawn(self.clone().inherit_date(history));
         }

@@ -4,17 +4,20 @@
 mod disowned;
 mod find_leader;
 mod followed;
+mod former;
 mod replica_slot;
+mod skips;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{PartId, PeerId};
+use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
 pub use disowned::{Disowners, Epochs, epoch_of, follows_a_leap, peek_disowned};
 pub use replica_slot::{ReplicaNews, peek_fence};
+pub use skips::{Skip, is_from_before_a_split};
 
 use crate::context::Context;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
@@ -34,8 +37,10 @@ pub struct CouncilMembership {
     leader: Mutex<LeaderView>,
     slot: Mutex<ReplicaSlot>,
     followed: Mutex<Option<followed::Followed>>,
-    /// What that was in an earlier generation, if this node has not restarted since.
-    followed_before: Mutex<Option<followed::Followed>>,
+    former: Mutex<Option<former::Former>>,
+    skips: Mutex<Vec<Skip>>,
+    /// The generation of the known chain and how far it had skipped, when this node last looked.
+    level: Mutex<Option<(u32, u64)>>,
     /// `None` unless this node has left a second council.
     disowned: Mutex<Option<disowned::Disowned>>,
     /// It is held by the replica that may write the council's log.
@@ -74,7 +79,9 @@ impl CouncilMembership {
             leader: Mutex::default(),
             slot: Mutex::default(),
             followed: Mutex::default(),
-            followed_before: Mutex::default(),
+            former: Mutex::default(),
+            skips: Mutex::default(),
+            level: Mutex::default(),
             disowned: Mutex::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),
@@ -163,6 +170,12 @@ impl CouncilMembership {
     pub async fn look_up_gathering(&self) {
         let seen = if self.is_active() { None } else { self.context.directory.gathering(self.council).await };
         self.leader.lock().gathering_seen = seen;
+    }
+
+    fn held_versions(&self) -> impl Iterator<Item = Version> {
+        let held = self.context.store.labels().into_iter();
+        held.filter(|&(part, _)| self.context.layout.council_of(part) == self.council)
+            .map(|(_, one)| one.version)
     }
 
     fn world(&self) -> &World {

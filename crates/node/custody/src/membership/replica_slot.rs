@@ -122,6 +122,10 @@ impl CouncilMembership {
         own.max((leader.assignment.voters != [asker]).then_some(told)).unwrap_or_default()
     }
 
+    pub(super) fn has_fence(&self) -> bool {
+        self.slot.lock().fence.is_some()
+    }
+
     pub fn remembered_saves(&self) -> Vec<(PartId, Copies)> {
         self.slot.lock().remembered.clone().into_iter().collect()
     }
@@ -182,6 +186,8 @@ impl CouncilMembership {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
+        self.load_skips().await?;
+        self.load_former().await?;
         self.load_followed().await?;
         self.load_disowned().await?;
         if let Some(state) = replica::read(disk, self.council).await? {
@@ -329,6 +335,8 @@ impl CouncilMembership {
         let (now, generation) = (self.world().now(), directory.generation(self.council));
         let was_polled = self.last_poll().is_some();
         self.note_first_council();
+        self.note_former();
+        self.note_skip();
         if was_polled {
             self.note_followed();
         }
@@ -401,6 +409,8 @@ impl CouncilMembership {
             let write = async {
                 let _turn = membership.fence_lock.lock().await;
                 membership.write_disowned().await?;
+                membership.write_skips().await?;
+                membership.write_former().await?;
                 let file = FENCE.encode(&certificate).into();
                 membership.world().disk().replace(&fence_name(council), file).await
             };

@@ -49,7 +49,7 @@ impl Replica {
     /// Whether the holders are members and have signed for the saves. `None` if this replica can't tell yet.
     fn check_receipts(&self, by: Owner, batch: &SaveBatch, receipts: &[StorageReceipt]) -> Option<bool> {
         let ReplicaState { raft, leader_state, first_members, .. } = &mut *self.state.lock();
-        let (leader, (_, state)) = (leader_state.as_mut()?, raft.state()?);
+        let (leader, (configuration, state)) = (leader_state.as_mut()?, raft.state()?);
         // An owner could otherwise sign receipts itself, with made-up keys or those of its pure clients.
         let is_member = |&peer: &PeerId| {
             let holds = |record: &PartRecord| {
@@ -67,7 +67,7 @@ impl Replica {
         }
         // Those that are no longer running never will be noted.
         let running = batch.holders.iter().copied().filter(|&peer| leader.scheduler.stays(peer));
-        if are_members && first_members.lacks(state, running) {
+        if are_members && first_members.lacks((configuration, state), running) {
             return None;
         }
         Some(are_members && leader.receipts.admit(state, by, batch, receipts, self.world().now()))

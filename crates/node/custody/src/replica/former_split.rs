@@ -12,7 +12,7 @@ use hivemesh_trust::{Chain, Rivalry, SIGNERS, TrustStore};
 
 use super::Replica;
 use crate::limits::{REPLICAS_MAX, SLOW_CALL_TIME};
-use crate::membership::follows_a_leap;
+use crate::membership::{follows_a_leap, is_from_before_a_split};
 use crate::wire::{AskFormerChain, DiskInventory, FormerChain};
 
 /// Of the histories that most members name. Besides two halves, there may be a liar's and an outdated member's.
@@ -45,8 +45,12 @@ impl Replica {
             tracing::warn!(council = self.council, "this census passes over a second council's copies");
             for (_, inventory) in answers.iter_mut().filter(|(_, one)| one.followed[1] == second.0.history())
             {
+                let (skips, shared) =
+                    (std::mem::take(&mut inventory.skips), second.0.last_shared_with(first));
                 inventory.disown(|version: Version| {
-                    version.generation == first.scope.generation && follows_a_leap(&version)
+                    version.generation == first.scope.generation
+                        && follows_a_leap(&version)
+                        && !is_from_before_a_split(&skips, shared, version)
                 });
                 inventory.joined = [None, first.history()];
             }
@@ -62,9 +66,15 @@ impl Replica {
         let genuine = (shown.into_iter().flatten().flatten())
             .filter_map(|chain| TrustStore::new(self.directory.organiser.clone()).learn(&chain))
             .filter(|chain| chain.scope.council == self.council && chain.history() == Some(history));
+        // Whoever once signed alone can make up a chain with the same history, so two must show the same beginning.
+        let genuine = Vec::from_iter(genuine);
+        let is_borne_out = |chain: &&Chain| {
+            genuine.iter().filter(|other| other.began_as(chain)).count() >= SIGNERS.min(followers.len())
+        };
         // If those who know a newer one don't show it, the old one is not judged in its place.
         let claimed = followers.get(SIGNERS - 1).map_or(0, |(_, former)| former.number);
-        genuine.max_by_key(|chain| chain.signers().number).filter(|chain| chain.signers().number >= claimed)
+        let newest = genuine.iter().filter(is_borne_out).max_by_key(|chain| chain.signers().number);
+        newest.filter(|chain| chain.signers().number >= claimed).cloned()
     }
 
     fn would_give_way(

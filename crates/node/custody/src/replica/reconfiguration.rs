@@ -57,7 +57,7 @@ impl Replica {
         };
         // A lone newcomer is promoted only when the founder leaves, and is never noted.
         let promoted = conf_change.promote.iter().filter_map(|&replica| configuration.peer(replica));
-        if conf_change.promote.len() > 1 && first_members.lacks(state, promoted) {
+        if conf_change.promote.len() > 1 && first_members.lacks((configuration, state), promoted) {
             conf_change.promote.clear();
         }
         let sole = limit_shrinking(&mut conf_change, configuration, authority, leader_state.certifying);

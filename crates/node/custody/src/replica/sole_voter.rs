@@ -1,7 +1,8 @@
 //! What a council's only voter needs of its members. It commits by itself, so no quorum notices if its disk has gone back.
 //!
 //! After a restart it hears from those who would know if the council had grown. And a founder notes its first members in the
-//! organiser's folder before they hold a save or vote, so that it knows whom to ask whatever becomes of its own disk.
+//! organiser's folder before they hold a save or vote, so that it knows whom to ask whatever becomes of its own disk. Before
+//! a later growth it notes the configuration that has the learners: an older disk is then outgrown, and a newer one has them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,6 +11,7 @@ use std::sync::atomic::Ordering;
 use hivemesh_ids::PeerId;
 
 use super::Replica;
+use crate::consensus::Configuration;
 use crate::limits::COPIES_MIN;
 use crate::state_machine::CouncilState;
 
@@ -19,13 +21,26 @@ pub struct FirstMembers {
     pub noted: Arc<BTreeSet<PeerId>>,
     /// False if there is no folder, or its list is as long as it may be. Nothing waits for it then.
     pub is_kept_up: bool,
+    /// The generation and the revision of the newest configuration that this council needn't wait to have noted.
+    pub configuration: Option<(u32, u64)>,
 }
 
 impl FirstMembers {
     /// Whether these must wait to be noted, before they hold a save or vote.
-    pub fn lacks(&self, state: &CouncilState, mut peers: impl Iterator<Item = PeerId>) -> bool {
-        self.is_kept_up && is_first(state) && peers.any(|peer| !self.noted.contains(&peer))
+    pub fn lacks(
+        &self,
+        (configuration, state): (&Configuration, &CouncilState),
+        mut peers: impl Iterator<Item = PeerId>,
+    ) -> bool {
+        let lacks_one = is_first(state) && peers.any(|peer| !self.noted.contains(&peer));
+        self.is_kept_up && (lacks_one || self.configuration < growing_again(configuration, state))
     }
+}
+
+/// The generation and the revision, if one voter has learners enough to grow or to save, and isn't the run's founder at its start.
+fn growing_again(configuration: &Configuration, state: &CouncilState) -> Option<(u32, u64)> {
+    let is_ready = configuration.voters().count() == 1 && configuration.replicas().count() >= COPIES_MIN;
+    (is_ready && !is_first(state)).then(|| (state.generation(), configuration.revision()))
 }
 
 fn is_first(state: &CouncilState) -> bool {
@@ -59,7 +74,15 @@ impl AwaitedMembers {
 impl Replica {
     /// There is an organiser's folder, but it can't be read yet.
     pub fn await_note(&self) {
-        self.state.lock().first_members.is_kept_up = true;
+        let first_members = &mut self.state.lock().first_members;
+        (first_members.is_kept_up, first_members.configuration) = (true, Some((u32::MAX, u64::MAX)));
+    }
+
+    /// If it leads, the configuration that must be noted before its council grows again.
+    pub fn growing_configuration(&self) -> Option<(u32, u64)> {
+        let own = self.state.lock();
+        let (configuration, state) = own.raft.state().filter(|_| own.leader_state.is_some())?;
+        growing_again(configuration, state)
     }
 
     pub fn misses_members(&self) -> bool {

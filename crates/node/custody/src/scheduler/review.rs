@@ -44,6 +44,8 @@ pub struct Review {
     /// Those whom every part waits for.
     awaited: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
+    /// Those who say that they have been in no second council.
+    of_one_history: BTreeSet<PeerId>,
     evidence: BTreeMap<PartId, BTreeMap<Label, Evidence>>,
     failed_fetches: BTreeMap<PeerId, u32>,
 }
@@ -114,7 +116,10 @@ impl Review {
     /// The vouchers must have been verified.
     pub fn add(&mut self, member: PeerId, testimonies: Vec<Testimony>) {
         self.answered.insert(member);
-        for Testimony { part, copies: Copies { label, holders }, since, vouchers } in testimonies {
+        for Testimony { part, copies: Copies { label, holders }, since, vouchers, is_of_one_history } in
+            testimonies
+        {
+            self.of_one_history.extend(is_of_one_history.then_some(member));
             let evidence = self.evidence.entry(part).or_default().entry(label).or_default();
             evidence.witnesses.insert(member);
             evidence.since = evidence.since.max(since);
@@ -272,7 +277,10 @@ impl Review {
                     && self.old_members_behind(evidence) >= 2
             })
         };
+        // A voucher may be from a second council, so only witnesses count here.
+        let of_one_history = evidence.witnesses.intersection(&self.of_one_history);
         label.version.epoch.saturating_sub(last.epoch) < EPOCHS_NEAR
+            || of_one_history.filter(|&&one| Some(one) != self.known.founder).count() >= 2
             || self.old_members_behind(evidence) >= evidence.vouchers.len()
             || self.evidence.iter().any(shares_the_leap)
     }
@@ -309,6 +317,7 @@ mod tests {
     }
 
     /// The record names 1 to 9. Of those, 1 is the founder, 1 to 3 are replicas, 4 and 5 hold the part, and 9 is away.
+    /// Those from 30 on have been in no second council.
     fn verdict_on(claims: &[(u8, Copies)]) -> Verdict {
         verdict_beside(claims, &[])
     }
@@ -330,7 +339,16 @@ mod tests {
             let voucher =
                 Voucher { receipt: StorageReceipt { holder, entries, signature }, certificate: None };
             let since = Version::default();
-            review.add(holder, vec![Testimony { part, copies, since, vouchers: vec![voucher] }]);
+            review.add(
+                holder,
+                vec![Testimony {
+                    part,
+                    copies,
+                    since,
+                    vouchers: vec![voucher],
+                    is_of_one_history: number >= 30,
+                }],
+            );
         }
         let record = PartRecord { epoch: 1 << 21, saved: Some(copies(1, 50, &[4, 5])), ..Default::default() };
         review.verdict((PART, &record), (true, ABSENT_AWAITED), member(2).id())
@@ -381,6 +399,13 @@ mod tests {
         for others in [held(1 << 17, 70, [1, 6]), held(1 << 17, 9, [6, 7]), held(1 << 18, 70, [6, 7])] {
             assert_eq!(beside(others), Verdict::GoOn(None));
         }
+    }
+
+    #[test]
+    fn a_save_with_fewer_steps_is_taken_from_two_newcomers_that_have_been_in_no_second_council() {
+        let held_by = |holders: [u8; 3]| verdict_on(&holders.map(|one| (one, copies(1 << 17, 5, &[one]))));
+        assert!(matches!(held_by([20, 30, 31]), Verdict::GoOn(Some(_))));
+        assert_eq!(held_by([20, 21, 30]), Verdict::GoOn(None));
     }
 
     /// A second council's members would say just the same.

@@ -54,6 +54,7 @@ impl SearchResults {
             joined,
             followed,
             former: _,
+            skips: _,
         } = inventory;
         let history = |histories: Histories, version: Version| {
             histories.into_iter().flatten().find(|one| one.0 == version.generation).map(|one| one.1)
@@ -63,7 +64,9 @@ impl SearchResults {
         }
         let known = held.iter().copied().chain(remembered.iter().map(|(part, copies)| (*part, copies.label)));
         for (part, Label { version, .. }) in known {
-            self.disowners.add_in_favour(member, history(followed, version), part, version);
+            // It may have stopped before it had written down the chain that it went over to.
+            let history = history(joined, version).or(history(followed, version));
+            self.disowners.add_in_favour(member, history, part, version);
         }
         self.first_council.insert(member, first_council);
         had_lost.into_iter().for_each(|part| _ = self.had_lost.entry(part).or_default().insert(member));

@@ -141,6 +141,35 @@ fn a_census_during_a_split_takes_nothing_of_the_second_council() {
     run(288, async |bed| recover_during_a_split(bed, &[]).await);
 }
 
+/// The second council's members have heard of the order, and restart before they are asked. Or the order is given again.
+#[test]
+fn a_census_during_a_split_outlasts_restarts_and_a_second_order() {
+    for is_given_twice in [false, true] {
+        run(312, async |bed| {
+            let (mut swarm, true_saves) = overtaken(bed).await;
+            swarm.kill(&swarm.up());
+            swarm.bed.heal();
+            swarm.restart(1).await;
+            swarm.recover(1, &swarm.organiser, 1).await.unwrap();
+            for node in (0..11).filter(|&node| node != 1) {
+                swarm.restart(node).await;
+            }
+            let have_heard = |swarm: &Swarm| (0..11).all(|node| swarm.life(node).custody.generation(0) == 1);
+            swarm.until("all have heard of it", 20, have_heard).await;
+            swarm.wait(2).await;
+            if is_given_twice {
+                swarm.recover(2, &swarm.organiser, 2).await.unwrap();
+            } else {
+                for node in [0, 8, 9, 10] {
+                    swarm.kill(&[node]);
+                    swarm.restart(node).await;
+                }
+            }
+            assert_goes_on_from(&swarm, true_saves).await;
+        });
+    }
+}
+
 /// So few would not have made it give way either. They might be all that is left of a forgotten trial.
 #[test]
 #[should_panic(expected = "has gone on from the second council's copy")]

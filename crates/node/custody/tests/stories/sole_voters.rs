@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_testbed::{SimDisk, Testbed, run};
 use hivemesh_world::{Disk, World};
@@ -275,11 +276,56 @@ fn a_census_needs_no_more_of_the_first_council_after_an_audit_or_before_any_leap
     }
 }
 
-/// That member says what a liar would of a second council's copy.
+/// The second council's old members know what they held before it began.
+#[test]
+fn a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for() {
+    run(287, async |bed| recover_without_the_first_council(bed, true, Duration::ZERO).await);
+}
+
+/// They were given those copies just as they were the second council's own, and the one member says what a liar would.
 #[test]
 #[should_panic(expected = "the census has passed over the save")]
-fn known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for() {
-    run(287, async |bed| recover_without_the_first_council(bed, true, Duration::ZERO).await);
+fn known_bug_a_census_finds_the_saves_from_before_a_split_that_only_newcomers_to_the_second_council_hold() {
+    run(287, async |bed| {
+        let (mut swarm, saves, mut second) = stopped_after_a_merge(bed, true, Duration::ZERO).await;
+        second.retain(|&node| node > LAST);
+        let mut held = Vec::new();
+        for (part, save) in saves {
+            for &node in &second {
+                if read_checkpoint(swarm.machine(node).disk(), part, save.unwrap()).await.is_some() {
+                    held.push((part, save));
+                }
+            }
+        }
+        assert!(!held.is_empty());
+        assert_a_census_finds(&mut swarm, second, held).await;
+    });
+}
+
+/// The order comes before the halves have met, and of the first council no holder of those saves returns.
+#[test]
+fn a_census_during_a_split_finds_the_saves_from_before_it_on_the_second_councils_old_members() {
+    run(287, async |bed| {
+        let (mut swarm, _) = split_at_rest(bed, true).await;
+        let saves = Vec::from_iter(swarm.parts().zip(last_saves(&swarm)));
+        let mut held = Vec::new();
+        for (part, save) in saves {
+            let found = read_checkpoint(swarm.machine(LAST).disk(), part, save.unwrap()).await;
+            held.extend(found.map(|_| (part, save)));
+        }
+        assert!(!held.is_empty());
+        swarm.kill(&swarm.up());
+        swarm.bed.heal();
+        // The first council's members are left with their chain, and without logs or copies.
+        for node in (0..3).chain(LAST + 1..LAST + 5) {
+            swarm
+                .machine(node)
+                .disk()
+                .remove_where(|name| name.starts_with("copies-") || name.starts_with("council-"));
+        }
+        let others = (1..swarm.nodes.len()).collect();
+        assert_a_census_finds(&mut swarm, others, held).await;
+    });
 }
 
 /// Its log has the learners, and no note lasts.
@@ -330,6 +376,111 @@ fn a_founder_that_could_write_no_note_starts_no_second_council() {
     }
 }
 
+/// Everybody leaves but the founder.
+async fn shrunk_to_the_founder(bed: Testbed) -> Swarm {
+    let swarm = Swarm::training(bed, LAST + 1, 12).await;
+    for node in 1..=LAST {
+        swarm.machine(node).run(swarm.life(node).custody.leave()).await;
+        swarm.kill(&[node]);
+        swarm.wait(20).await;
+    }
+    assert_eq!(swarm.voters(), [0]);
+    swarm
+}
+
+#[test]
+fn a_founder_that_dies_just_as_its_council_grows_again_starts_no_second_one() {
+    run(316, async |bed| {
+        let mut swarm = shrunk_to_the_founder(bed).await;
+        let folder = swarm.organiser_folder.take().unwrap();
+        swarm.kill(&[0]);
+        swarm.restart(0).await;
+        let Life { custody, net, .. } = swarm.life(0);
+        let drive = Arc::new(SlowDrive(folder.clone(), net.world().clone(), 15));
+        swarm.machine(0).run(async { custody.keep_growth_note(drive) }).await;
+        swarm.organiser_folder = Some(folder);
+        swarm.until("it leads", 120, |swarm| !swarm.leaders().is_empty()).await;
+        let old_disk = copy_disks(&swarm, &[0]);
+        for node in 1..=LAST {
+            swarm.restart(node).await;
+        }
+        swarm.grow(4).await;
+        the_moment_that(&swarm, has_grown).await;
+        swarm.kill(&[0]);
+        swarm.wait(120).await;
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+        return_apart(&mut swarm, &old_disk, &[]).await;
+        assert!(!swarm.leaders().is_empty());
+        assert!(swarm.leaders().len() == 1, "it has started a second council");
+    });
+}
+
+/// The drive with the organiser's key has been put away, as it may be once the run is under way.
+#[test]
+fn a_swarm_grows_again_and_saves_although_the_organisers_folder_cannot_be_written() {
+    run(317, async |bed| {
+        let mut swarm = shrunk_to_the_founder(bed).await;
+        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
+        for node in 1..=LAST {
+            swarm.restart(node).await;
+        }
+        swarm.until("it grows", 90, |swarm| swarm.voters().len() > 1).await;
+        swarm.settle(120).await;
+        swarm.save_all(40).await;
+        assert!(!swarm.has_trouble(0, "organiser's folder"));
+    });
+}
+
+/// Both its disks are those of a founder to which nobody has come back.
+#[test]
+#[should_panic(expected = "it has started a second council")]
+fn known_bug_a_founder_that_could_write_no_note_of_a_later_growth_starts_no_second_council() {
+    run(313, async |bed| {
+        let mut swarm = shrunk_to_the_founder(bed).await;
+        let old_disk = copy_disks(&swarm, &[0]);
+        swarm.organiser_folder.iter().for_each(|folder| folder.set_full(true));
+        for node in 1..=LAST {
+            swarm.restart(node).await;
+        }
+        swarm.grow(3).await;
+        swarm.wait(120).await;
+        if swarm.has_trouble(0, "a write to the organiser's folder") {
+            assert_eq!(swarm.voters(), [0]);
+            swarm.organiser_folder.iter().for_each(|folder| folder.set_full(false));
+            swarm.until("it grows", 60, |swarm| swarm.voters().len() > 1).await;
+        }
+        let mut swarm = swarm.trained_by(0).await;
+        assert!(!swarm.has_trouble(0, "organiser's folder"));
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+        return_apart(&mut swarm, &old_disk, &[]).await;
+        assert!(swarm.leaders().len() == 1, "it has started a second council");
+    });
+}
+
+#[test]
+fn the_note_stops_no_founder_that_restarts_with_its_own_disk_while_its_council_grows_again() {
+    for after_ms in [500, 1000, 1500, 2000, 3000, 5000] {
+        run(314, async |bed| {
+            let mut swarm = shrunk_to_the_founder(bed).await;
+            for node in 1..=LAST {
+                swarm.restart(node).await;
+            }
+            let has_learner = |swarm: &Swarm| {
+                (1..=LAST).any(|node| {
+                    swarm.life(node).custody.status().owned.len()
+                        + swarm.life(node).custody.status().replicas.len()
+                        > 0
+                })
+            };
+            the_moment_that(&swarm, has_learner).await;
+            swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            swarm.kill(&[0]);
+            swarm.restart(0).await;
+            swarm.settle(180).await;
+        });
+    }
+}
+
 /// Each sync takes this many seconds.
 struct SlowDrive(SimDisk, World, u64);
 
@@ -365,6 +516,13 @@ impl Disk for SlowDrive {
     }
 }
 
+fn has_grown(swarm: &Swarm) -> bool {
+    let knows = |node: usize| {
+        swarm.life(node).custody.status().replicas.iter().any(|one| one.votes && one.voters.len() >= 4)
+    };
+    knows(0) && swarm.voters().into_iter().all(knows)
+}
+
 /// The organiser's folder is on a slow drive. Eight join the founder and its first member, and it dies as soon as `is_time`.
 /// Also returns its first disk.
 async fn with_a_slow_folder(bed: Testbed, is_time: impl Fn(&Swarm) -> bool) -> (Swarm, OldDisks) {
@@ -390,11 +548,6 @@ async fn with_a_slow_folder(bed: Testbed, is_time: impl Fn(&Swarm) -> bool) -> (
 #[test]
 fn a_founder_that_dies_just_as_its_council_grows_starts_no_second_one_from_its_first_disk() {
     run(276, async |bed| {
-        let knows = |swarm: &Swarm, node: usize| {
-            swarm.life(node).custody.status().replicas.iter().any(|one| one.votes && one.voters.len() >= 4)
-        };
-        let has_grown =
-            |swarm: &Swarm| knows(swarm, 0) && swarm.voters().into_iter().all(|node| knows(swarm, node));
         let (mut swarm, first_disk) = with_a_slow_folder(bed, has_grown).await;
         swarm.settle(180).await;
         swarm.save_all(40).await;

@@ -328,6 +328,56 @@ fn a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_r
     }
 }
 
+/// Every member that the record names goes back to before the order, and to before a blackout that followed it.
+#[test]
+fn a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcomers_know() {
+    run(318, async |bed| {
+        let mut swarm = Swarm::training(bed, 16, 16).await;
+        swarm.wait(400).await;
+        swarm.rest().await;
+        let (voters, before) = (swarm.voters(), last_saves(&swarm));
+        let disks = copy_disks(&swarm, &swarm.up());
+        let voting = |&part: &PartId| swarm.holders(part).iter().filter(|one| voters.contains(one)).count();
+        let part = swarm.parts().take(14).min_by_key(voting).unwrap();
+        swarm.kill(&swarm.holders(part));
+        swarm.wait(60).await;
+        let (node, old_step) = (swarm.voters()[0], before[part.0 as usize].unwrap().step);
+        let given_up =
+            swarm.machine(node).run(swarm.life(node).archive.give_up(&swarm.organiser, &[part])).await;
+        assert_eq!(given_up, Some(Ok(vec![part])));
+        swarm.serve_all(60).await;
+        let all_as_they_are = copy_disks(&swarm, &swarm.up());
+        go_back(&mut swarm, &all_as_they_are).await;
+        swarm.serve_all(150).await;
+        swarm.grow(8).await;
+        swarm.wait(30).await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        // Its old holders make way, one at a time, until two are newcomers.
+        let on_newcomers = |swarm: &Swarm| swarm.holders(part).iter().filter(|&&node| node >= 16).count();
+        while on_newcomers(&swarm) < 2 {
+            let old = swarm.holders(part).into_iter().find(|&node| node < 16).unwrap();
+            swarm.machine(old).run(swarm.life(old).custody.leave()).await;
+            swarm.kill(&[old]);
+            swarm.save_all(60).await;
+        }
+        swarm.rest().await;
+        let saved = swarm.saved(part).unwrap();
+        assert!(saved.step < old_step && on_newcomers(&swarm) >= 2);
+        swarm.kill(&swarm.up());
+        // A newcomer that had a replica's log would be elected.
+        (16..24)
+            .for_each(|node| swarm.machine(node).disk().remove_where(|name| name.starts_with("council-")));
+        let newcomers = copy_disks(&swarm, &Vec::from_iter(16..24));
+        swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
+        go_back(&mut swarm, &disks).await;
+        go_back(&mut swarm, &newcomers).await;
+        swarm.until("it is served", 240, |swarm| swarm.served().contains_key(&part)).await;
+        let served = swarm.served()[&part].0;
+        assert!(swarm.history(part).descends(Some(served), saved), "the later save is passed over");
+    });
+}
+
 /// Every member works its id out from the curve, so a council can't move it to another.
 #[test]
 #[should_panic(expected = "the id gives other weights")]

@@ -140,6 +140,64 @@ fn clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge
     });
 }
 
+/// The first council's chain bears the later date, so the two stay split, and only its members' own dates say which is which.
+#[test]
+fn a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_ahead() {
+    run(11, |bed| async move {
+        let mut swarm = Swarm::of(&bed, 1).await;
+        let first_disk = swarm.members[0].machine.disk().snapshot();
+        swarm.members[0].machine.power_loss();
+        swarm.members[0].machine.set_clock(86_400.0, 0.0);
+        swarm.members[0].restart().await;
+        bed.sleep(seconds(40)).await;
+        for _ in 0..5 {
+            swarm.add().await;
+        }
+        bed.sleep(seconds(60)).await;
+        let (machine, guest) = swarm.guest().await;
+        let mut founder = swarm.members.remove(0);
+        founder.machine.power_loss();
+        bed.sleep(seconds(60)).await;
+        let epoch = async |part| {
+            for _ in 0..20 {
+                match machine.run(guest.client.forward(hivemesh_ids::PartId(part), &[0.5; 16])).await.unwrap()
+                {
+                    Ok(answer) => return answer.version.epoch,
+                    Err(_) => bed.sleep(seconds(1)).await,
+                }
+            }
+            panic!("expert {part} is not reached");
+        };
+        let first = epoch(0).await;
+
+        let apart = Vec::from_iter((0..6).map(|_| bed.machine()).chain([founder.machine.clone()]));
+        bed.partition(
+            &apart,
+            &Vec::from_iter(swarm.members.iter().map(|member| &member.machine).chain([&machine])),
+        );
+        founder.machine.disk().restore(&first_disk);
+        founder.machine.set_clock(0.0, 0.0);
+        founder.config.second_disk = Some(Arc::new(SimDisk::apart()));
+        // Each restart is a leap, so the second council's owners seem to be the later ones.
+        for _ in 0..6 {
+            founder.machine.power_loss();
+            founder.restart().await;
+            bed.sleep(seconds(70)).await;
+        }
+        for machine in &apart[..6] {
+            swarm.members.push(Member::start(machine.clone(), swarm.config()).await);
+        }
+        bed.sleep(seconds(120)).await;
+        bed.heal();
+        for _ in 0..3 {
+            bed.sleep(seconds(60)).await;
+            for part in 0..8 {
+                assert!(epoch(part).await.abs_diff(first) < 1 << 16, "a client follows the second council");
+            }
+        }
+    });
+}
+
 /// The second council has grown to over twice the first, so its members stay with it, and a client asks the same witnesses.
 #[test]
 #[should_panic(expected = "a client follows the second council")]
