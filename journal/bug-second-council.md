@@ -63,7 +63,7 @@ dates left a reader short of witnesses, as the old members stopped being signers
 takes over the third earliest date that the signers tell it.
 
 That costs eight small calls when a member joins a council, one small file for each council, and 6 bytes in a certificate after a restart.
-A chain with an undated skip no longer gives way, and nor does one whose witnesses' clocks were far ahead, or whose rival has since been down to two voters.
+A chain with an undated skip, which no release has made, no longer gives way. Nor does one whose witnesses' clocks were far ahead, or whose rival has since been down to two voters.
 
 In the simulator, a third of the seeds that bring back a first disk now have no organiser's folder, and a third an old one. Those last name this known issue if
 owners begin from the initial weights, and must still merge and go on from the first council's saves. Of 20 such seeds, 18 passed. In 440

@@ -304,3 +304,14 @@ Someone else read that reader's changes.
 | --- | --- |
 | the story `give_up` | It killed a part's holders by a list that could be 5 s old. Once the part had just moved, so it never waited, and the judge complained of warnings that weren't due. Now the story starts those nodes and aims again, but only if an answer of `saved` from after the kill names a holder that runs, and the part is served. Otherwise it is judged as before, after the same 45 s. P5 still covers the save that was served. Three misses end the story with an error. On real processes, with one holder left off the first list on purpose, it noticed the miss, aimed again, and held. |
 | P27 | In the story with a monthly cap it excused any resting node. Now it excuses only the one that was given that cap. The planted test has a cap on another node, and another limit on this one. |
+
+## The fourth batch
+
+| test | reading |
+| --- | --- |
+| `a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners`, and the expected failure of a folder that has gone back | As strict. A full folder no longer lets a council grow, so the old set-up could not run. The founder returns to the same empty folder, with the same seeds and assertions. |
+| `a_founder_that_could_write_no_note_starts_no_second_council` | As strict. The two minutes pass before the founder dies, and excuse nothing: a council that grew in them without its note would still fail the old assertions. One that waited without saying so would never be saved. |
+| the set-ups in `second_copies.rs` | As strict. With nobody lost, `recover_during_a_split` is the old story line for line. The story of a clock that was a day ahead asserts only on a seed whose first council has the higher versions, and fails if none has. |
+
+**Changed since.** `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
+In the review's unit tests, members from 30 on say that they have had one history, and no older test has such a member. The liars in `hostile/review.rs` say so too.

@@ -64,8 +64,8 @@ impl Member {
             self.world().spawn(self.clone().make_up_for_a_lost_log(membership.council, met.clone()));
         }
         let (mut written, mut met_written) = (note.clone(), met.clone());
-        // A later growth doesn't wait for a write that has failed. By then the drive may have been put away for good.
-        let mut tried = note.clone();
+        // A later growth doesn't wait for a folder that fails. By then its drive may have been put away for good.
+        let mut is_failing = false;
         loop {
             // Passing visitors must not keep a founder that is alone again from resuming.
             let that_matter = self.memberships.iter().map(|one| one.replica()?.members_that_matter());
@@ -78,7 +78,11 @@ impl Member {
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 let noted = note.get(&replica.council).copied();
                 let is_kept_up = met.len() < MEMBERS_MAX;
-                let configuration = tried.get(&replica.council).copied();
+                let configuration = if is_failing {
+                    FirstMembers::EVERY_CONFIGURATION
+                } else {
+                    written.get(&replica.council).copied()
+                };
                 replica.compare_with_note(
                     noted,
                     FirstMembers { noted: lasting.clone(), is_kept_up, configuration },
@@ -90,7 +94,7 @@ impl Member {
                 );
             }
             let mut pause = MEMBER_TICK;
-            if met == met_written && note == tried {
+            if met == met_written && (note == written || is_failing) {
                 *self.noting_since.lock() = None;
             } else {
                 self.noting_since.lock().get_or_insert(self.world().now());
@@ -110,13 +114,12 @@ impl Member {
             }
             if note != written {
                 match disk.replace(&name, NOTE.encode(&note).into()).await {
-                    Ok(()) => written.clone_from(&note),
+                    Ok(()) => (written, is_failing) = (note.clone(), false),
                     Err(error) => {
                         tracing::info!(name, %error, "can't write the note in the organiser's folder");
-                        pause = RETRY;
+                        pause = if std::mem::replace(&mut is_failing, true) { RETRY } else { pause };
                     }
                 }
-                tried.clone_from(&note);
             }
             self.world().sleep(pause).await;
         }

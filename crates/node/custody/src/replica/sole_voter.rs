@@ -21,11 +21,14 @@ pub struct FirstMembers {
     pub noted: Arc<BTreeSet<PeerId>>,
     /// False if there is no folder, or its list is as long as it may be. Nothing waits for it then.
     pub is_kept_up: bool,
-    /// The generation and the revision of the newest configuration that this council needn't wait to have noted.
+    /// The generation and the revision of the newest configuration that the folder has of this council.
     pub configuration: Option<(u32, u64)>,
 }
 
 impl FirstMembers {
+    /// Later than any, for a folder that fails.
+    pub const EVERY_CONFIGURATION: Option<(u32, u64)> = Some((u32::MAX, u64::MAX));
+
     /// Whether these must wait to be noted, before they hold a save or vote.
     pub fn lacks(
         &self,
@@ -75,7 +78,7 @@ impl Replica {
     /// There is an organiser's folder, but it can't be read yet.
     pub fn await_note(&self) {
         let first_members = &mut self.state.lock().first_members;
-        (first_members.is_kept_up, first_members.configuration) = (true, Some((u32::MAX, u64::MAX)));
+        (first_members.is_kept_up, first_members.configuration) = (true, FirstMembers::EVERY_CONFIGURATION);
     }
 
     /// If it leads, the configuration that must be noted before its council grows again.
