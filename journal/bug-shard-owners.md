@@ -70,7 +70,7 @@ With 39 shards on links of 10 Mbps, at ten times the rate, renewals fell behind,
 Those shards were small enough to travel whole. Nothing was run at `loom`'s size.
 
 Of 30 new seeds with a liar, 9 of them with `frame`, none named an honest member. Seed 7310012 failed, before these changes too: a patient wrecker took its own expert past the largest number that a checkpoint holds,
-and so could save no more. That attack now stops short of the limit, and the seed passes.
+and so could save no more. Such a part [is now given back](bug-damaged-for-good.md).
 
 ## When it is the save that lies
 

@@ -144,11 +144,12 @@ impl CouncilMembership {
         self.leader.lock().assignment.partners.clone()
     }
 
-    /// Whether too few [`Self::partners`] may only mean that a new leader has yet to hear from its members.
+    /// Whether too few [`Self::partners`] may only mean that a new leader has yet to hear from its members, or that the
+    /// last one had lost its voters. Newcomers would help in neither case.
     pub fn awaits_partners(&self) -> bool {
         let leader = self.leader.lock();
-        leader.assignment.voters.len() >= COPIES_MIN
-            && leader.first_assigned.is_some_and(|when| self.world().since(when) < MEMBER_AWAITED)
+        let is_new = leader.first_assigned.is_some_and(|when| self.world().since(when) < MEMBER_AWAITED);
+        leader.assignment.lacks_voters || (is_new && leader.assignment.voters.len() >= COPIES_MIN)
     }
 
     pub fn notices(&self) -> Notices {

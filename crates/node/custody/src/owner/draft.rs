@@ -207,7 +207,9 @@ impl PartOwner {
         let sent_bytes = delta.as_ref().map_or(bytes, Bytes::len);
         tracing::debug!(part = part.0, bytes, sent_bytes, movement, "saving");
         self.world().meter().observe("save_movement_percent", 100.0 * f64::from(movement.min(1e3)));
-        let Some(training) = training else { return Some(Err(Hindrance::HeldBack)) };
+        // One that is younger than its last save, say, is out of any claim's reach.
+        let why = if movement == f32::INFINITY { Hindrance::Damaged } else { Hindrance::HeldBack };
+        let Some(training) = training else { return Some(Err(why)) };
 
         let cost = SaveCost { sent_bytes, work: self.world().since(began) };
         let draft = self.with_part(part, epoch, |owned| match owned.to_repeat.take() {

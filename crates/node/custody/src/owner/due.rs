@@ -140,7 +140,9 @@ impl OwnedPart {
             PartPhase::Loading { .. } => return None,
             PartPhase::Released(when) if now < when + CALL_TIME => return None,
             PartPhase::Frozen(_) | PartPhase::Released(_) => true,
-            PartPhase::Running => heir.is_some() || (may_freeze && self.task == TaskKind::Release),
+            PartPhase::Running => {
+                heir.is_some() || (may_freeze && (self.task == TaskKind::Release || self.stays_damaged(now)))
+            }
         };
         let is_due = is_handover || (can_save && (self.is_due || is_urgent));
         let is_repair = self.repair().is_some();

@@ -10,6 +10,8 @@ use crate::limits::{COPIES_MIN, SAVE_RETRY};
 
 /// Each look at a checkpoint reads all of it, and the bound on its movement grows slowly.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(4);
+/// A part whose checkpoints have all been damaged for this long will never be saved here, so it is handed over.
+const DAMAGED_MAX: Duration = Duration::from_secs(90);
 /// A part is named once its saves have been failing and its work has been unsaved for this long...
 const FAILING_NAMED_AFTER: Duration = Duration::from_secs(60);
 /// ...or, if it only waits for its turn or for its council, this long. That is twice what saves aim at.
@@ -22,7 +24,7 @@ const NAMED_MAX: usize = 5;
 pub enum Hindrance {
     /// It has moved further than holders believe so far. Time cures that.
     HeldBack,
-    /// Its checkpoint was damaged in memory.
+    /// Its checkpoint was damaged in memory, or can't have come from its last save at all.
     Damaged,
     /// It reached too few holders, and one of those asked said no.
     Refused,
@@ -33,6 +35,8 @@ pub enum Hindrance {
 #[derive(Clone, Copy)]
 pub struct Setback {
     pub why: Hindrance,
+    /// Since when every attempt has failed for that reason.
+    since: Instant,
     pub retry_at: Instant,
     /// How many attempts running a holder has refused.
     pub refusals: u32,
@@ -48,7 +52,12 @@ impl OwnedPart {
             Hindrance::Unreached => (SAVE_RETRY, 0),
         };
         let misses = if why == Hindrance::Unreached { self.misses().saturating_add(1) } else { 0 };
-        self.setback = Some(Setback { why, retry_at: now + pause, refusals, misses });
+        let since = self.setback.filter(|last| last.why == why).map_or(now, |last| last.since);
+        self.setback = Some(Setback { why, since, retry_at: now + pause, refusals, misses });
+    }
+
+    pub fn stays_damaged(&self, now: Instant) -> bool {
+        self.setback.is_some_and(|last| last.why == Hindrance::Damaged && now >= last.since + DAMAGED_MAX)
     }
 
     pub fn hindrance(&self) -> Option<Hindrance> {
@@ -68,7 +77,7 @@ impl PartOwner {
     /// Why the council's parts can't be saved, in words for a person.
     pub fn save_trouble(&self, council: u16) -> Option<String> {
         let missing = (COPIES_MIN - 1).saturating_sub(self.membership(council).partners().len());
-        let is_sure = !self.membership(council).awaits_partners();
+        let is_sure = self.membership(council).is_led() && !self.membership(council).awaits_partners();
         let CouncilParts { parts, .. } = &*self.council(council);
         if parts.is_empty() {
             None

@@ -18,10 +18,14 @@ pub struct Assignment {
     /// The life of the member to which the tasks belong.
     pub life: u64,
     pub tasks: Vec<PartTask>,
+    /// The experts in review that this life is on record as owning. It serves on, since nobody else can.
+    pub in_review: Vec<PartId>,
     /// The members that should hold its copies, best first.
     pub partners: Vec<PeerId>,
     /// Whom to ask when the leader goes quiet.
     pub voters: Vec<PeerId>,
+    /// The leader misses most of them, and is about to step down.
+    pub lacks_voters: bool,
     pub replica: Option<ReplicaId>,
     /// The highest replica id that the council has used. The member has lost any replica up to this one, other than
     /// `replica`.

@@ -429,6 +429,7 @@ impl Scheduler {
     pub fn update_assignments(&mut self, configuration: &Configuration, council_state: &CouncilState) {
         let ring = Ring::of(&self.members);
         let mut tasks = BTreeMap::<Owner, Vec<PartTask>>::new();
+        let mut in_review = BTreeMap::<Owner, Vec<PartId>>::new();
         let mut relied_on = BTreeSet::<PeerId>::new();
         // A new leader has yet to learn which holders are dead, and how many members have room.
         let takers = if self.time_as_leader() >= MEMBER_AWAITED { ring.len() } else { COPIES_MIN };
@@ -442,6 +443,11 @@ impl Scheduler {
             let is_there = |&&holder: &&PeerId| self.members.live(holder).is_some_and(|one| !one.leaving);
             if holders.iter().filter(is_there).count() < COPIES_MIN.min(takers) {
                 relied_on.extend(holders);
+            }
+            // Without a shard, training stops. That is better than saving the rest for hours, to fit weights that go back.
+            if let Some(owner) = record.owner.filter(|_| record.is_in_review() && !self.layout.is_shard(part))
+            {
+                in_review.entry(owner).or_default().push(part);
             }
             let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };
             let short = (record.saved.is_some() || record.salvaged || council_state.catalog.awaits(part))
@@ -472,6 +478,8 @@ impl Scheduler {
         // A leader that misses most of its voters is more likely deaf than right.
         let prompt = voters.iter().filter(|&&voter| self.members.silence(voter) < MEMBER_LATE).count();
         let silences = if 2 * prompt > voters.len() { self.members.silences() } else { Vec::new() };
+        let lacks_voters =
+            2 * voters.iter().filter(|&&voter| self.members.is_dead(voter)).count() >= voters.len();
         let is_new = self.time_as_leader() < MEMBER_AWAITED;
         for peer in self.live_members() {
             let Some(member) = self.members.all.get_mut(&peer) else { continue };
@@ -490,8 +498,10 @@ impl Scheduler {
                     && !self.members.distrusted.contains(&peer)
                     && (last || is_done),
                 tasks,
+                in_review: in_review.remove(&Owner { peer, life: report.life }).unwrap_or_default(),
                 partners: ring.partners(peer, report.site, member.began_ms),
                 voters: voters.clone(),
+                lacks_voters,
                 replica,
                 last_replica_id: configuration.last_replica_id(),
                 configuration_revision: configuration.revision(),

@@ -231,7 +231,9 @@ impl OwnerPlanner {
             let peer = self.heir(part).or_else(|| {
                 let (is_shard, may_stay) = (self.layout.is_shard(part), !self.is_moving(part));
                 hosts.count(from.peer, is_shard, -i32::from(may_stay));
-                let peer = hosts.choose(part, is_shard, &[], |_| true).or(may_stay.then_some(from.peer))?;
+                // An owner that gives a part back unasked may be unable to save it.
+                let is_fit = |peer| !may_stay || peer != from.peer;
+                let peer = hosts.choose(part, is_shard, &[], is_fit).or(may_stay.then_some(from.peer))?;
                 hosts.count(peer, is_shard, 1);
                 Some(peer)
             });

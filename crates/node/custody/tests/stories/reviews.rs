@@ -238,3 +238,53 @@ fn a_part_whose_last_save_is_only_remembered_reports_the_loss_and_goes_on_from_t
         assert!(swarm.life(voters[0]).custody.status().lost_count > 0);
     });
 }
+
+/// Every voter restarts, and one holder of an expert stays away. So the other parts go on while that one waits its minute.
+/// If `is_forgotten`, the voters go back to before its owner was given it.
+fn serve_through_a_longer_review(is_forgotten: bool) {
+    run(243, async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 26).await;
+        swarm.wait(60).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let find = |part| {
+            let owner = Some(swarm.owner(part)).filter(|owner| !voters.contains(owner))?;
+            let away = swarm.holders(part).into_iter().find(|one| *one != owner && !voters.contains(one))?;
+            Some((part, owner, away))
+        };
+        let (part, owner, away) = swarm.parts().find_map(find).unwrap();
+        let disks = copy_disks(&swarm, &voters);
+        if is_forgotten {
+            swarm.kill(&[owner]);
+            swarm.restart(owner).await;
+            swarm.until("it serves again", 30, |swarm| swarm.served().contains_key(&part)).await;
+        }
+        swarm.kill(&[away]);
+        go_back(&mut swarm, &disks).await;
+        swarm.until("it reviews", 60, |swarm| swarm.has_trouble(owner, "asks its members")).await;
+        for _ in 0..45 {
+            swarm.wait(1).await;
+            assert!(swarm.served().contains_key(&part), "nobody serves the expert");
+        }
+        assert!(
+            swarm.served().values().any(|(version, _)| version.epoch > swarm.served()[&part].0.epoch + 1000)
+        );
+        swarm.serve_all(90).await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        swarm.settle_with(120, true).await;
+        let offers: usize = swarm.up().into_iter().map(|node| swarm.life(node).host.served().len()).sum();
+        assert_eq!(offers, 26);
+    });
+}
+
+#[test]
+fn an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone_on() {
+    serve_through_a_longer_review(false);
+}
+
+#[test]
+#[should_panic(expected = "nobody serves the expert")]
+fn known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review() {
+    serve_through_a_longer_review(true);
+}

@@ -222,6 +222,43 @@ fn a_part_in_bad_memory_moves_on_from_its_last_save_and_its_owner_says_so() {
 }
 
 #[test]
+fn a_part_whose_checkpoints_stay_damaged_goes_to_another_owner_unasked() {
+    run(247, async |bed| {
+        let swarm = Swarm::training(bed, 8, 18).await;
+        swarm.wait(60).await;
+        let (part, owner) = swarm.ordinary_part();
+        // Damage that passes costs nothing, however often it comes.
+        for _ in 0..3 {
+            *swarm.life(owner).host.flipping.lock() = Some(part);
+            swarm.wait(60).await;
+            *swarm.life(owner).host.flipping.lock() = None;
+            swarm.save_all(40).await;
+        }
+        assert_eq!((swarm.owner(part), swarm.history(part).steps_dropped()), (owner, 0));
+
+        *swarm.life(owner).host.flipping.lock() = Some(part);
+        swarm.wait(5).await;
+        let good = swarm.saved(part);
+        swarm.until("it is saved again", 175, |swarm| swarm.saved(part) > good).await;
+        assert_eq!(swarm.history(part).restored(), good);
+        assert!(swarm.has_trouble(owner, &format!("part {} could not be saved for a handover", part.0)));
+    });
+}
+
+#[test]
+fn a_part_that_no_wait_can_bring_within_the_bound_goes_to_another_owner_unasked() {
+    run(247, async |bed| {
+        let swarm = Swarm::training(bed, 8, 18).await;
+        let (part, owner) = swarm.ordinary_part();
+        *swarm.life(owner).host.hurried.lock() = Some((part, f32::INFINITY));
+        swarm.wait(5).await;
+        let good = swarm.saved(part);
+        swarm.until("it is saved again", 175, |swarm| swarm.saved(part) > good).await;
+        assert_eq!(swarm.history(part).restored(), good);
+    });
+}
+
+#[test]
 fn an_heir_that_can_save_nothing_new_repairs_the_save_that_it_began_from() {
     run(246, async |bed| {
         let swarm = Swarm::training(bed, 16, 18).await;

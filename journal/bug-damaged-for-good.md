@@ -1,0 +1,15 @@
+# A part whose checkpoints stayed damaged was never saved again
+
+**How it showed.** In seed 7310012 a patient wrecker took its expert past the largest number that a checkpoint holds. Its true weights were by then younger than its false save, so its node held them back for good, and kept the part. We first
+made the attack stop short of that number, which only hid the failure. The attack is now as it was.
+
+**Cause.** An owner gave a damaged part back only if its leader asked for it. And it took a checkpoint that no wait could bring within the bound for one that only had to wait. So an honest owner with bad memory kept its part unsaved too, until somebody read `status` and restarted it.
+
+**Fix.** Such a checkpoint counts as damaged too. An owner whose every checkpoint of a part has been damaged for 90 s hands it over by itself. If it is still damaged 45 s later, it goes on from its last save, and `status` says so. A leader gives a part that comes back unasked
+to another member, if one has room.
+
+**Test.** `a_part_whose_checkpoints_stay_damaged_goes_to_another_owner_unasked` fails without that. It also has three spells of a minute's damage, which drop nothing. `a_part_that_no_wait_can_bring_within_the_bound_goes_to_another_owner_unasked` has the second kind.
+
+Seed 7310012 failed until that kind counted too. It now passes, and names the known issue of a patient owner.
+
+**Cost.** The steps since the last save are dropped after 135 s, as a restart would have dropped them. A liar that changes this code [still keeps its part](bug-unsaving-owner.md).
