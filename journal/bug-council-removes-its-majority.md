@@ -22,6 +22,6 @@ pass. Two more vary the timing and the number of leavers. The two seeds replay o
 **Cost.** A leaver or a rotated voter goes a heartbeat and a round trip later. A swarm without spares may list one dead
 voter for good, so `Swarm::settle` in the stories now accepts that one, if the leader names it and every running node votes.
 
-**Deaths during the change.** We had listed it as a defect that voters who die within a round trip of answering can strand a joint configuration. It is none of its own. Such a configuration needs a quorum
+**Deaths during the change.** We had listed it as a defect that voters who die after they have answered can strand a joint configuration. That window is usually a round trip, but full disks have [held it open for 42 s](bug-stranded-seeds.md). It is none of its own. Such a configuration needs a quorum
 of the old voters and one of the new, and nothing more. So the deaths that strand it would stop the council just as well a moment before the change or a moment after it, and are a lost majority like any other.
 `three_voters_may_die_at_any_moment_while_a_fourth_is_removed` kills as many as both sets can spare, with and without the leader, at 16 moments across the change. It passes on seven sets of seeds, and needed no fix.

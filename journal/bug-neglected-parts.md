@@ -36,3 +36,6 @@ Councils of four and five whose barred voter had the longest log, and was needed
 **Still open: a liar can use up the notices.** It gives one itself, and has an honest voter give the other by denying its own part. If it then takes the lead and neglects the parts, it is not barred until the hour is over:
 `known_bug_a_leader_that_gives_out_no_parts_is_barred_though_it_has_used_up_the_notices`. We made no attempt in code. Such a denial looks the same as a leader's grant to a member that doesn't exist,
 so the liar could use up a larger number too, and without a limit it could have every honest voter barred.
+
+**Followers stood against a leader that had stopped leading,** in seed 6000294, which used up the hour's notices. One that has stepped down still asks for votes, and they took any message of its own for its lead.
+Only what a leader alone sends counts now: `nobody_gives_notice_to_a_leader_that_has_stopped_leading` fails without that.

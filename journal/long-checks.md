@@ -59,4 +59,4 @@ Of seeds 6000000 to 6000499, at `92fe64a2`, 498 passed. Of those, 36 met a known
 - **6000356.** A council has rightly shrunk to five. Three lose power, and one of them is destroyed before the next election. By elimination, the simulator takes a member that was removed for
   serving garbage for a spare that the council should have used, and so gives no order either.
 
-Both are known issues of councils that need an order. The simulator has not been changed, and we have not tried the order on either.
+Both are known issues of councils that need an order. The simulator [now sees that](bug-stranded-seeds.md).

@@ -47,6 +47,9 @@ pub struct ReplicaStatus {
     /// False while this node catches up.
     pub votes: bool,
     pub voters: Vec<PeerId>,
+    /// The voters after a change that is in its log and has yet to end, sorted. Empty if there is none.
+    #[serde(default)]
+    pub next_voters: Vec<PeerId>,
     /// On the leader: an absent voter that nobody can replace, and that stays because its removal would gain nothing.
     #[serde(default)]
     pub unpaired_voter: Option<PeerId>,

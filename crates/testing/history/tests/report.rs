@@ -242,6 +242,21 @@ fn work_must_be_saved_amid_faults_while_its_owner_and_enough_voters_are_well() {
 }
 
 #[test]
+fn a_change_of_voters_excuses_a_stall_only_while_the_new_ones_lack_a_quorum() {
+    let stalls = |dead: &[usize], ended_s: f64| {
+        let (run, old) = (Run::new(1.0), [0, 1, 2, 3, 4].map(peer));
+        run.at(0.0).log.changing_voters(0, &old, &[0, 1, 3, 4, 5].map(peer));
+        run.at(0.5).save([0, 1, 2], at(1, 0));
+        dead.iter().for_each(|&node| run.at(1.0).log.fault(peer(node), FaultEvent::Down));
+        run.at(ended_s).log.voters(0, &old);
+        run.at(5.0).step(0, at(1, 1), 8);
+        run.at(91.0).save([0, 1, 2], at(1, 1));
+        run.conclude().0["stalls"].as_array().unwrap().len()
+    };
+    assert_eq!([stalls(&[3, 4, 5], 90.0), stalls(&[4, 5], 90.0), stalls(&[3, 4, 5], 2.0)], [0, 1, 1]);
+}
+
+#[test]
 fn a_review_excuses_a_minute_more_only_while_it_has_somebody_to_wait_for() {
     let stalls = |saved_s: f64, restarted: usize, absent: usize| {
         let run = Run::lasting(160.0, 1.0);

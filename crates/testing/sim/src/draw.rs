@@ -40,6 +40,8 @@ const DOWNLOADS_SHARE: f64 = 0.5;
 /// The share of the seeds with neither a liar nor a sequel that draw one of the subtler attacks.
 const SUBTLE_SHARE: f64 = 0.35;
 const SUBTLE_ATTACKS: &[&str] = &["patient_wreck", "frame", "overcount", "overcount_to_limit", "last_step"];
+/// Of those that remain. It is drawn apart, so that every earlier seed keeps its attack.
+const NO_PULLS_SHARE: f64 = 0.1;
 const ROUTINE_SHARE: f64 = 0.3;
 
 /// With fewer, a node that never returns could leave a council unable to start after a blackout.
@@ -104,6 +106,8 @@ pub fn draw(seed: u64) -> Draw {
     extras.routine = Some(generator.routine()).filter(|_| generator.chance(ROUTINE_SHARE));
     if !has_liar && extras.sequel.is_none() && generator.chance(SUBTLE_SHARE) {
         scenario += &generator.attack(SUBTLE_ATTACKS);
+    } else if !has_liar && extras.sequel.is_none() && generator.chance(NO_PULLS_SHARE) {
+        scenario += &generator.attack(&["no_pulls"]);
     }
     Draw { scenario, extras }
 }
@@ -347,7 +351,7 @@ mod tests {
     fn they_draw_every_attack() {
         let scenarios: String = (0..300).map(|seed| super::draw(seed).scenario).collect();
         let attacks = scenarios.lines().filter(|line| line.starts_with("attack = "));
-        assert_eq!(attacks.collect::<BTreeSet<_>>().len(), Attack::LastStep as usize + 1);
+        assert_eq!(attacks.collect::<BTreeSet<_>>().len(), Attack::NoPulls as usize + 1);
     }
 
     #[test]

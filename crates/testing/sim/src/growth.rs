@@ -9,6 +9,7 @@ use std::time::Duration;
 use hivemesh_links::Host;
 
 use crate::Swarm;
+use crate::history::events;
 use crate::limits::POLL_EVERY;
 
 /// Seven voters start after a blackout without one of them. Up to six need all.
@@ -41,9 +42,11 @@ impl CouncilGrowth {
             let voters: Vec<_> = replica.voters.into_iter().map(|id| swarm.host(id)).collect();
             if 2 * voters.iter().filter(|voter| is_in_touch(voter)).count() > voters.len() {
                 let mut hosts = swarm.plan().members.iter().map(|member| member.host);
-                let has_spare = hosts.any(|host| !voters.contains(&host) && is_in_touch(&host));
+                let is_idle = voters.len() < VOTERS_ENOUGH
+                    && hosts.any(|host| {
+                        !voters.contains(&host) && is_in_touch(&host) && !is_shut_out(swarm, leader, host)
+                    });
                 let seen = self.0.entry(council).or_default();
-                let is_idle = has_spare && voters.len() < VOTERS_ENOUGH;
                 seen.had_spare_for = if is_idle { seen.had_spare_for + POLL_EVERY } else { Duration::ZERO };
                 seen.voters = voters;
             }
@@ -55,4 +58,14 @@ impl CouncilGrowth {
         let LastSeen { voters, had_spare_for } = self.0.get(&council)?;
         (voters.len() < VOTERS_ENOUGH && *had_spare_for <= GROWING_MAX).then_some(voters)
     }
+}
+
+/// Whether it has turned hostile, and the leader has named it. An honest member that is left out is still a spare.
+fn is_shut_out(swarm: &Swarm, leader: Host, host: Host) -> bool {
+    let id = swarm.id(host).to_string();
+    let suspects = swarm.node(leader).map(|node| node.status().suspects).unwrap_or_default();
+    suspects.iter().any(|one| one.named && one.id == id)
+        && events(swarm.record(), "fault")
+            .iter()
+            .any(|it| it["node"] == id.as_str() && it["kind"] == "hostile")
 }

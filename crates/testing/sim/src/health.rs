@@ -78,7 +78,7 @@ impl Swarm {
             for (council, (_, leader)) in
                 (0..self.councils()).filter_map(|one| Some((one, self.leader(one)?)))
             {
-                self.log().voters(council, &leader.voters);
+                self.log().changing_voters(council, &leader.voters, &self.note_change(council, &leader));
             }
             self.bed().sleep(POLL_EVERY).await;
         }

@@ -28,16 +28,9 @@ impl Swarm {
             let is_hopeless = |member: &&PlannedMember| {
                 has_no_voter && self.node(member.host).is_some()
                     || self.replica(member.host, council).is_some_and(|replica| {
-                        let hosts = || replica.voters.iter().map(|&id| self.host(id));
-                        let running = hosts().filter(|&host| self.machine(host).is_up()).count();
-                        // A voter that has had no reason to forget is no excuse, whatever it says of itself.
-                        let is_sure = |&host: &Host| {
-                            self.replica(host, council)
-                                .is_some_and(|replica| replica.votes || !self.may_have_forgotten(host))
-                        };
-                        let sure = hosts().filter(is_sure).count();
-                        let (gone, majority) = (replica.voters.len() - running, replica.voters.len() / 2 + 1);
-                        gone >= gone_min && sure < majority && running < majority + FORGETFUL_MAX
+                        self.voter_sets(replica)
+                            .iter()
+                            .any(|voters| self.lack_a_quorum(council, voters, gone_min))
                     })
             };
             let stranded =
@@ -49,6 +42,34 @@ impl Swarm {
             }
         }
         refounded
+    }
+
+    fn lack_a_quorum(&self, council: u16, voters: &[PeerId], gone_min: usize) -> bool {
+        let hosts = || voters.iter().map(|&id| self.host(id));
+        let running = hosts().filter(|&host| self.machine(host).is_up()).count();
+        // A voter that has had no reason to forget is no excuse, whatever it says of itself.
+        let is_sure = |&host: &Host| {
+            self.replica(host, council).is_some_and(|replica| replica.votes || !self.may_have_forgotten(host))
+        };
+        let (gone, majority) = (voters.len() - running, voters.len() / 2 + 1);
+        gone >= gone_min && hosts().filter(is_sure).count() < majority && running < majority + FORGETFUL_MAX
+    }
+
+    /// The voters to which the leader is changing its council, if faults may excuse their lack of a quorum. They may not
+    /// if it has proposed voters that already lacked one.
+    pub(crate) fn note_change(&self, council: u16, leader: &ReplicaStatus) -> Vec<PeerId> {
+        let (next, known) = (&leader.next_voters, self.sound_changes().remove(&council));
+        if next.is_empty() || (known.as_ref() != Some(next) && self.lack_a_quorum(council, next, 1)) {
+            return Vec::new();
+        }
+        self.sound_changes().insert(council, next.clone());
+        next.clone()
+    }
+
+    /// Its voters, and those of a sound change that it has begun.
+    fn voter_sets(&self, replica: ReplicaStatus) -> Vec<Vec<PeerId>> {
+        let is_sound = self.sound_changes().get(&replica.council) == Some(&replica.next_voters);
+        [replica.voters].into_iter().chain(is_sound.then_some(replica.next_voters)).collect()
     }
 
     fn may_have_forgotten(&self, host: Host) -> bool {
@@ -66,10 +87,14 @@ impl Swarm {
             }
             let mut replicas =
                 self.plan().members.iter().filter_map(|member| self.replica(member.host, council));
-            replicas.find_map(|ReplicaStatus { voters, .. }| {
-                let running = voters.iter().filter(|&&id| self.machine(self.host(id)).is_up()).count();
-                let issue = if voters.len() < VOTERS_ENOUGH { SMALL_COUNCIL } else { RESTARTED_VOTER };
-                (2 * running > voters.len()).then_some(issue)
+            replicas.find_map(|replica| {
+                let most_run = |voters: &Vec<PeerId>| {
+                    2 * voters.iter().filter(|&&id| self.machine(self.host(id)).is_up()).count()
+                        > voters.len()
+                };
+                let issue =
+                    if replica.voters.len() < VOTERS_ENOUGH { SMALL_COUNCIL } else { RESTARTED_VOTER };
+                self.voter_sets(replica).iter().all(most_run).then_some(issue)
             })
         })
     }

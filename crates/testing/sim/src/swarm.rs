@@ -31,6 +31,7 @@ struct Shared {
     log: LabLog,
     view: Mutex<View>,
     slots: Vec<Slot>,
+    sound_changes: Mutex<BTreeMap<u16, Vec<PeerId>>>,
 }
 
 struct Slot {
@@ -76,7 +77,16 @@ impl Swarm {
             |key| Slot { machine: bed.machine(), id: Identity::from_seed(key).id(), state: Mutex::default() };
         let slots = plan.members.iter().map(|member| slot(member.key)).collect();
         bed.set_internet(plan.internet.clone());
-        Self(Arc::new(Shared { bed: bed.clone(), plan: plan.clone(), context, log, view, slots }))
+        let sound_changes = Mutex::default();
+        Self(Arc::new(Shared {
+            bed: bed.clone(),
+            plan: plan.clone(),
+            context,
+            log,
+            view,
+            slots,
+            sound_changes,
+        }))
     }
 
     /// Time 0: training and probing start.
@@ -263,6 +273,11 @@ impl Swarm {
         let mut view = self.0.view.lock();
         view.catch_up(self.record()).expect(OWN_RECORD);
         view
+    }
+
+    /// For each council that is changing its voters: the new ones, if they had a quorum after that was proposed.
+    pub(crate) fn sound_changes(&self) -> MutexGuard<'_, BTreeMap<u16, Vec<PeerId>>> {
+        self.0.sound_changes.lock()
     }
 
     pub fn bed(&self) -> &Testbed {

@@ -257,3 +257,18 @@ fn a_leader_cannot_overstate_the_copies_of_an_older_snapshot() {
         assert!(!is_complete(older), "the leader is believed");
     });
 }
+
+/// It has stepped down for want of a quorum, and keeps asking for votes in the term that it led.
+#[test]
+fn nobody_gives_notice_to_a_leader_that_has_stopped_leading() {
+    run(458, async |bed| {
+        let swarm = Swarm::training(bed, 9, 18).await;
+        swarm.kill(&swarm.voters()[4..]);
+        swarm.wait(600).await;
+        assert!(swarm.leaders().is_empty());
+        for node in swarm.up() {
+            let replica = swarm.life(node).custody.member().memberships[0].replica().unwrap();
+            assert_eq!(replica.notices_heeded(), 0);
+        }
+    });
+}

@@ -116,6 +116,8 @@ struct ReplicaState {
     heard: Heard,
     /// The newest term for which a leader certificate has been shown, and that leader.
     leader: Option<(u64, PeerId)>,
+    /// When it last sent what only a leader sends. One that has stepped down still asks for votes.
+    last_led: Option<Instant>,
     former_leaders: FormerLeaders,
     candidacy: Candidacy,
     /// The number of the newest signers' certificate that has been passed on to the directory.
@@ -135,6 +137,9 @@ struct ReplicaState {
 
 impl ReplicaState {
     fn receive(&mut self, message: RaftMessage, now: Instant) {
+        if message.is_from_leader() && self.leader.is_some_and(|(term, _)| term == message.term()) {
+            self.last_led = Some(now);
+        }
         self.heard.insert(message.from, (now, message.log_trust));
         self.heard.retain(|&replica, _| self.raft.peer(replica).is_some());
         self.raft.receive(message);
@@ -186,6 +191,7 @@ impl Replica {
             unknown_sender: None,
             heard: BTreeMap::new(),
             leader: None,
+            last_led: None,
             former_leaders: FormerLeaders::default(),
             candidacy: Candidacy::default(),
             chain_shared: 0,
@@ -299,6 +305,7 @@ impl Replica {
             leads: leader_state.is_some(),
             votes: raft.is_sure() && voters.iter().any(|&(replica, _)| replica == self.id),
             voters: voters.into_iter().map(|(_, peer)| peer).collect(),
+            next_voters: raft.next_voters().unwrap_or_default(),
             unpaired_voter: leader_state
                 .as_ref()
                 .and_then(|leader_state| raft.peer(leader_state.scheduler.unpaired_voter()?)),

@@ -121,7 +121,7 @@ impl Replica {
     pub(super) fn followed(&self, state: &ReplicaState) -> Option<PeerId> {
         let (configuration, _) = state.raft.state().filter(|_| state.raft.is_sure())?;
         let (term, leader) = state.leader?;
-        let &(heard, _) = state.heard.get(&configuration.replica_of(leader)?)?;
+        let heard = configuration.replica_of(leader).and(state.last_led)?;
         let votes = configuration.voters().any(|(replica, _)| replica == self.id);
         (votes && term == state.raft.term() && self.world().since(heard) < LEADER_MISSED).then_some(leader)
     }
@@ -168,6 +168,11 @@ impl Replica {
             self.world().sleep(TICK / 2).await;
         }
         Some(())
+    }
+
+    #[cfg(test)]
+    pub fn notices_heeded(&self) -> usize {
+        self.state.lock().suspects.unseated(self.world().now()).count()
     }
 
     /// `None` if the notice is not heeded.

@@ -53,7 +53,7 @@ pub struct LabLog {
     record: RunRecord,
     writer: Arc<Mutex<RecordWriter>>,
     running: Mutex<BTreeSet<PeerId>>,
-    voters: Mutex<BTreeMap<u16, Vec<PeerId>>>,
+    voters: Mutex<BTreeMap<u16, [Vec<PeerId>; 2]>>,
 }
 
 impl LabLog {
@@ -99,8 +99,15 @@ impl LabLog {
 
     /// As often as a council's leader says who its voters are. Saving is judged only while enough of them are well.
     pub fn voters(&self, council: u16, voters: &[PeerId]) {
-        if self.voters.lock().insert(council, voters.to_vec()).is_none_or(|before| before != voters) {
-            self.note(Note::Voters { council, voters: voters.iter().map(PeerId::to_string).collect() });
+        self.changing_voters(council, voters, &[]);
+    }
+
+    /// The same, for a council that needs enough of the `next` too, unless there are none.
+    pub fn changing_voters(&self, council: u16, voters: &[PeerId], next: &[PeerId]) {
+        let sets = [voters.to_vec(), next.to_vec()];
+        if self.voters.lock().insert(council, sets.clone()).is_none_or(|before| before != sets) {
+            let [voters, next] = sets.map(|set| set.iter().map(PeerId::to_string).collect());
+            self.note(Note::Voters { council, voters, next });
         }
     }
 

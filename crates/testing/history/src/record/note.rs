@@ -86,6 +86,9 @@ pub enum Note {
     Voters {
         council: u16,
         voters: Vec<String>,
+        /// Those of a change that is under way.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        next: Vec<String>,
     },
     SoloTokens(u64),
     SavedBpb(f64),

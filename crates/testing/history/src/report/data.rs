@@ -12,6 +12,8 @@ use crate::record::note::{Exported, LivePoint, Note, Sample, TimedNote};
 use crate::record::store::{FileKind, RecordStore};
 use crate::{RecordError, RecordedMember, RecordedRole, Setup};
 
+pub type VoterSets = [Vec<String>; 2];
+
 /// Samples are taken at round times, but never exactly.
 const SAMPLE_SLACK_S: f64 = 0.5;
 
@@ -79,8 +81,8 @@ pub struct RunData {
     pub experts: usize,
     pub nodes: BTreeMap<String, NodeData>,
     pub faults: FaultIntervals,
-    /// By council, in order of time.
-    pub voters: BTreeMap<u16, Vec<(f64, Vec<String>)>>,
+    /// By council, in order of time: its voters, and those of a change that is under way.
+    pub voters: BTreeMap<u16, Vec<(f64, VoterSets)>>,
     pub joins_s: Vec<f64>,
     pub accusations: Vec<AccusationLine>,
     /// By suspect and offence: the nodes that have named it, and when.
@@ -186,7 +188,9 @@ impl RunData {
             Note::Sample(sample) => self.take_sample(t, sample)?,
             Note::Visits(visits) => self.visits.iter_mut().zip(visits).for_each(|(sum, more)| *sum += more),
             Note::Answered(part, stamp) => self.part(setup, &part)?.first_answers.push((version(stamp), t)),
-            Note::Voters { council, voters } => self.voters.entry(council).or_default().push((t, voters)),
+            Note::Voters { council, voters, next } => {
+                self.voters.entry(council).or_default().push((t, [voters, next]))
+            }
             Note::SoloTokens(tokens) => self.solo_tokens.push((t, tokens)),
             Note::SavedBpb(bpb) => self.saved_bpb.push((t, bpb)),
             Note::LiveBpb(point) => {

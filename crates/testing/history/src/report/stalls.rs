@@ -7,7 +7,7 @@ use std::fmt;
 use hivemesh_ids::PartId;
 use serde::Serialize;
 
-use super::data::{OwnData, PartData, RunData};
+use super::data::{OwnData, PartData, RunData, VoterSets};
 use super::spread::rounded;
 use crate::contract::COPIES_MIN;
 use crate::{FaultEvent, Setup};
@@ -64,7 +64,7 @@ fn stalls_granting(review_s: f64, setup: &Setup, data: &RunData) -> Vec<Stall> {
 
 struct Council<'a> {
     data: &'a RunData,
-    voters: &'a [(f64, Vec<String>)],
+    voters: &'a [(f64, VoterSets)],
     saves_t: Vec<f64>,
     review_s: f64,
 }
@@ -118,7 +118,9 @@ impl Council<'_> {
 
     /// Whether so many voters had restarted that the council must review its record, without a voter or a holder.
     fn may_await_absent(&self, holders: &[String], t: f64) -> bool {
-        let Some((_, voters)) = self.voters.iter().rfind(|&&(since, _)| since <= t) else { return false };
+        let Some((_, [voters, _])) = self.voters.iter().rfind(|&&(since, _)| since <= t) else {
+            return false;
+        };
         let sure = voters.iter().filter(|voter| self.is_well(voter, t) && self.has_caught_up(voter, t));
         2 * sure.count() < voters.len() && voters.iter().chain(holders).any(|node| !self.is_well(node, t))
     }
@@ -127,7 +129,10 @@ impl Council<'_> {
     fn could_save(&self, t: f64) -> bool {
         let (faults, until) = (&self.data.faults, t + UNSAVED_S_MAX);
         let Some(first) = self.voters.iter().rposition(|&(since, _)| since <= t) else { return false };
-        self.voters[first..].iter().take_while(|&&(since, _)| since < until).all(|(_, voters)| {
+        let sets = self.voters[first..].iter().take_while(|&&(since, _)| since < until);
+        let sets = sets
+            .flat_map(|(_, [voters, next])| [voters].into_iter().chain((!next.is_empty()).then_some(next)));
+        sets.into_iter().all(|voters| {
             let well: Vec<_> = voters.iter().filter(|voter| self.is_well(voter, t)).collect();
             let majority = voters.len() / 2 + 1;
             let can_elect = well.len() >= voters.len().min(majority + FORGETFUL_MAX)

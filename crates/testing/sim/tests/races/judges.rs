@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use hivemesh_ids::PartId;
-use hivemesh_scenario::DiskLeft;
-use hivemesh_sim::{Routine, Simulation, small_text};
+use hivemesh_scenario::{DiskLeft, Roles};
+use hivemesh_sim::{CouncilGrowth, Routine, Simulation, small_text};
 use hivemesh_world::Attack;
 
 use crate::harness::{PART, play, race, race_in, scenario};
@@ -102,5 +102,70 @@ fn biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows()
         assert!(median.abs() < 1.0 && highest < 6.0, "the median is {median}, and the highest {highest}");
         let trainers = swarm.plan().members.iter().filter(|member| member.trains()).map(|member| member.host);
         swarm.judge_export(&small_text().held_out, &Vec::from_iter(trainers)).await.unwrap();
+    });
+}
+
+/// The old voters keep a sure majority. The new ones lose four of nine, and a fifth restarts. Unless the judge has seen
+/// that they had a quorum when they were proposed, it must blame the council.
+#[test]
+fn a_change_that_faults_have_stranded_gets_the_organisers_order_only_if_it_was_sound() {
+    for is_seen in [false, true] {
+        play(&["swarm.nodes=10"], async |swarm| {
+            let story = async {
+                let voters = swarm.voters();
+                let (newcomer, full) =
+                    (swarm.nodes().into_iter().find(|host| !voters.contains(host)).unwrap(), &voters[4..]);
+                let fill =
+                    |is_full| full.iter().for_each(|&host| swarm.machine(host).disk().set_full(is_full));
+                fill(true);
+                let next = || swarm.leader(0).map(|(_, leader)| leader.next_voters).unwrap_or_default();
+                swarm.until("a change is proposed", 30, || next().contains(&swarm.id(newcomer))).await;
+                let staying = full.iter().copied().filter(|&host| next().contains(&swarm.id(host)));
+                let gone = Vec::from_iter(staying.take(3));
+                swarm.wait(2).await;
+                swarm.kill(&[&gone[..], &[newcomer, voters[1]]].concat(), DiskLeft::Own);
+                fill(false);
+                swarm.wait(60).await;
+                swarm.restart(&voters[1..2]);
+                swarm.wait(60).await;
+                assert!(swarm.leader(0).is_none(), "{}", swarm.describe());
+
+                let growth = CouncilGrowth::default();
+                assert!(
+                    swarm.why_stranded(&growth).is_some_and(|issue| issue.starts_with("With four of nine"))
+                );
+                assert_eq!(swarm.refound_hopeless_councils(&growth).await, is_seen);
+                if is_seen {
+                    swarm.restart(&gone);
+                    swarm.recovers().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = story => {}
+                never = swarm.keep_noting_voters(), if is_seen => never,
+            }
+        });
+    }
+}
+
+#[test]
+fn a_named_liar_is_no_spare_that_a_small_council_should_have_taken() {
+    race_in(&["swarm.nodes=6", "swarm.train_share=0.5"], async |swarm| {
+        let (liar, mut growth) = (swarm.owner(PART).unwrap(), CouncilGrowth::default());
+        swarm.turn(liar, Attack::Wreck);
+        swarm.until("it is removed", 180, || !swarm.voters().contains(&liar)).await;
+        for _ in 0..60 {
+            swarm.wait(1).await;
+            growth.review(swarm);
+        }
+        let voters = swarm.voters();
+        assert_eq!(voters.len(), 5);
+        swarm.kill(&voters[..3], DiskLeft::Own);
+        swarm.restart(&voters[1..3]);
+        swarm.stays_leaderless(60).await;
+
+        assert!(swarm.refound_hopeless_councils(&growth).await);
+        swarm.recovers().await;
     });
 }

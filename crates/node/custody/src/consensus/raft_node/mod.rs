@@ -224,6 +224,16 @@ impl<M: StateMachine> RaftNode<M> {
         Some(self.raw_node.store().persistent_state().replay()?.1)
     }
 
+    /// The voters after a change that is under way, whether or not it has been committed.
+    pub fn next_voters(&self) -> Option<Vec<PeerId>> {
+        let (applied, _) = self.state()?;
+        if applied.is_joint() {
+            return Some(applied.next_voters());
+        }
+        let logged = self.raw_node.raft.has_pending_conf().then(|| self.configuration_at_end())??;
+        Some(logged.next_voters()).filter(|next| *next != applied.next_voters())
+    }
+
     fn may_campaign(&self, configuration: &Configuration) -> bool {
         !self.needs_configuration_check()
             || self
