@@ -285,3 +285,6 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Work that waited for a suspended council was dropped](bug-council-stood-still.md): its owner claimed time that the leader's clock had not seen.
 - [A handover that no holder took dropped its steps](bug-handover-without-holders.md): after 45 s, though its owner was alive and had them.
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.
+- [Two stranded councils got no order](bug-stranded-seeds.md): the simulator's judges missed a change of voters, and took a liar for a spare.
+- [A part that stayed damaged](bug-damaged-for-good.md): its owner kept it unsaved, and an attack had been narrowed so that no seed showed it.
+- [Owners stopped during a review](bug-owners-stop-in-a-review.md): an expert that waited longer than the others was served by nobody.

@@ -78,4 +78,16 @@ most lies apart, but not an owner's own, nor a memory from an audit or from an o
 **Tried against it.** We looked for evidence that a true witness already has, and found none that it has always. The owner signs each save with its holders, but a replica drops that
 entry when it compacts its log, and one that was sent a whole state never had it. The chain shows only a change of replicas. A holder's own signature is nothing in an open run, where the liar
 makes the holder's key. And whatever an honest witness may lack, a liar may leave out. So each save would need a signature of its own, kept in the council's state with its owner's
-certificate. That changes the formats of both, and we didn't try it. To wait only for voters' memories would pass the liar's test, by passing over a learner's true save again.
+certificate. That changes the formats of both. To wait only for voters' memories would pass the liar's test, by passing over a learner's true save again.
+
+## Signed memories: an attempt that failed
+
+Each node kept the owners' signed commands from its log. A census, a review and an audit then heeded a memory only if its witness showed such a command, signed by another member.
+All four liars' tests passed, and so did seven stories of an honest witness. But `a_loss_is_reported_after_a_recovery_although_only_one_member_remembers_the_save` failed: with honest members only, confirmed
+saves were lost in silence. We undid it. Keeping the signatures in the council's state, or the holders' too, would not mend the rule, for two reasons.
+
+- **The witness can be the owner.** Holders sign before the commit, so an owner has every signature of a save whether or not it asks for one: `an_owner_can_have_all_the_signatures_of_a_save_that_never_was`.
+  A rule that heeds those heeds a lying owner. One that doesn't passes over an honest owner that alone remembers its save.
+- **An older release's folder has no signatures,** once its log has been compacted. Any member can write such a folder with any save in it, so there the liar and the honest voter show the same bytes, and no rule at all tells them apart.
+
+Signatures of the commit itself could tell them apart in a run that no older release has touched. That means signing Raft's entries and its answers, which we didn't reach.

@@ -20,4 +20,4 @@ The tests are in `custody/src/hostile/guests.rs`, `node/tests/peers/pure_clients
 **Its limit.** In an open run each key is a member. And a member can still have a false loss reported in its own name, since a save that one member remembers can't be ruled out.
 Nothing is lost by it, and no part waits. That is `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery`, and the leader's log now names the member.
 We tried wanting a second witness. That test then passed, but `a_loss_is_reported_after_a_recovery_although_only_one_member_remembers_the_save` failed: when one voter alone
-returned from a council that had been cut off, its confirmed saves were lost in silence. Such a voter has no signature to show, so we undid it.
+returned from a council that had been cut off, its confirmed saves were lost in silence. Such a voter has no signature to show, so we undid it. [Signed memories](bug-one-members-memory.md#signed-memories-an-attempt-that-failed) failed the same test.

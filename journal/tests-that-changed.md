@@ -273,7 +273,7 @@ Someone who wrote none of this batch then went through every test, judge and har
 | `known_bug_a_review_passes_over_no_save_whose_holders_are_newer_than_the_record` | As strict. Both cases have their old inputs. The first must now wait, where anything but going on would do. |
 | `a_swarm_that_never_stops_keeps_no_snapshot_past_its_time` | As strict. It asks `is_over` for `is_outlived`. That also allows a snapshot with 20 later ones of its kind, which this test never has, and refuses a stand-in. |
 | `a_young_expert_that_learns_one_thing_fast_is_saved_within_85_s` | The old one was wrong: it wanted holders to take one save of seven times the expert's size, which noise would pass too. The steps, the bound and the 85 s in all are the same, and two stories hold whole nodes to 80 s. As strict. |
-| the `patient_wreck` attack | **Narrower.** It was changed after seed 7310012 failed, and that failure was a true one: a liar that saves nothing more keeps its part. This attack no longer reaches that case, which `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` shows. Below 950,000 it is the same. |
+| the `patient_wreck` attack | **Narrower.** It was changed after seed 7310012 failed, and that failure was a true one: a liar that saves nothing more keeps its part. This attack no longer reaches that case, which `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` shows. Below 950,000 it is the same. **Since restored,** and [the node mended](bug-damaged-for-good.md). |
 | the strict check's P43 | Stricter. The old rule was too lenient, and excused a resumed export's older parts. A planted test has that case. |
 | its P60 | As strict for every earlier story, since only `garbled` declares a liar. The promise is about honest members, and a planted test still catches one that is named beside a liar. |
 | its P27, which was new | The first form was wrong, since a node that rests at its cap must use no network. But the second excused any resting node, also one that rests by mistake. This reader made it excuse one only in a story that gave a cap, and planted both cases. |

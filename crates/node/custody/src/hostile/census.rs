@@ -8,9 +8,10 @@ use std::time::Duration;
 use hivemesh_ids::{Fingerprint, PartId, PeerId, Version};
 use hivemesh_testbed::{Testbed, run};
 
-use super::claims::{forgery, villain};
+use super::claims::{forgery, offer, store_copy, villain};
 use super::holders::made_up_voucher;
 use super::swarm::Swarm;
+use crate::Training;
 use crate::limits::AUDIT_EVERY;
 use crate::receipt::{ReceiptEntry, Voucher};
 use crate::replica::attack::Usurper;
@@ -159,6 +160,44 @@ fn known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census() {
         let absent = |_: &Swarm| (1..4).map(|number| PeerId([number; 32])).collect();
         let (swarm, _) = census_with_a_false_memory(bed, false, absent).await;
         assert!(swarm.served().contains_key(&PartId(0)), "the part waits for the organiser");
+    });
+}
+
+/// The first part's owner has two holders take a checkpoint for which it claims this much training, and asks for no commit.
+async fn sign_for_no_save(bed: Testbed, elapsed_s: u32) -> (Swarm, Version, Vec<Voucher>) {
+    let swarm = Swarm::invited(bed, 12, 16).await;
+    swarm.rest().await;
+    let (part, owner) = (PartId(0), swarm.owner(PartId(0)));
+    let (saved, mut vouchers) = (swarm.saved(part).unwrap(), Vec::new());
+    let mut offer = offer(&swarm, forgery(part, swarm.served()[&part].0.next())).await;
+    offer.training = Some(Training { elapsed_s, rate_scale: 1.0 });
+    for holder in swarm.holders(part).into_iter().filter(|&holder| holder != owner).take(2) {
+        vouchers.extend(store_copy(&swarm, owner, holder, &offer, &[]).await);
+    }
+    assert!(vouchers.iter().all(|voucher| voucher.names(part, offer.copy.checkpoint.label)));
+    (swarm, saved, vouchers)
+}
+
+/// So neither an owner's signature nor its holders' could show that a remembered save is true.
+#[test]
+fn an_owner_can_have_all_the_signatures_of_a_save_that_never_was() {
+    run(78, async |bed| {
+        let (swarm, saved, vouchers) = sign_for_no_save(bed, 1).await;
+        swarm.wait(60).await;
+        assert_eq!(swarm.saved(PartId(0)), Some(saved));
+        assert_eq!(vouchers.iter().filter(|one| one.is_from_a_member(&swarm.life(0).net)).count(), 2);
+    });
+}
+
+/// The claim lifts the holders' bound, and only a leader checks it.
+#[test]
+#[should_panic(expected = "the part goes on from the liar's copy")]
+fn known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training() {
+    run(78, async |bed| {
+        let (swarm, saved, _) = sign_for_no_save(bed, u32::MAX).await;
+        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(90).await;
+        assert_eq!(swarm.history(PartId(0)).restored(), Some(saved), "the part goes on from the liar's copy");
     });
 }
 

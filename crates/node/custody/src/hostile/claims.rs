@@ -10,6 +10,7 @@ use super::swarm::{Swarm, seconds};
 use crate::checkpoint::{Checkpoint, Label};
 use crate::codec::decode;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
+use crate::replica::attack::Usurper;
 use crate::scheduler::Assignment;
 use crate::state_machine::{Command, Owner, Save, SaveBatch};
 use crate::wire::*;
@@ -159,6 +160,39 @@ fn an_owner_saves_only_what_two_others_have_signed_for_and_one_has_checked_again
             refused([a, b], vec![receipt(a, a, base, Some(1)), receipt(b, b, base, Some(1))]).await,
             []
         );
+    });
+}
+
+/// Receipts are not in the log, so no follower can miss them.
+#[test]
+#[should_panic(expected = "a save that no holder has checked is on record")]
+fn known_bug_a_leader_cannot_save_its_own_part_without_receipts() {
+    run(64, async |bed| {
+        let swarm = Swarm::training(bed, 8, 32).await;
+        swarm.save_all(30).await;
+        swarm.rest().await;
+        let voters = swarm.voters();
+        let (life, part) =
+            (swarm.life(voters[0]), swarm.parts().find(|&part| swarm.owner(part) == voters[0]).unwrap());
+        let mut offer = offer(&swarm, forgery(part, swarm.served()[&part].0.next())).await;
+        // This lifts the holders' bound. Only a leader would refuse it, on reading their receipts.
+        offer.training = Some(Training { elapsed_s: u32::MAX, rate_scale: 1.0 });
+        let label = offer.copy.checkpoint.label;
+        let holders = &swarm.holders(part)[..3];
+        for &holder in holders {
+            store_copy(&swarm, voters[0], holder, &offer, &[]).await.unwrap();
+        }
+        let saves = vec![Save { part, serial: u32::MAX, label, held_by: vec![0, 1, 2], origin: None }];
+        let holders = holders.iter().map(|&node| swarm.life(node).net.id()).collect();
+        let by = Owner { peer: life.net.id(), life: life.custody.life() };
+        let save = Command::Save { by, batch: SaveBatch { holders, saves } };
+        let save = save.signed(swarm.config.layout().scope(0, 0), life.net.identity());
+        let usurper = Usurper::new(&life.custody.member()).unwrap();
+        swarm.machine(voters[0]).run(usurper.relay(vec![save])).await.unwrap();
+        swarm.wait(3).await;
+        let follower = swarm.life(voters[1]).custody.member().memberships[0].replica().unwrap();
+        let recorded = follower.council_state().unwrap().records[&part].saved_digest();
+        assert_ne!(recorded, Some(label.digest), "a save that no holder has checked is on record");
     });
 }
 
