@@ -14,6 +14,8 @@ counted as a spare that a small council should have taken.
 
 Both seeds now pass: each names its known issue, is given the order, and then saves every part.
 
+**Cost.** A replica's status has one more field.
+
 **Not made.** A roll call could count only voters that can write, which would have spared the first seed. But the same deaths would have stopped that council had the change gone through at once. And a node says that it can't write
 when a large copy has failed, though its log may still fit, so the rule could keep a leaver or a liar among the voters.
 

@@ -39,7 +39,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A give-up in a review let a version fall, and stayed in force](bug-give-up-in-a-review.md) | fixed | `a_give_up_in_a_review_lets_no_version_fall` |
 | [A give-up that found a later checkpoint kept nothing](bug-give-up-finds-more.md) | fixed | `a_give_up_that_finds_a_later_checkpoint_is_warned_of_and_the_save_is_kept_when_it_turns_up` |
 | [A review passes over a save after a leap of which only newcomers know](bug-one-members-memory.md) | **not reached** | They were held to look like a second council. `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know` |
-| [One member's false memory holds up a review or a census](bug-one-members-memory.md#what-is-left) | **tried and failed** | Wanting a second witness lost true saves. `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, `known_bug_a_review_waits_for_no_holder_that_a_learner_makes_up`, `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census` |
+| [One member's false memory holds up a review or a census](bug-one-members-memory.md#what-is-left) | **tried and failed** | Wanting a second witness lost true saves, and wanting the owner's signature hid true losses. `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, `known_bug_a_review_waits_for_no_holder_that_a_learner_makes_up`, `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census` |
 | [A council's log can lose an entry if four disks forget within one election](model-checking.md#what-is-left) | **not reached** | Only the model shows it. Reviews and changes of configuration are not model-checked. |
 | [A founder's first disk started a second council that never merged](bug-second-council.md) | fixed | `a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one`, `a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot` |
 | [A lone founder never hosted again after a restart](bug-second-council.md) | fixed | `a_founder_that_is_still_alone_hosts_again_after_a_restart` |
@@ -231,11 +231,12 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [One that pretends its work is held back still does](bug-unsaving-owner.md) | **tried and failed** | Taking such parts dropped honest work. `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` |
 | [Crude noise was saved after an election, or in a part's first seconds](bug-claims-of-time.md) | fixed | `a_new_leader_believes_no_more_training_time_than_has_passed`, `noise_is_refused_in_a_parts_first_seconds_whatever_age_it_claims` |
 | [And after a minute of unsaved training](bug-crude-noise.md) | fixed | `noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` |
-| [A leader checks nobody's receipts for its own parts](bug-claims-of-time.md) | **not reached** | So it can save noise for those, also into snapshots. |
+| [A leader checks nobody's receipts for its own parts](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **tried and failed** | Asking its holders didn't stop a false claim of time. `known_bug_a_leader_cannot_save_its_own_part_without_receipts` |
+| [A census goes on from a copy that holders took on a false claim of time](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **not reached** | `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training` |
 | [One person could hold two of a council's keys by default](bug-other-users.md#personal-invites-are-the-default) | fixed | `a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address` |
 | [Two replicas together can erase a council's parts, and an owner with a holder can pass any save](../SECURITY.md#what-is-not) | **not reached** | The design is for one liar. |
 | [Pure clients filled lists, queues, tickets and relays, and had losses reported](bug-pure-clients.md) | fixed | `a_members_pure_clients_take_no_place_on_a_councils_list`, `a_crowd_of_readers_keeps_nobody_from_a_leader`, `a_pure_client_cannot_have_a_loss_reported_after_a_recovery` |
-| [A member has a false loss reported after a recovery](bug-pure-clients.md) | **tried and failed** | Wanting a second witness hid true losses. `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery` |
+| [A member has a false loss reported after a recovery](bug-pure-clients.md) | **tried and failed** | Wanting a second witness hid true losses, and so did wanting the owner's signature. `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery` |
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |
 | [Any peer kept a small council from electing, with a huge revision](bug-councils-that-never-elect.md) | fixed | `a_newcomers_made_up_revision_does_not_keep_a_small_council_from_electing` |
 | [A host that lies only in backward calls is not named](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | `known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used` |
@@ -268,7 +269,9 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [And one of under seven that lacks a voter after a blackout](bug-councils-that-need-an-order.md#those-that-stay) | **tried and failed** | A smaller quorum gave two leaders in the model. `known_bug_five_voters_can_spare_one_after_a_blackout` |
 | [And one whose new leaders keep dying within 6 s](bug-councils-that-need-an-order.md#those-that-stay) | **tried and failed** | Six variants were tried. `known_bug_a_council_outlives_leaders_that_die_five_seconds_apart` |
 | [Owners wait if every copy of a rollback's order is lost](bug-councils-that-need-an-order.md#a-rollback-whose-order-is-lost) | **tried and failed** | Starting without it undid confirmed saves. `known_bug_owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost` |
-| [Followers stand against a leader that has already stopped leading](long-checks.md) | **not reached** | Seen in one seed, where it did no harm. |
+| [Followers stood against a leader that had already stopped leading](bug-neglected-parts.md) | fixed | `nobody_gives_notice_to_a_leader_that_has_stopped_leading` |
+| [A council's last voter said that more must join](bug-new-leaders-false-shortage.md) | fixed | `the_last_of_five_voters_says_who_must_return_and_not_that_more_must_join` |
+| [A part whose checkpoints stayed damaged was never saved again](bug-damaged-for-good.md) | fixed | `a_part_whose_checkpoints_stay_damaged_goes_to_another_owner_unasked` |
 | [A node died on a full disk, or couldn't start on one](bug-starting-and-resting.md) | fixed | `a_node_goes_on_when_its_log_cant_be_written`, `a_node_starts_on_a_full_disk` |
 | [A founder exited if its key was in use or gone, and a failed founding kept the key](bug-starting-and-resting.md) | fixed | `a_founder_waits_for_its_key_and_later_goes_on_without_it`, `a_key_whose_founding_failed_founds_from_another_folder` |
 | [A killed `init` couldn't be repeated](bug-cut-off-init.md) | fixed | `an_init_that_was_killed_at_its_very_end_can_be_repeated_but_a_run_without_its_key_is_left_alone` |
@@ -297,7 +300,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Joins to a starved owner are late](bug-late-joins-and-floods.md#a-starved-owner) | **tried and failed** | It now hands over, but only after 30 s. `known_bug_a_newcomer_reaches_the_expert_of_an_owner_with_a_thousandth_of_a_core` |
 | [So are joins through a starved node](bug-late-joins-and-floods.md#a-starved-owner) | **impossible** | A newcomer knows no other. `known_bug_a_newcomer_joins_through_a_node_with_a_ten_thousandth_of_a_core` |
 | [A client on 2 Mbps reaches few of thousands of experts at once](bug-late-joins-and-floods.md#still-open-a-downlink-of-2-mbps) | **tried and failed** | Six variants were tried. `known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once` |
-| [A join took 10.2 s during a review](../check/PROMISES.md) | **not reached** | Seen in run 52. |
+| [An owner stopped serving while its expert was still in review](bug-owners-stop-in-a-review.md) | fixed | `an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone_on` |
+| [The same, if its council has forgotten that owner](bug-owners-stop-in-a-review.md) | **not reached** | `known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review` |
 | [A reader on a slow link blamed the council](bug-slow-reader-blames-the-council.md) | fixed | `a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away` |
 | [An owner didn't notice that callers refused its certificate](bug-refused-certificate.md) | fixed | `an_owner_whose_certificate_is_refused_gets_another` |
 | [Memory rose by 16% under churn](bug-memory-under-churn.md) | no bug | In 72 minutes the live heaps rose by 4 MB at most. The rest was the allocator's. |
@@ -312,7 +316,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Two tests could choose the same port](bug-ports-of-tests.md) | done | No test forces that race. |
 | [The judges' blind spots](bug-blind-judges.md#what-the-judges-still-missed) | done | Each new rule has a planted violation. |
 | [The checker took an unconfirmed heir for a running owner](bug-unconfirmed-heir.md) | done | `an_heir_is_no_running_owner_until_its_council_has_confirmed_it` |
-| [The simulator takes two known issues for new failures](long-checks.md#five-hundred-new-seeds) | **not reached** |  |
+| [The simulator took two known issues for new failures](bug-stranded-seeds.md) | done | Both seeds pass, and the order ends their stalls. |
 | [Seeds draw what was never drawn](bug-blind-judges.md) | done | `they_draw_every_attack`, `they_draw_what_ordinary_use_brings` |
 | [The councils' three fuzzers are in the tree](bug-skipped-certificates.md) | done | `stories/wandering.rs` |
 | [2,000 new seeds on the final code](long-checks.md#five-hundred-new-seeds) | **not reached** | 500 were run, on earlier code. |
