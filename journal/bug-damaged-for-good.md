@@ -12,4 +12,6 @@ to another member, if one has room.
 
 Seed 7310012 failed until that kind counted too. It now passes, and names the known issue of a patient owner.
 
+**Tried against it.** We looked by reading for honest work that is out of any claim's reach, and would now be dropped. There is none: a claim's rate is never below the plan's, and a checkpoint always may have aged by one turnaround. Both tests pass on two more seeds.
+
 **Cost.** The steps since the last save are dropped after 135 s, as a restart would have dropped them. A liar that changes this code [still keeps its part](bug-unsaving-owner.md).

@@ -312,6 +312,9 @@ Someone else read that reader's changes.
 | `a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners`, and the expected failure of a folder that has gone back | As strict. A full folder no longer lets a council grow, so the old set-up could not run. The founder returns to the same empty folder, with the same seeds and assertions. |
 | `a_founder_that_could_write_no_note_starts_no_second_council` | As strict. The two minutes pass before the founder dies, and excuse nothing: a council that grew in them without its note would still fail the old assertions. One that waited without saying so would never be saved. |
 | the set-ups in `second_copies.rs` | As strict. With nobody lost, `recover_during_a_split` is the old story line for line. The story of a clock that was a day ahead asserts only on a seed whose first council has the higher versions, and fails if none has. |
+| the simulator's judge of stalls, and when it gives `order recover` | The old ones were wrong, since a change of voters needs a quorum of the new ones too. Their lack of one excuses only a change that was seen to be sound, and a planted test has each side. The rule for one set of voters is the old one, moved. As strict. |
+| its judge of a small council's spares | The old one was wrong to want a named liar as a voter. An honest member that is left out still counts. As strict. |
+| `they_draw_every_attack`, and the `patient_wreck` attack | Stricter. The first counts one more attack, which is drawn last, so no seed loses anything. The second is its first form again. |
 
 **Changed since.** `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
 In the review's unit tests, members from 30 on say that they have had one history, and no older test has such a member. The liars in `hostile/review.rs` say so too.

@@ -445,8 +445,10 @@ impl Scheduler {
                 relied_on.extend(holders);
             }
             // Without a shard, training stops. That is better than saving the rest for hours, to fit weights that go back.
-            if let Some(owner) = record.owner.filter(|_| record.is_in_review() && !self.layout.is_shard(part))
-            {
+            // And a later save that is awaited may be a forgotten heir's, which the owner on record has never had.
+            let may_serve =
+                record.is_in_review() && !self.layout.is_shard(part) && !self.awaited.contains_key(&part);
+            if let Some(owner) = record.owner.filter(|_| may_serve) {
                 in_review.entry(owner).or_default().push(part);
             }
             let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };

@@ -288,3 +288,42 @@ fn an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone
 fn known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review() {
     serve_through_a_longer_review(true);
 }
+
+/// It sleeps while an heir saves its expert. The voters go back to when it was the owner, and only a learner remembers that save.
+#[test]
+fn a_deposed_owner_does_not_serve_on_while_a_review_waits_for_its_heirs_save() {
+    let story = async |bed| {
+        let mut swarm = Swarm::training(bed, 24, 50).await;
+        swarm.wait(60).await;
+        let (voters, mut stale) = (swarm.voters(), swarm.up());
+        stale.retain(|&node| !swarm.life(node).custody.status().replicas.is_empty());
+        let witness = *stale.iter().find(|node| !voters.contains(node)).unwrap();
+        let sleeper = swarm.parts().map(|part| swarm.owner(part)).find(|node| !stale.contains(node)).unwrap();
+        let owned = Vec::from_iter(swarm.parts().take(48).filter(|&part| swarm.owner(part) == sleeper));
+        stale.retain(|&node| node != witness);
+        let disks = copy_disks(&swarm, &stale);
+        swarm.machine(sleeper).pause(false);
+        swarm.wait(30).await;
+        swarm.save_all(60).await;
+        swarm.rest().await;
+
+        let outside =
+            |part| Vec::from_iter(swarm.holders(part).into_iter().filter(|node| !stale.contains(node)));
+        let fits = |&part: &PartId| !outside(part).is_empty() && !outside(part).contains(&witness);
+        let Some(part) = owned.into_iter().find(fits) else { return false };
+        let (saved, away) = (swarm.saved(part).unwrap(), outside(part));
+        let surviving = swarm.parts().map(|part| swarm.saved(part).filter(|_| !outside(part).is_empty()));
+        forget_all_since(&swarm, &Vec::from_iter(surviving));
+        swarm.kill(&away);
+        go_back(&mut swarm, &disks).await;
+        swarm.machine(sleeper).resume();
+        swarm.wait(150).await;
+        let served = swarm.served().get(&part).map(|&(version, _)| version);
+        assert!(served.is_none(), "{served:?} is served, although {saved} was saved");
+        swarm.restart(away[0]).await;
+        swarm.until("it is served", 60, |swarm| swarm.served().contains_key(&part)).await;
+        assert_eq!(swarm.history(part).restored(), Some(saved));
+        true
+    };
+    assert!((319..329).any(|seed| run(seed, story)));
+}
