@@ -22,7 +22,11 @@ type Span = std::ops::Range<usize>;
 
 /// The leaf that `place` picks in a piece of this length, and the subtrees beside the path to it, from the root down.
 fn path(piece_bytes: usize, place: u32) -> (Span, Vec<Span>) {
-    let (mut span, mut siblings, at) = (0..piece_bytes, Vec::new(), place as usize % piece_bytes.max(1));
+    // The length is the holder's word. A remainder by it would let the holder choose the leaf, and keep only that one.
+    let whole = piece_bytes.next_power_of_two();
+    let at = Some(place as usize % whole).filter(|&at| at < piece_bytes);
+    let at = at.unwrap_or(place as usize % (whole / 2).max(1));
+    let (mut span, mut siblings) = (0..piece_bytes, Vec::new());
     while span.len() > CHUNK_LEN {
         let middle = span.start + left_subtree_len(span.len() as u64) as usize;
         let (left, right) = (span.start..middle, middle..span.end);
@@ -85,4 +89,19 @@ fn only_a_true_excerpt_of_the_right_place_is_believed() {
             }
         }
     }
+}
+
+/// The length is the liar's word, and an excerpt proves little of it.
+#[test]
+fn one_kept_excerpt_answers_few_questions_whatever_length_is_claimed() {
+    let piece = Vec::from_iter((0..PIECE_BYTES_MAX).map(|at| (at % 251) as u8));
+    let (digest, kept) = (Digest::of(&piece), Excerpt::of(&piece, 0));
+    let can_answer = |&place: &u32| {
+        let mut lengths = (PIECE_BYTES_MAX / 2 + 1..=PIECE_BYTES_MAX).step_by(37);
+        let fitting = lengths.find(|&bytes| path(bytes, place).0.start == 0).unwrap_or(PIECE_BYTES_MAX);
+        let (leaf, siblings) = (kept.leaf.clone(), kept.siblings.clone());
+        Excerpt { piece_bytes: fitting as u32, leaf, siblings }.is_from(digest, place)
+    };
+    let answered = (1..=100_u32).map(|turn| turn.wrapping_mul(0x9e37_79b9)).filter(can_answer).count();
+    assert!(answered <= 2, "it answered {answered} of 100");
 }
