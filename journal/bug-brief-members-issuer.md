@@ -27,3 +27,5 @@ A member kept the last 256 issuers that it had met, so a thief could push an abs
 
 **That is not enough** once a member has met over 128 issuers, true or false: `known_bug_a_thiefs_issuers_push_out_none_that_came_after_many_others`. No bounded list can be. The thief's issuers are signed by the same key,
 and it can show any number before and after a true one, so a member has nothing to choose by. Another `replace-key --keep-issuer ID` makes the invites good again.
+
+**Tried against it,** by reading. The last 256 are still kept beside the first 128, so no member remembers less than before, and a list from an older folder is simply shorter.

@@ -13,3 +13,6 @@ Nothing else depends on the answer, so no copy is made or given up for it.
 
 **The cost.** A new kind of call. A node that lacks some piece has up to four others read it, once in four minutes. The warning takes some minutes, and counts only one of the pieces that liars hide.
 It takes longer if many other pieces are as rare, or rarer than the liars make that one seem.
+
+**Tried against it.** The leaf was the question's remainder by the length that the holder claimed, and an excerpt proves little of the length. So a liar that had kept one kibibyte could name a length for which that was the leaf.
+In `one_kept_excerpt_answers_few_questions_whatever_length_is_claimed` it answered 100 questions of 100. The remainder is now by a power of two, so it must keep the piece's first half or more. One that does can still hide that the rest is lost.

@@ -64,7 +64,7 @@ By the record, that owner answered other newcomers all the while. This one came 
 which can take 2.5 s. Run 45 was not repeated.
 One that was away only between two comparisons can't know that it has missed anything. So a pure client that is given any ban now compares its orders with three members at once, which costs it up to two handshakes and delays no call.
 `a_member_that_missed_the_end_of_a_ban_by_seconds_gives_a_newcomer_no_old_ban_for_long` is that case. A member that has a ban and hears nobody still lets a newcomer in within 6 s at round trips of 1 s
-(`a_member_that_has_a_ban_and_hears_nobody_lets_newcomers_in_on_a_slow_link`).
+(`a_member_that_has_a_ban_and_hears_nobody_lets_newcomers_in_on_a_slow_link`). Someone else read that rule, and ran both tests on six other seeds, where they passed.
 
 **The late joins of run 34 were a failover.** A restarted owner was given its parts just as the leader died, and the next leader died 6 s later. Its `status` says that it did not serve them for those 14 s, and the judge took them for live.
 Each of the joins was answered within 3 s of its serving them.

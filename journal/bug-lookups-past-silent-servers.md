@@ -13,3 +13,7 @@ Now those 12 s begin when the client is back online, and a silent server also co
 The newcomer then finds them silent itself. `a_newcomer_is_told_of_servers_that_have_just_fallen_silent` failed before. A window is left if no member that is asked has ever heard those servers, which is unlikely of their nearest neighbours.
 
 **The cost.** Such lookups time out, until two servers are heard or a successor has the key's writers. A reply can have three more contacts. Neither case was run on real processes.
+
+**Tried against it.** A client looked up 16 experts twice a second, at round trips of 50 and 600 ms. It was cut off for 9, 70 and 1,000 s, and six times for 7 s. It was cut off from 5, 9 and 12 of 14 members, and paused with and without its clocks.
+Six members died 4 s apart, and four swarms lost two members or more at once. No answer left out a live host, and the last timeout came at most 20 s after the fault. The tests pass on six other seeds.
+A *member* that is cut off, and serves the key itself, did call hosts gone after 10 s. No program looks up through a member's client: Python's is a pure client.

@@ -20,6 +20,7 @@ are on this machine. The tests are `nodes_that_share_a_machine_count_as_one_disk
 Containers with networks of their own still counted separately, since the hash took in the network. Now it does so only for a node whose network is not that of its own system's first process, which is how `ip netns` emulates a swarm.
 `containers_on_one_computer_are_that_computer` failed before. A real process had its host's name in new namespaces for the network and for processes, and another name with only the first. It was not run under Docker.
 A trial in containers on one computer is now never called safe. Virtual machines are still taken for separate computers, as are nodes that lie.
+Someone else read it and found no fault: where the first process is hidden, a node counts as its host, which errs on the safe side.
 
 **A large corpus.** When the text filled twenty caches, a sample of 24 peers made every piece look rare. Caches filled
 with the first pieces, others got no copy, and volunteers warned of losses that were none. Now the 16 members nearest to a
