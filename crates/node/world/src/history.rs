@@ -34,6 +34,8 @@ pub enum Event<'a> {
     Own { part: PartId, parent: Option<Version>, version: Version, weights: Fingerprint },
     /// An owner has stopped because its council gave the part to another, and not by a handover.
     Deposed { part: PartId, version: Version },
+    /// A council has left the part with no owner, in the epoch that begins with `version`.
+    Vacated { part: PartId, version: Version },
     /// An owner gave its first answer of an epoch.
     Answered { part: PartId, version: Version },
     /// A holder has synced a checkpoint.

@@ -205,7 +205,8 @@ impl Replica {
                 let (version, weights) = (label.version, label.weights);
                 self.world().record(Event::Saved { part, version, weights, holders: &holders });
             }
-            Effect::Saved(..) | Effect::SignaturesDue => {}
+            Effect::Vacated(part, version) if leads => self.world().record(Event::Vacated { part, version }),
+            Effect::Saved(..) | Effect::Vacated(..) | Effect::SignaturesDue => {}
             Effect::Lost { part, lost, resumed } => {
                 tracing::error!(part = part.0, %lost, ?resumed, "a part goes on without its last save");
                 self.world().record(Event::Lost { part, lost, resumed });

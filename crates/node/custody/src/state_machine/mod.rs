@@ -194,6 +194,8 @@ pub enum Effect {
         lost: Version,
         resumed: Option<Version>,
     },
+    /// The part has no owner in the epoch that begins with this version.
+    Vacated(PartId, Version),
     /// An owner or a certificate was recorded. Followers are about to be asked for their signatures, so the leader
     /// tells them the commit index at once.
     SignaturesDue,
@@ -483,7 +485,17 @@ impl CouncilState {
                 parts.into_iter().for_each(|part| self.begin_epoch(part, Some((by, to))));
                 effects.push(Effect::SignaturesDue);
             }
-            Command::Unassign { parts } => parts.into_iter().for_each(|part| self.begin_epoch(part, None)),
+            Command::Unassign { parts } => {
+                for (part, ended) in parts {
+                    let epoch = |state: &Self| state.records.get(&part).map(|record| record.epoch);
+                    let before = epoch(self);
+                    self.begin_epoch((part, ended), None);
+                    if let Some(epoch) = epoch(self).filter(|&now| Some(now) != before) {
+                        let since = Version { generation: self.generation(), epoch, step: 0 };
+                        effects.push(Effect::Vacated(part, since));
+                    }
+                }
+            }
             Command::CensusFindings { had_lost, never_saved } => {
                 let generation = self.generation();
                 for (part, record) in

@@ -67,6 +67,7 @@ pub struct PartFacts {
     pub owns: Vec<NewVersion>,
     /// When each of those began to serve, where the record says.
     pub confirmed: BTreeMap<Version, f64>,
+    /// When it lost its owner other than by a handover to an heir. An owner of a later version ends that.
     pub deposed: Vec<(Version, f64)>,
     /// By version and weights: who synced them, and when.
     pub stored: BTreeMap<(Version, Name), Vec<(Name, f64)>>,
@@ -241,7 +242,7 @@ impl Facts {
                     is_from_liar: t >= lies_from,
                 });
             }
-            Line::Deposed { part, t, version: last } => {
+            Line::Deposed { part, t, version: last } | Line::Vacated { part, t, version: last } => {
                 group.part(parts, part)?.deposed.push((version(last), t))
             }
             Line::Lost { part, lost, .. } => group.part(parts, part)?.reported_lost.push(version(lost)),

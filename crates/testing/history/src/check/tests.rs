@@ -388,6 +388,11 @@ fn a_join_takes_ten_seconds_unless_a_fault_stood_in_its_way() {
     deposed(45.0).own(49.0, "c", Some((1, 40)), (2, 40)).breaks("join");
     deposed(55.0).own(52.0, "c", Some((1, 40)), (2, 40)).breaks("join");
     deposed(61.0).breaks("join");
+    let vacated = |t: f64| missed.clone().with(json!({"ev": "vacated", "t": t, "version": version((2, 0))}));
+    vacated(45.0).holds();
+    vacated(45.0).own(51.0, "c", Some((1, 40)), (3, 40)).holds();
+    vacated(45.0).own(49.0, "c", Some((1, 40)), (3, 40)).breaks("join");
+    vacated(61.0).breaks("join");
     let restarted = missed.fault(41.0, &["a"], "down").fault(42.0, &["a"], "up");
     restarted.holds();
     restarted.own(45.0, "a", Some((1, 40)), (2, 40)).breaks("join");

@@ -95,6 +95,12 @@ pub enum Line {
         t: f64,
         version: VersionTuple,
     },
+    /// The part has no owner in the epoch that begins with `version`, because nobody has room for it.
+    Vacated {
+        part: String,
+        t: f64,
+        version: VersionTuple,
+    },
     Stored {
         node: String,
         part: String,
@@ -186,6 +192,7 @@ impl Line {
             | Self::Read { t, .. }
             | Self::Step { t, .. }
             | Self::Deposed { t, .. }
+            | Self::Vacated { t, .. }
             | Self::Stored { t, .. }
             | Self::Saved { t, .. }
             | Self::Order { t, .. }

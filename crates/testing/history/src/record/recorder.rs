@@ -196,6 +196,9 @@ impl NodeRecorder {
                 let (t, confirmed) = (self.state.lock().loaded.remove(&part).unwrap_or(t), Some(t));
                 Line::Own { node, part: name(part), t, confirmed, parent, version, weights }
             }
+            Event::Vacated { part, version } => {
+                Line::Vacated { part: name(part), t, version: stamp(version) }
+            }
             Event::Deposed { part, version } => {
                 Line::Deposed { part: name(part), t, version: stamp(version) }
             }
@@ -299,6 +302,7 @@ impl Recorder for NodeRecorder {
             Event::Step { part, .. }
             | Event::Own { part, .. }
             | Event::Deposed { part, .. }
+            | Event::Vacated { part, .. }
             | Event::Stored { part, .. }
             | Event::Saved { part, .. }
             | Event::Lost { part, .. } => {

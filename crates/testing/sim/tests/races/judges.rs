@@ -88,6 +88,28 @@ fn a_squeeze_makes_experts_wait_for_room_and_they_come_back() {
     });
 }
 
+/// Their last owners are well and were not deposed, so nothing else tells the judge of joins that nobody runs them.
+#[test]
+fn the_record_names_the_experts_that_wait_for_room() {
+    race_in(&["swarm.nodes=8", "model.grid=[3,4]"], async |swarm| {
+        assert_eq!(swarm.events("vacated").len(), 0);
+        let squeeze = Routine::Squeeze { during: Duration::ZERO..Duration::from_secs(45), share: 0.6 };
+        let waits = |part: &PartId| swarm.nodes().iter().all(|&host| !swarm.parts_on(host).contains(part));
+        let look = async {
+            swarm.wait(44).await;
+            let (spec, lines) = (&swarm.record().setup().spec, swarm.events("vacated"));
+            let named = Vec::from_iter(lines.iter().flat_map(|line| spec.parse_part(line["part"].as_str()?)));
+            let waiting = Vec::from_iter(swarm.experts().into_iter().filter(waits));
+            assert!(
+                !waiting.is_empty() && waiting.iter().all(|part| named.contains(part)),
+                "{named:?} of {waiting:?}"
+            );
+        };
+        futures::future::join(squeeze.play(swarm), look).await.0.unwrap();
+        swarm.recovers().await;
+    });
+}
+
 /// An expert then has a row in one report of several, and none in the rest.
 #[test]
 fn biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows() {
