@@ -17,3 +17,6 @@ The newcomer then finds them silent itself. `a_newcomer_is_told_of_servers_that_
 **Tried against it.** A client looked up 16 experts twice a second, at round trips of 50 and 600 ms. It was cut off for 9, 70 and 1,000 s, and six times for 7 s. It was cut off from 5, 9 and 12 of 14 members, and paused with and without its clocks.
 Six members died 4 s apart, and four swarms lost two members or more at once. No answer left out a live host, and the last timeout came at most 20 s after the fault. The tests pass on six other seeds.
 A *member* that is cut off, and serves the key itself, did call hosts gone after 10 s. No program looks up through a member's client: Python's is a pure client.
+
+In swarms of 4 to 16, a client behind a symmetric router was for 7 to 30 s paused, frozen with its clocks, cut off and given a new address, held to 20 kbit/s, or left with one member.
+In those 20 runs no lookup left a host out, and only the first two rounds after the fault had any timeout.

@@ -21,6 +21,9 @@ everyone whom it knew, and is found again by those whose routers let that in
 (`volunteers_whose_routers_let_it_in_are_found_by_the_only_open_member_when_it_moves`). An ordinary router lets in only what comes from an address
 that its volunteer has written to. The volunteer can't learn the new address, since everyone whom it can reach is behind such a router too. So it takes a name, or a second open member.
 
+**A newcomer's only address has changed,** as in simulator seed 960166: `known_bug_a_newcomer_joins_though_the_only_address_in_its_invite_has_changed`. It knows no other address, and no member knows that it is there,
+so no packet can pass between them. It says to ask for a fresh invite.
+
 **Tests.** Four in `node/tests/peers/joins.rs`, of which the first three failed before; the fourth gives the nodes a
 stand-in for the name. `a_peer_that_was_last_heard_at_a_new_address_is_dialled_there` is in `net`.
 
