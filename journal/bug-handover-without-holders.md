@@ -23,3 +23,6 @@ The owner was alive and had them.
 **Test.** `a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less` failed before. The handover now takes 188 s at that limit, and 334 s on a link of 0.3 Mbps.
 
 **Cost.** A holder that answers but never stores can keep a slow node's batch waiting for longer. An ordinary batch still gives way to a repair.
+
+**Tried against that.** The slow owner's parts lost no step at 0.8, 0.5 and 0.1 Mbps, with a downlink as slow, or at 0.3 Mbps when a holder died or restarted in the middle.
+At 0.1 Mbps the handover took 50 minutes, since the shorter attempts come first. A `leave` at 0.5 Mbps gave up, and rightly said that two parts were unsaved and that the folder was needed.

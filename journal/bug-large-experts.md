@@ -68,3 +68,8 @@ A verdict also lasted for as long as no check reached the expert. Its host can f
 
 We tried using an expert until a check refutes it, for the time before the first check. An answer of a thousand times the usual size then went into the step, and `an_expert_is_left_out_only_while_it_is_huge_or_steadily_too_large` failed.
 Until the save has come, a trainer has the same numbers from an honest large expert as from a liar that imitates one, so no rule can use the one and leave out the other.
+
+**Tried against it a third time.** One true answer lifted the filter for answers of any size, and the save needed not even be large. A second look compares the answer that is nearest to the save, so by reading, a host could answer truly
+just after each save and with huge noise otherwise. Now a verdict excuses only answers of up to four times the largest that was borne out. `one_true_answer_excuses_no_noise_that_is_far_larger` fails without that. No whole swarm has played the attack.
+An honest expert that grows fourfold between two checks is left out until the next. Such a liar can still send noise within that size, and is not named while it answers truly near its saves, which is
+the known issue of [an owner that serves other weights than its version names](bug-blind-judges.md).

@@ -27,5 +27,5 @@ so no packet can pass between them. It says to ask for a fresh invite.
 **Tests.** Four in `node/tests/peers/joins.rs`, of which the first three failed before; the fourth gives the nodes a
 stand-in for the name. `a_peer_that_was_last_heard_at_a_new_address_is_dialled_there` is in `net`.
 
-**Cost.** Two more packets each time that a dial to a dead open node is repeated. An open node whose first packet from a
+**Cost.** Two more packets each time that a dial to a dead open node is repeated, for as long as it is dead. In one run of `thousand`, relayed bytes rose from 5 MB to 1,136 MB, or 1.5 KB/s for each node. An open node whose first packet from a
 stranger was lost keeps relays that it doesn't need, and sends keep-alives, for six hours.

@@ -132,6 +132,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [An expert that was outside the filter stayed there, or only in the export](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `an_expert_that_is_far_outside_the_filter_comes_back`, `trainers_see_what_is_exported_though_training_stopped_with_an_expert_outside_their_filter` |
 | [Until a trainer has checked a large expert, its scores differ from the export's](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | **tried and failed** | Using it unchecked let a liar's noise in. `known_bug_an_export_is_what_trainers_see_before_they_have_checked_a_large_expert` |
 | [That fix let in a host that answered only its first rows truly](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out`, `a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked` |
+| [And one true answer excused noise of any size](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `one_true_answer_excuses_no_noise_that_is_far_larger` |
 | [The export routed differently from the trainers](bug-export-routing.md) | fixed | `the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow` |
 | [With few rows for each expert, all biases rose to their limit](bug-biases-at-their-limit.md) | fixed | `biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows` |
 | [Scoring the held-out text moved the model](bug-score-moved-biases.md) | fixed | `a_score_leaves_the_model_as_it_is` |
@@ -209,6 +210,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A mirror's redirects reached the volunteer's machine, and its failures escaped the cap](bug-reflection.md) | fixed | `a_mirror_redirects_to_itself_but_to_no_other_service_on_this_machine`, `a_file_that_is_too_long_counts_against_the_monthly_limit` |
 | [Replies could be turned on another member, or on a forged address](bug-reflection.md#a-forged-address) | fixed | `replies_cannot_be_turned_on_another_node_of_the_run`, `a_forged_address_is_sent_little_more_than_was_sent_in_its_name` |
 | [Each new connection can turn 16 KB on a forged address](bug-reflection.md#what-is-left) | **not reached** | `known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address` |
+| [A newcomer's only address has changed](bug-unreachable-hosts.md) | **impossible** | No packet can pass between it and the swarm. `known_bug_a_newcomer_joins_though_the_only_address_in_its_invite_has_changed` |
 | [A contact can name any address, which is then dialled for 10 s](bug-reflection.md#what-is-left) | **not reached** | A probe would cost every first call a round trip. `known_bug_an_address_that_a_contact_names_is_sent_little_more_than_the_contact` |
 | [Other users of a computer read a key and deleted a node](bug-other-users.md) | fixed | `other_users_get_neither_a_members_key_nor_the_pages_token` |
 | [An invite that is given as an argument is public for an instant](bug-other-users.md) | **impossible** | The system lists it before the program runs. `known_bug_an_invite_that_is_given_as_an_argument_is_never_public` |

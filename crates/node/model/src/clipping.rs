@@ -7,7 +7,7 @@
 //! the next norm hides its size, so a penalty does. One that is outside it all the same is let through once its save
 //! has borne it out (`journal/bug-large-experts.md`).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use hivemesh_ids::PartId;
 
@@ -55,25 +55,29 @@ pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, &'a mut Vec<f32>)>) {
 #[derive(Default)]
 pub struct OutputFilter {
     means: BTreeMap<PartId, f32>,
-    borne_out: BTreeSet<PartId>,
+    /// With the size of the largest answer that was.
+    borne_out: BTreeMap<PartId, f32>,
 }
 
 impl OutputFilter {
     /// The experts that are left out for their usual size, or are used only because their saves bear them out.
     pub fn too_large(&self) -> Vec<PartId> {
-        let large =
-            self.means.iter().filter(|&(part, &mean)| mean > MEAN_RATIO_MAX || self.borne_out.contains(part));
+        let large = self
+            .means
+            .iter()
+            .filter(|&(part, &mean)| mean > MEAN_RATIO_MAX || self.borne_out.contains_key(part));
         large.map(|(&part, _)| part).collect()
     }
 
-    /// Says whether a large expert's save gives the same answers. If so it is used, as an export would use it, until
-    /// it has shrunk or the next check says otherwise.
-    pub fn set_borne_out(&mut self, part: PartId, is_borne_out: bool) {
-        _ = if is_borne_out { self.borne_out.insert(part) } else { self.borne_out.remove(&part) };
+    /// Takes the size of a large expert's answer, if its save gives the same. It is then used, as an export would use it,
+    /// until it has shrunk or the next check says otherwise. One true answer excuses none that is far larger.
+    pub fn set_borne_out(&mut self, part: PartId, size: Option<f32>) {
+        let before = self.borne_out.remove(&part).unwrap_or(0.0);
+        self.borne_out.extend(size.map(|size| (part, size.max(before))));
     }
 
     pub fn is_borne_out(&self, part: PartId) -> bool {
-        self.borne_out.contains(&part)
+        self.borne_out.contains_key(&part)
     }
 
     /// Leaves out huge outputs, and those of experts that are steadily too large, as if they had not answered. Their
@@ -100,7 +104,9 @@ impl OutputFilter {
                 if *mean <= SHRUNK_RATIO_MAX {
                     self.borne_out.remove(&part);
                 }
-                let is_dropped = is_outlier && !self.borne_out.contains(&part);
+                let is_excused =
+                    self.borne_out.get(&part).is_some_and(|shown| size <= MEAN_RATIO_MAX * shown);
+                let is_dropped = is_outlier && !is_excused;
                 dropped[place] = outputs[place].take_if(|_| is_dropped).map(|(_, rows)| rows);
             }
         }
@@ -139,16 +145,30 @@ mod tests {
             [(); 40].map(answer)[39]
         };
         assert!(!is_kept(&mut filter, 100.0));
-        filter.set_borne_out(PartId(0), true);
+        filter.set_borne_out(PartId(0), Some(100.0));
         assert!(
             [100.0, 3.0, 100.0]
                 .iter()
                 .all(|&size| is_kept(&mut filter, size) && filter.too_large() == [PartId(0)])
         );
-        filter.set_borne_out(PartId(0), false);
+        filter.set_borne_out(PartId(0), None);
         assert!(!is_kept(&mut filter, 100.0));
-        filter.set_borne_out(PartId(0), true);
+        filter.set_borne_out(PartId(0), Some(100.0));
         assert!(is_kept(&mut filter, 1.0) && filter.too_large().is_empty() && !is_kept(&mut filter, 100.0));
+    }
+
+    #[test]
+    fn one_true_answer_excuses_no_noise_that_is_far_larger() {
+        let (spec, mut filter) = (ModelSpec::tiny(), OutputFilter::default());
+        let mut is_kept = |true_size: f32, size: f32| {
+            filter.set_borne_out(PartId(0), Some(true_size));
+            let output = |part| Some((PartId(part), vec![if part == 0 { size } else { 1.0 }]));
+            filter.drop_outliers(&spec, &mut Vec::from_iter((0..8).map(output)))[0].is_none()
+        };
+        assert_eq!([1000.0; 20].map(|noise| is_kept(1.0, noise)), [false; 20]);
+        assert!(!is_kept(1.0, 10.0));
+        // A quiet answer of an honest large expert doesn't undo a loud one.
+        assert!(is_kept(50.0, 150.0) && is_kept(5.0, 150.0) && !is_kept(50.0, 1000.0));
     }
 
     #[test]

@@ -63,6 +63,12 @@ pub enum Served {
 }
 
 impl Served {
+    /// The root mean square of an expert's answer.
+    pub fn size(&self, spec: &ModelSpec) -> Option<f32> {
+        let Self::Expert { output, .. } = self else { return None };
+        Some(root_mean_square(&output.dequantize(spec.expert_width).ok()?))
+    }
+
     /// As many of an expert's rows as are compared: the loudest, and a run of others that begins by the secret `draw`. An
     /// owner that knew which they are could answer the rest with noise.
     pub fn trimmed(&self, spec: &ModelSpec, draw: u32) -> Option<Self> {

@@ -67,7 +67,7 @@ impl SpotCheck {
             world.sleep(SAMPLE_PATIENCE).await;
             let is_old = |_: &PartId, since: &mut Instant| world.since(*since) >= BORNE_OUT_FOR;
             for (part, _) in self.borne_out.lock().extract_if(.., is_old) {
-                self.trainer.set_borne_out(part, false);
+                self.trainer.set_borne_out(part, None);
             }
         }
     }
@@ -203,7 +203,7 @@ impl SpotCheck {
         let is_comparable = |save: &PartState| save.version <= epoch || save.version.same_epoch(epoch);
         let Some(PartState { version: saved, bytes, .. }) = save.ok().flatten().filter(is_comparable) else {
             // An earlier check says nothing of what its host answers now.
-            self.trainer.set_borne_out(part, false);
+            self.trainer.set_borne_out(part, None);
             return None;
         };
         let earlier =
@@ -213,6 +213,7 @@ impl SpotCheck {
         let is_large = self.trainer.large_experts().contains(&part);
         let draw = world.rng().random();
         let (kept, answer) = (answer.trimmed(&spec, draw), answer.trimmed(&spec, draw).unwrap_or(answer));
+        let size = answer.size(&spec);
         let compare = move || {
             let is_drift = |steps| spec.is_drift(part, &bytes, &answer, steps) == Some(true);
             let (steps, is_expert) = (served.step.abs_diff(saved.step), spec.is_expert(part));
@@ -225,7 +226,7 @@ impl SpotCheck {
             (is_borne_out, spec.disagreement(part, &bytes, &answer, !is_large).map(judge))
         };
         let (is_borne_out, judged) = world.compute(compare).await;
-        self.trainer.set_borne_out(part, is_borne_out);
+        self.trainer.set_borne_out(part, size.filter(|_| is_borne_out));
         self.borne_out.lock().extend(is_borne_out.then(|| (part, world.now())));
         let (disagreement, is_mismatch, may_be_swung) = judged?;
         world.meter().observe("served_disagreement_percent", 100.0 * f64::from(disagreement));

@@ -202,8 +202,8 @@ impl Trainer {
         self.shared.output_filter.lock().is_borne_out(expert)
     }
 
-    pub fn set_borne_out(&self, expert: PartId, is_borne_out: bool) {
-        self.shared.output_filter.lock().set_borne_out(expert, is_borne_out);
+    pub fn set_borne_out(&self, expert: PartId, size: Option<f32>) {
+        self.shared.output_filter.lock().set_borne_out(expert, size);
     }
 
     /// A shard that has come from its owner quite unlike the time before.
