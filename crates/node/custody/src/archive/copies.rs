@@ -35,6 +35,14 @@ impl Archive {
 
     /// The same snapshot, with no more copies than its holders confirm.
     pub async fn check_copies(&self, snapshot: SnapshotInfo) -> Result<SnapshotInfo, ArchiveError> {
+        self.check_sample(snapshot, HOLDERS_ASKED_MAX).await
+    }
+
+    pub(crate) async fn check_sample(
+        &self,
+        snapshot: SnapshotInfo,
+        holders_max: usize,
+    ) -> Result<SnapshotInfo, ArchiveError> {
         let (id, directory) = (snapshot.id, &self.directory);
         let mut located: Vec<_> =
             self.list_all(Some(id)).await?.into_iter().flat_map(|one| one.located).collect();
@@ -45,8 +53,7 @@ impl Archive {
         for (part, copies) in located.into_iter().filter_map(|(part, copies)| Some((part, copies?))) {
             let (item, listed) =
                 (Item { id, part, label: copies.label }, copies.holders.iter().take(SNAPSHOT_COPIES));
-            if questions.len() < HOLDERS_ASKED_MAX || listed.clone().all(|peer| questions.contains_key(peer))
-            {
+            if questions.len() < holders_max || listed.clone().all(|peer| questions.contains_key(peer)) {
                 listed.for_each(|&peer| _ = questions.entry(peer).or_default().insert(item));
                 holders.insert(item, BTreeSet::new());
             }

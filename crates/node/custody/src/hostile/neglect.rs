@@ -272,3 +272,28 @@ fn nobody_gives_notice_to_a_leader_that_has_stopped_leading() {
         }
     });
 }
+
+/// The reader asks only five holders, as it asks 256 of a large swarm's. The leader goes on listing one part that none has.
+#[test]
+#[should_panic(expected = "the leader is believed")]
+fn known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm() {
+    run(459, async |bed| {
+        let (swarm, id, _) = with_snapshot(bed).await;
+        for node in swarm.up() {
+            swarm.life(node).net.serve(move |_, asked: AskHeld| {
+                let mut held = Held::default();
+                held.holdings.items.extend(asked.items.into_iter().filter(|item| item.part != PartId(0)));
+                std::future::ready(held)
+            });
+        }
+        let (node, listed) = (reader(&swarm), list(&swarm).await.get(id).unwrap());
+        let is_complete = async |holders_max| {
+            let check = swarm.life(node).archive.check_sample(listed, holders_max);
+            swarm.machine(node).run(check).await.unwrap().unwrap().is_complete()
+        };
+        assert!(!is_complete(usize::MAX).await);
+        for _ in 0..10 {
+            assert!(!is_complete(5).await, "the leader is believed");
+        }
+    });
+}
