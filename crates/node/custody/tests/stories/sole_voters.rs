@@ -481,6 +481,49 @@ fn the_note_stops_no_founder_that_restarts_with_its_own_disk_while_its_council_g
     }
 }
 
+/// The organiser's folder is then faster than the log, so the note could get ahead of it.
+#[test]
+fn the_note_stops_no_founder_whose_own_slow_disk_loses_power_just_after_a_recovery() {
+    for after_ms in [0, 700, 1500, 3000, 6000] {
+        run(319, async |bed| {
+            let mut swarm = Swarm::training(bed, LAST + 1, 12).await;
+            swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+            swarm.machine(0).disk().set_fsync(Duration::from_secs(1));
+            let has_learner = |swarm: &Swarm| {
+                let replicas = |node| swarm.life(node).custody.status().replicas;
+                (1..=LAST).flat_map(replicas).any(|one| one.generation == 1)
+            };
+            the_moment_that(&swarm, has_learner).await;
+            swarm.bed.sleep(Duration::from_millis(after_ms)).await;
+            swarm.kill(&[0]);
+            swarm.machine(0).disk().set_fsync(None);
+            swarm.restart(0).await;
+            swarm.settle(180).await;
+            swarm.save_all(40).await;
+        });
+    }
+}
+
+#[test]
+fn a_council_is_recovered_on_the_founder_although_the_organisers_folder_is_full_or_unreadable() {
+    for is_readable in [true, false] {
+        run(320, async |bed| {
+            let mut swarm = Swarm::training(bed, LAST + 1, 12).await;
+            swarm.kill(&[0]);
+            let folder = swarm.organiser_folder.clone().unwrap();
+            folder.set_full(true);
+            folder.set_failing_reads(!is_readable);
+            swarm.restart(0).await;
+            swarm.wait(20).await;
+            swarm.recover(0, &swarm.organiser, 1).await.unwrap();
+            swarm.wait(10).await;
+            swarm.settle(120).await;
+            swarm.save_all(40).await;
+            assert!(swarm.voters().len() > 1 && !swarm.has_trouble(0, "organiser's folder"));
+        });
+    }
+}
+
 /// Each sync takes this many seconds.
 struct SlowDrive(SimDisk, World, u64);
 
