@@ -28,3 +28,5 @@ It could only refuse both halves. But the story is also that of three members wh
 **Fix.** It asks them too. `a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_ahead` failed before.
 
 **Cost.** Up to two small calls to each of its own signers during a split. If some of those are gone, a client joins the first council up to 8 s later.
+
+**Tried against it,** by reading only. A second refusal from a host makes the client forget that host's date. If it comes while the other witnesses are still being asked, the client may give way only at its next try, a minute later.

@@ -14,4 +14,6 @@ replica has confirmed. A council whose own is another closes it, whatever the ca
 **Tests.** `a_snapshot_is_ordered_again_when_a_recovery_interrupts_it` and `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` failed before. The stories' helpers now name the dates as the command does.
 `a_snapshot_is_ordered_again_after_a_blackout_that_sets_the_calendars_back` has the command meet a closed order.
 
+**On real processes.** Five of nine were killed a second after the order, and `order recover` followed. The command ordered a second, and ended 32 s after the recovery with that one complete. The first stayed incomplete.
+
 **Cost.** A new kind of order, 32 to 160 bytes longer, and a field each in the list and in its check. Two reviews of one council that are dated to the same second still look alike.

@@ -13,3 +13,5 @@ fetches until they timed out. A mirror was asked before the sender.
 
 **The cost.** An honest holder that is refused asks another member, or again after 45 s, and sends the piece though there is a mirror. Each liar can still hold
 one fetch for 30 s in 90, as it can by claiming a piece.
+
+**Tried against it.** These tests and those of holders that leave passed on four more seeds. A second reader found no way for a plea, or for a peer that leaves meanwhile, to have a leaver count a copy that wasn't shown.

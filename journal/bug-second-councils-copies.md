@@ -69,7 +69,7 @@ That costs about 20 bytes in that file, which no release has had, and in a searc
 
 **The third fix.** That still failed if only one member of the first council answered. Every second council begins with a skip in the chain's number. So a member that hears of a skip writes down the highest epoch that it holds
 (`membership/skips.rs`), and neither it nor a census disowns that much if the two chains were still the same then. `a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for` had been expected to fail,
-and `a_census_during_a_split_finds_the_saves_from_before_it_on_the_second_councils_old_members` failed before. It costs one small file after a sole voter's restart, and up to 16 short entries in a search's reply. Nobody else has tried to break it.
+and `a_census_during_a_split_finds_the_saves_from_before_it_on_the_second_councils_old_members` failed before. It costs one small file after a sole voter's restart, and up to 16 short entries in a search's reply. A second reader ran these tests on four more seeds, and looked for an order of skips, restarts and polls that has a second council's epoch pass for an old one. The only one found, by reading, takes a member that holds one second council's copies and then follows another.
 
 **Still open.** The second council's newcomers have heard of no skip, and were given the old saves just as they were its own: `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_newcomers_to_the_second_council_hold`.
 The third fix doesn't reach them, and no rule can while one member may lie. All that they know of those epochs came from the sole voter, which could as well have called its own epochs old. And one member of the first council that

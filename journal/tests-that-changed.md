@@ -320,6 +320,12 @@ Someone else read that reader's changes.
 | the simulator's judge of stalls, and when it gives `order recover` | The old ones were wrong, since a change of voters needs a quorum of the new ones too. Their lack of one excuses only a change that was seen to be sound, and a planted test has each side. The rule for one set of voters is the old one, moved. As strict. |
 | its judge of a small council's spares | The old one was wrong to want a named liar as a voter. An honest member that is left out still counts. As strict. |
 | `they_draw_every_attack`, and the `patient_wreck` attack | Stricter. The first counts one more attack, which is drawn last, so no seed loses anything. The second is its first form again. |
+| `the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_holders_have_restarted` | As strict. Its body became a function, which without a liar has the same seed, waits and assertions. It still asserts that the strays were found. |
+| `a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for`, and `has_grown` | As strict. The first lost its expected failure and kept its seed and body. The second is the old closure as a function. |
+| the review's unit tests, and the liars in `hostile/review.rs` | As strict. No older unit test has a member above 24, so each gives the answer that it did. The liars now also claim one history, which can only help them. |
 
 **Changed since.** `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
 In the review's unit tests, members from 30 on say that they have had one history, and no older test has such a member. The liars in `hostile/review.rs` say so too.
+
+**Changed with the snapshots' fixes, and yet to be read by someone else.** `a_snapshot_is_repaired_although_its_leader_neglects_that` and `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` lost their expected failures.
+The first also asserts that the leader stays. Both `order_snapshot` helpers and one story in `reviews.rs` name the reviews that an order follows, as the command does. Three forged lists have a new field, which is empty.
