@@ -10,7 +10,7 @@ was moved meanwhile.
 **Tests.** `a_clock_that_jumps_past_a_billing_day_and_is_set_right_keeps_the_count` failed before.
 `a_clock_that_strays_into_last_month_or_runs_on_in_a_later_one_keeps_the_count` is new.
 
-**Cost.** `ledger.json` has version 2, and version 1 is still read. While the clock is wrong, the node spends a fresh month's daily shares.
+**Cost.** `ledger.json` has version 2, and version 1 is still read. While the clock is wrong, the node spends a fresh month's daily shares: `known_bug_a_clock_that_is_a_month_ahead_gives_no_fresh_cap`.
 
 **Tried against it.** That fix took a clock that strayed into last month for one that had been set right, and forgot what was moved until it
 came back: 100 bytes were counted of 150. A clock that went back and then leaps to the period that it left now takes those bytes along.

@@ -73,4 +73,4 @@ processes.
 - The estimate leaves out a GPU's driver, and whatever a member's requests could make the network hold (192 MB at most).
   The supervisor's correction covers those, some seconds late. The lab's nodes have no supervisor.
 - Room on disk is judged by the limit, and not by what is free. A full disk is handled as before.
-- A member that lies about its room can start a run early, as `order start` would.
+- A member that lies about its room can start a run early, as `order start` would: `known_bug_a_member_that_overstates_its_room_starts_no_run`. No fix was tried.

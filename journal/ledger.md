@@ -169,7 +169,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A node that rested first forgot its limits and invite](bug-starting-and-resting.md) | fixed | `a_node_that_rests_before_it_joins_remembers_its_invite_and_its_limits` |
 | [A clock that was set back cleared the month's count](bug-starting-and-resting.md) | fixed | `a_clock_that_is_set_back_past_a_billing_day_and_then_right_keeps_the_count` |
 | [So did one that jumped ahead](bug-clock-ahead.md) | fixed | `a_clock_that_jumps_past_a_billing_day_and_is_set_right_keeps_the_count` |
-| [While it is ahead, the node spends a fresh month's shares](bug-clock-ahead.md) | **impossible** | A jump can't be told from a computer that was off. |
+| [While it is ahead, the node spends a fresh month's shares](bug-clock-ahead.md) | **impossible** | A jump can't be told from a computer that was off. `known_bug_a_clock_that_is_a_month_ahead_gives_no_fresh_cap` |
 | [A node near its cap stopped without handing over](bug-handover-at-a-cap.md) | fixed | `no_handover_is_cut_short_by_a_small_cap` |
 | [A node sent a little more than its upload limit](bug-upload-limit.md) | fixed | `a_node_with_more_to_send_passes_its_upload_limit_in_no_fifteen_seconds` |
 
@@ -242,7 +242,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |
 | [Any peer kept a small council from electing, with a huge revision](bug-councils-that-never-elect.md) | fixed | `a_newcomers_made_up_revision_does_not_keep_a_small_council_from_electing` |
 | [A host that lies only in backward calls is not named](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | `known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used` |
-| [A lie about room starts a run early, and the Python client screens no answers](../SECURITY.md#what-is-not) | **not reached** |  |
+| [A lie about room starts a run early, and the Python client screens no answers](../SECURITY.md#what-is-not) | **not reached** | `known_bug_a_member_that_overstates_its_room_starts_no_run` |
 | [A patient owner spoils its parts](bug-needs-recomputing.md) | **tried and failed** | Tighter bounds only slowed it, and held honest work back. Only recomputing would tell, which was not built. `known_bug_a_patient_owner_cannot_spoil_the_saved_model`. A ban and a rollback undo it: `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` |
 | [One of only two trainers reverses its gradients](bug-needs-recomputing.md) | **tried and failed** | The rule that we tried named both. `known_bug_one_of_only_two_trainers_that_reverses_its_gradients_is_named`. A ban and a rollback undo it: `a_ban_and_a_rollback_undo_what_one_of_only_two_trainers_has_done` |
 

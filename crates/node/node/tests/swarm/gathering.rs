@@ -91,6 +91,21 @@ fn a_run_starts_by_itself_once_as_many_have_come_as_it_asked_for() {
     });
 }
 
+/// See `journal/gathering.md`.
+#[test]
+#[should_panic(expected = "the run has started")]
+fn known_bug_a_member_that_overstates_its_room_starts_no_run() {
+    run(2, |bed| async move {
+        let mut swarm = Swarm::found(&bed, run_file(), allowance(8), small_steps()).await;
+        swarm.grow_to(4).await;
+        bed.sleep(seconds(30)).await;
+        assert!(swarm.running().0.is_empty());
+        swarm.members[3].node.custody().set_room(Some(1 << 40));
+        bed.sleep(seconds(90)).await;
+        assert!(swarm.running().0.is_empty(), "the run has started");
+    });
+}
+
 #[test]
 fn the_organiser_can_start_a_run_that_has_too_little_room() {
     run(2, |bed| async move {
