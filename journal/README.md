@@ -287,5 +287,5 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [Blind judges](bug-blind-judges.md): what the simulator passed or never drew, and tests that trained on the project's own text.
 - [Two stranded councils got no order](bug-stranded-seeds.md): the simulator's judges missed a change of voters, and took a liar for a spare.
 - [A part that stayed damaged](bug-damaged-for-good.md): its owner kept it unsaved, and an attack had been narrowed so that no seed showed it.
-- [Owners stopped during a review](bug-owners-stop-in-a-review.md): an expert that waited longer than the others was served by nobody.
+- [Owners stopped during a review](bug-owners-stop-in-a-review.md): an expert that waited longer than the others is served by nobody, and why that stays.
 - [The judge of joins and experts that wait for room](bug-joins-to-waiting-experts.md): it called such a join late, though the expert had no owner.

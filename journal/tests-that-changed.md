@@ -324,7 +324,7 @@ Someone else read that reader's changes.
 | `a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for`, and `has_grown` | As strict. The first lost its expected failure and kept its seed and body. The second is the old closure as a function. |
 | the review's unit tests, and the liars in `hostile/review.rs` | As strict. No older unit test has a member above 24, so each gives the answer that it did. The liars now also claim one history, which can only help them. |
 
-**Changed since.** `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
+**Changed since.** The story of an owner that serves on through a longer review is an expected failure with the same body, since [its fix was undone](bug-owners-stop-in-a-review.md). `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
 In the review's unit tests, members from 30 on say that they have had one history, and no older test has such a member. The liars in `hostile/review.rs` say so too.
 
 **Changed with the snapshots' fixes, and yet to be read by someone else.** `a_snapshot_is_repaired_although_its_leader_neglects_that` and `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` lost their expected failures.

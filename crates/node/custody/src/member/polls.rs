@@ -79,10 +79,7 @@ impl Member {
     ) {
         let (context, council, generation) = (&self.context, membership.council, rank.0);
         let reviews_all = assignment.notices.in_review as usize == context.layout.parts_of(council).count();
-        let tasks = std::mem::take(&mut assignment.tasks);
-        let are_all_kept = reviews_all && tasks.is_empty();
-        let may_linger = |part| are_all_kept || assignment.in_review.contains(&part);
-        self.owner.take_tasks(council, generation, tasks, may_linger);
+        self.owner.take_tasks(council, generation, std::mem::take(&mut assignment.tasks), reviews_all);
         let Assignment { replica, last_replica_id, councils_each, .. } = assignment;
         membership.hear_of_replica(ReplicaNews { generation, replica, last_replica_id });
         membership.replica().inspect(|replica| replica.note_silences(&assignment.silences));

@@ -1,6 +1,6 @@
 //! Taking up the parts that a leader assigns, and letting go of the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -15,19 +15,20 @@ use crate::scheduler::{PartTask, TaskKind};
 use crate::wire::CheckSaves;
 
 impl PartOwner {
-    /// The `tasks` list every part that this node should own, so any other is evicted. That is put off for those
-    /// that `may_linger` during a review.
+    /// The `tasks` list every part that this node should own, so any other is evicted. That is put off while the
+    /// council `reviews_all` its parts.
     pub fn take_tasks(
         self: &Arc<Self>,
         council: u16,
         generation: u32,
         tasks: Vec<PartTask>,
-        may_linger: impl Fn(PartId) -> bool,
+        reviews_all: bool,
     ) {
-        let listed = BTreeSet::from_iter(tasks.iter().map(|task| task.part));
-        let may_linger = |part| may_linger(part) && !listed.contains(&part);
-        let ended = Vec::from_iter(self.council(council).lingering.extract_if(.., |one| !may_linger(one.0)));
-        ended.into_iter().for_each(|(part, _)| self.context.host.evict(part));
+        let may_linger = reviews_all && tasks.is_empty();
+        if !may_linger {
+            let lingering = std::mem::take(&mut self.council(council).lingering);
+            lingering.into_iter().for_each(|(part, _)| self.context.host.evict(part));
+        }
         let mut old = std::mem::take(&mut self.council(council).parts);
         let mut parts = BTreeMap::new();
         for PartTask { part, epoch, rollback, kind: task, unsaved_s } in tasks {
@@ -62,7 +63,7 @@ impl PartOwner {
             self.council(council).wasted_work.note_loss(self.world().now(), reign);
         }
         for (part, owned) in old {
-            if may_linger(part) && matches!(owned.phase, PartPhase::Running) {
+            if may_linger && matches!(owned.phase, PartPhase::Running) {
                 self.council(council).lingering.push((part, owned.epoch_start.generation));
             } else {
                 self.context.host.evict(part);

@@ -18,8 +18,6 @@ pub struct Assignment {
     /// The life of the member to which the tasks belong.
     pub life: u64,
     pub tasks: Vec<PartTask>,
-    /// The experts in review that this life is on record as owning. It serves on, since nobody else can.
-    pub in_review: Vec<PartId>,
     /// The members that should hold its copies, best first.
     pub partners: Vec<PeerId>,
     /// Whom to ask when the leader goes quiet.

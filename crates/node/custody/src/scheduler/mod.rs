@@ -429,7 +429,6 @@ impl Scheduler {
     pub fn update_assignments(&mut self, configuration: &Configuration, council_state: &CouncilState) {
         let ring = Ring::of(&self.members);
         let mut tasks = BTreeMap::<Owner, Vec<PartTask>>::new();
-        let mut in_review = BTreeMap::<Owner, Vec<PartId>>::new();
         let mut relied_on = BTreeSet::<PeerId>::new();
         // A new leader has yet to learn which holders are dead, and how many members have room.
         let takers = if self.time_as_leader() >= MEMBER_AWAITED { ring.len() } else { COPIES_MIN };
@@ -443,13 +442,6 @@ impl Scheduler {
             let is_there = |&&holder: &&PeerId| self.members.live(holder).is_some_and(|one| !one.leaving);
             if holders.iter().filter(is_there).count() < COPIES_MIN.min(takers) {
                 relied_on.extend(holders);
-            }
-            // Without a shard, training stops. That is better than saving the rest for hours, to fit weights that go back.
-            // And a later save that is awaited may be a forgotten heir's, which the owner on record has never had.
-            let may_serve =
-                record.is_in_review() && !self.layout.is_shard(part) && !self.awaited.contains_key(&part);
-            if let Some(owner) = record.owner.filter(|_| may_serve) {
-                in_review.entry(owner).or_default().push(part);
             }
             let Some(owner) = record.owner.filter(|_| !record.in_census) else { continue };
             let short = (record.saved.is_some() || record.salvaged || council_state.catalog.awaits(part))
@@ -500,7 +492,6 @@ impl Scheduler {
                     && !self.members.distrusted.contains(&peer)
                     && (last || is_done),
                 tasks,
-                in_review: in_review.remove(&Owner { peer, life: report.life }).unwrap_or_default(),
                 partners: ring.partners(peer, report.site, member.began_ms),
                 voters: voters.clone(),
                 lacks_voters,
