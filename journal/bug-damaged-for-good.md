@@ -15,3 +15,6 @@ Seed 7310012 failed until that kind counted too. It now passes, and names the kn
 **Tried against it.** We looked by reading for honest work that is out of any claim's reach, and would now be dropped. There is none: a claim's rate is never below the plan's, and a checkpoint always may have aged by one turnaround. Both tests pass on two more seeds.
 
 **Cost.** The steps since the last save are dropped after 135 s, as a restart would have dropped them. A liar that changes this code [still keeps its part](bug-unsaving-owner.md).
+
+**Tried against it.** At first any infinite movement counted as damage. That dropped work which was only held back, and `an_owner_that_can_save_none_of_its_work_for_over_an_hour_keeps_it` failed. It took in a last save that memory had damaged too, which can be fetched again.
+Now only a checkpoint that its host finds younger than the last save counts. The test of that kind tells its fake host so, and the older tests are as they were.

@@ -313,7 +313,7 @@ Someone else read that reader's changes.
 | `a_thiefs_issuers_push_no_absent_issuer_out` | As strict. Its body is the same, and the thief now shows 384 issuers for 256. It has only a member's first issuer, so the fix is narrower than its name, and a new expected failure has the rest. |
 | `a_swing_through_all_six_looks_gets_no_owner_accused` | As strict. It lost its prefix and its expected failure, and its body is the same. |
 | `no_export_takes_the_place_of_one_with_another_tokenizer` | As strict. Its set-up moved into a function, with the same inputs and assertions. |
-| `an_expert_that_its_save_bears_out_is_used_until_it_is_not_or_has_shrunk`, and the spot check in `long_runs.rs` | **Read only by their author.** A verdict now carries the size of the answer that was checked, and they pass that. No input or assertion changed. |
+| `an_expert_that_its_save_bears_out_is_used_until_it_is_not_or_has_shrunk`, and the spot check in `long_runs.rs` | As strict. A verdict now carries the size of the answer that was checked, and they pass that. No input or assertion changed, and the size can only leave more out. |
 | `a_voter_that_goes_back_to_just_before_a_promotion_waits_for_its_learners`, and the expected failure of a folder that has gone back | As strict. A full folder no longer lets a council grow, so the old set-up could not run. The founder returns to the same empty folder, with the same seeds and assertions. |
 | `a_founder_that_could_write_no_note_starts_no_second_council` | As strict. The two minutes pass before the founder dies, and excuse nothing: a council that grew in them without its note would still fail the old assertions. One that waited without saying so would never be saved. |
 | the set-ups in `second_copies.rs` | As strict. With nobody lost, `recover_during_a_split` is the old story line for line. The story of a clock that was a day ahead asserts only on a seed whose first council has the higher versions, and fails if none has. |

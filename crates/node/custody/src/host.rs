@@ -65,6 +65,11 @@ pub trait PartHost: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Whether `state` has learned for less time than its `base`, so that no wait can make holders believe it.
+    fn is_younger(&self, _: PartId, _base: Option<&[u8]>, _state: &[u8]) -> bool {
+        false
+    }
+
     /// The council has recorded this version, so no waypoint up to it is needed.
     fn note_saved(&self, _: PartId, _: Version) {}
 

@@ -88,6 +88,10 @@ impl PartHost for Host {
         self.held(id).map(|part| part.waypoints.lock().all()).unwrap_or_default()
     }
 
+    fn is_younger(&self, id: PartId, base: Option<&[u8]>, state: &[u8]) -> bool {
+        self.spec.movement(id, base, state, 1.0, 1.0) == Ok(f32::INFINITY)
+    }
+
     fn note_saved(&self, id: PartId, version: Version) {
         self.held(id).into_iter().for_each(|part| part.waypoints.lock().drop_up_to(version));
     }

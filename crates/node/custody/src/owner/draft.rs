@@ -193,9 +193,11 @@ impl PartOwner {
             let (checkpoint, base) = (Some(checkpoint).filter(|one| one.is_sound(&*host))?, base.as_deref());
             let delta = host.diff(part, base, &checkpoint.bytes).filter(|delta| delta.len() < bytes);
             let claim = least_claim(&*host, base, &checkpoint, &claims, movement_max);
-            Some((checkpoint, delta.map(Bytes::from), claim))
+            let is_out_of_reach = claim.1 == f32::INFINITY && host.is_younger(part, base, &checkpoint.bytes);
+            Some((checkpoint, delta.map(Bytes::from), claim, is_out_of_reach))
         };
-        let Some((checkpoint, delta, (training, movement))) = hashing(self.world(), bytes, encode).await
+        let Some((checkpoint, delta, (training, movement), is_out_of_reach)) =
+            hashing(self.world(), bytes, encode).await
         else {
             tracing::error!(
                 part = part.0,
@@ -207,8 +209,7 @@ impl PartOwner {
         let sent_bytes = delta.as_ref().map_or(bytes, Bytes::len);
         tracing::debug!(part = part.0, bytes, sent_bytes, movement, "saving");
         self.world().meter().observe("save_movement_percent", 100.0 * f64::from(movement.min(1e3)));
-        // One that is younger than its last save, say, is out of any claim's reach.
-        let why = if movement == f32::INFINITY { Hindrance::Damaged } else { Hindrance::HeldBack };
+        let why = if is_out_of_reach { Hindrance::Damaged } else { Hindrance::HeldBack };
         let Some(training) = training else { return Some(Err(why)) };
 
         let cost = SaveCost { sent_bytes, work: self.world().since(began) };

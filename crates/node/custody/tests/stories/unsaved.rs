@@ -251,6 +251,7 @@ fn a_part_that_no_wait_can_bring_within_the_bound_goes_to_another_owner_unasked(
         let swarm = Swarm::training(bed, 8, 18).await;
         let (part, owner) = swarm.ordinary_part();
         *swarm.life(owner).host.hurried.lock() = Some((part, f32::INFINITY));
+        swarm.life(owner).host.is_younger.store(true, Relaxed);
         swarm.wait(5).await;
         let good = swarm.saved(part);
         swarm.until("it is saved again", 175, |swarm| swarm.saved(part) > good).await;
