@@ -298,7 +298,7 @@ Someone else read that reader's changes.
 
 ## Two more changes to the strict check
 
-**Yet to be read by someone else.**
+Someone else has read both, [below](#the-last-reading).
 
 | test | what was wrong, and what replaced it |
 | --- | --- |
@@ -327,5 +327,21 @@ Someone else read that reader's changes.
 **Changed since.** The story of an owner that serves on through a longer review is an expected failure with the same body, since [its fix was undone](bug-owners-stop-in-a-review.md). `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` passes with its old body, under a name that says `of_the_first_council`. `has_grown` in `sole_voters.rs` became a function.
 In the review's unit tests, members from 30 on say that they have had one history, and no older test has such a member. The liars in `hostile/review.rs` say so too.
 
-**Changed with the snapshots' fixes, and yet to be read by someone else.** `a_snapshot_is_repaired_although_its_leader_neglects_that` and `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` lost their expected failures.
+**Changed with the snapshots' fixes.** `a_snapshot_is_repaired_although_its_leader_neglects_that` and `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` lost their expected failures.
 The first also asserts that the leader stays. Both `order_snapshot` helpers and one story in `reviews.rs` name the reviews that an order follows, as the command does. Three forged lists have a new field, which is empty.
+
+## The last reading
+
+Someone who wrote none of the fourth batch read all its changes to code and tests, from `63c0676b` to `2a2ac9b8`, and ran nothing. No existing test's seed or limit changed. These had had no second reader.
+
+| test | reading |
+| --- | --- |
+| the story `give_up` | The old one was wrong, since it judged a wait that its fault had not caused. The new one has the same 45 s and the same judge. It aims again only on a later answer of `saved` that names a running holder, so a part that goes on from an older save still breaks P5, and three misses are an error. As strict. |
+| P27 | Stricter. Only the node with the cap is excused, and the planted test fails for a cap on another node or another limit on this one. |
+| the judge of joins, and `vacated` | The old one was wrong: promise 5 excuses a time with no running owner, and it had no line for this one. The excuse begins at that line and ends with the next owner, and two planted cases hold each end. It is the leader's word, and is also written when the only heir would be a leader that has its share already. So the judge doesn't ask whether a council was right to leave a part unowned; a seed's demand for progress does. As strict as the promise. |
+| `a_snapshot_is_repaired_although_its_leader_neglects_that` | Stricter. It has the same seed, deaths, 600 s and assertion, and the leader must stay. |
+| `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` | As strict. It lost only its expected failure. |
+| both `order_snapshot` functions, and `no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one` | As strict. They give the order that the command now gives. With the old one, a council that had had a review would take nothing, and that story would pass without doing its work. |
+| three forged lists | As strict. Their councils have had no review, so the date that they name is true, and each is still refused for its own lie. |
+| `a_part_that_no_wait_can_bring_within_the_bound_goes_to_another_owner_unasked` | It was new, and its first form contradicted an older test, which was right. It now has the narrower case, with the same seed and limit. Its fake host only says that the checkpoint is younger, so no test has the real host's `is_younger`. |
+| the story of an owner that serves on through a longer review | It was new, and has the same body as an expected failure. The test of the deposed owner that undid its fix still passes as it was. |
