@@ -21,7 +21,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [The same for text](bug-leaving.md) | fixed | `holders_that_leave_together_do_not_count_on_each_other` |
 | [A node that the last release had paused said that it had handed over](bug-leaving.md) | fixed | `a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_over` |
 | [A handover gave up on holders of text that were silent for a moment](bug-silent-holders.md) | fixed | `a_member_that_rests_waits_for_holders_that_are_silent_for_a_moment` |
-| [`leave` believes each holder's index](bug-leaving.md) | **not reached** | A false or rotted copy counts among the three. |
+| [A holder vouched to a leaver for copies that it hadn't read](bug-vouching-unread.md) | fixed | `a_holder_vouches_to_a_leaver_for_no_copy_that_it_has_lost` |
+| [It still does for what it can't read in a second](bug-vouching-unread.md) | **not reached** | A longer wait was not built. `known_bug_a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost` |
 | [An honest checkpoint was held back for ever](bug-held-back-saves.md) | fixed | `honest_training_can_always_be_saved_in_the_end` |
 | [Nothing repaired the last save meanwhile](bug-held-back-saves.md) | fixed | `a_save_is_copied_again_though_the_next_is_held_back` |
 | [One such part stopped its owner's other saves](bug-held-back-saves.md) | fixed | `one_part_that_cannot_be_saved_does_not_stop_the_saves_of_its_owners_others` |
@@ -30,6 +31,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [`leave` and elections cut that wait short](bug-held-back-waits.md) | fixed | `an_owner_that_leaves_waits_until_work_that_is_held_back_is_saved` |
 | [A handover that no holder took dropped its steps](bug-handover-without-holders.md) | fixed | `a_handover_that_no_holder_takes_for_minutes_drops_no_steps` |
 | [On a link under 1 Mbps a handover never ended](bug-handover-without-holders.md#on-a-link-under-1-mbps) | fixed | `a_handover_ends_with_every_step_on_a_link_of_half_a_megabit_or_less` |
+| [A part whose checkpoints stayed damaged was never saved again](bug-damaged-for-good.md) | fixed | `a_part_whose_checkpoints_stay_damaged_goes_to_another_owner_unasked` |
 | [Work that waited for a suspended council was dropped](bug-council-stood-still.md) | fixed | `work_that_waited_for_a_council_whose_clocks_keep_stopping_is_saved_in_the_end` |
 | [Three or more stale voters undid saves, and versions were made twice](bug-stale-voters.md) | fixed | `three_stale_voters_undo_no_save` |
 | [A stale holder dropped its older copy on the reply that showed it to lack the last](bug-stale-voters.md) | fixed | `stale_holders_keep_their_older_copies_while_they_lack_the_last_save` |
@@ -38,22 +40,28 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A forgotten give-up was undone](bug-forgotten-give-up.md) | fixed | `a_give_up_that_every_voter_has_forgotten_is_not_undone_when_the_old_holders_return` |
 | [A give-up in a review let a version fall, and stayed in force](bug-give-up-in-a-review.md) | fixed | `a_give_up_in_a_review_lets_no_version_fall` |
 | [A give-up that found a later checkpoint kept nothing](bug-give-up-finds-more.md) | fixed | `a_give_up_that_finds_a_later_checkpoint_is_warned_of_and_the_save_is_kept_when_it_turns_up` |
-| [A review passes over a save after a leap of which only newcomers know](bug-one-members-memory.md) | **not reached** | They were held to look like a second council. `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know` |
+| [A review passed over a save after a leap of which only newcomers knew](bug-one-members-memory.md) | fixed | `a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcomers_know` |
+| [It still does if they have been in a second council, or seen a sole voter restart](bug-one-members-memory.md) | **not reached** | A wait was not tried. `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know` |
 | [One member's false memory holds up a review or a census](bug-one-members-memory.md#what-is-left) | **tried and failed** | Wanting a second witness lost true saves, and wanting the owner's signature hid true losses. `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, `known_bug_a_review_waits_for_no_holder_that_a_learner_makes_up`, `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census` |
-| [A council's log can lose an entry if four disks forget within one election](model-checking.md#what-is-left) | **not reached** | Only the model shows it. Reviews and changes of configuration are not model-checked. |
+| [A council's log can lose an entry if four disks forget within one election](model-checking.md#what-is-left) | **not reached** | Only the model shows it. By reading a review follows, but no test does, and reviews are not model-checked. |
 | [A founder's first disk started a second council that never merged](bug-second-council.md) | fixed | `a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one`, `a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot` |
 | [A lone founder never hosted again after a restart](bug-second-council.md) | fixed | `a_founder_that_is_still_alone_hosts_again_after_a_restart` |
 | [Other sole voters could start a second council](bug-sole-voters.md) | fixed | `a_last_voter_that_is_not_the_founder_starts_no_second_council_from_an_old_disk` |
 | [So could a founder whose organiser's folder was full](bug-sole-voters.md#a-folder-that-cant-be-written) | fixed | `a_founder_that_could_write_no_note_starts_no_second_council` |
+| [And one that died just as its swarm grew again](bug-sole-voters.md#a-later-growth) | fixed | `a_founder_that_dies_just_as_its_council_grows_again_starts_no_second_one` |
+| [It still can if the folder can't be written then](bug-sole-voters.md#a-later-growth) | **tried and failed** | Waiting for it stopped a swarm whose organiser had put the drive away. `known_bug_a_founder_that_could_write_no_note_of_a_later_growth_starts_no_second_council` |
 | [Clients of a second council took the true owners for impostors](bug-clients-after-a-merge.md) | fixed | `clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge` |
+| [A client left the first council, whose founder's clock had been ahead](bug-clients-after-a-merge.md#a-client-left-the-first-council) | fixed | `a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_ahead` |
 | [A review, a census or `--from-folders` took a second council's copies](bug-second-councils-copies.md) | fixed | `a_blackout_while_two_councils_merge_adopts_nothing_of_the_second`, `a_census_during_a_split_takes_nothing_of_the_second_council`, `the_folders_of_a_second_council_are_told_from_the_first_ones` |
+| [A census still did after restarts, a second order or a founder's lie](bug-second-councils-copies.md#the-census-makes-the-merge) | fixed | `a_census_during_a_split_outlasts_restarts_and_a_second_order`, `a_founder_cannot_make_its_second_council_seem_too_old_for_a_census_to_pass_over` |
 | [A founder whose organiser's folder has gone back too starts a second council](bug-second-council.md) | **tried and failed** | Making it wait stopped every lone founder. `known_bug_a_founder_whose_organisers_folder_has_gone_back_too_starts_no_second_council` |
 | [A second council that is old or twice as large doesn't give way](bug-second-council.md) | **tried and failed** | The other rule abandoned the larger half's saves. `known_bug_a_second_council_that_has_grown_to_twice_the_first_merges_with_it` |
 | [Nor does one whose founder's clock was far ahead](bug-second-council.md) | **tried and failed** | The other rule made the true council give way. `known_bug_two_councils_merge_although_the_founders_clock_was_a_day_ahead` |
 | [A last voter that meets only an outdated member starts a second council](bug-sole-voters.md) | **tried and failed** | Waiting for more members stopped honest swarms, and still missed a case. `known_bug_a_last_voter_that_meets_only_an_outdated_member_starts_no_second_council` |
-| [A client can follow the second council while two stay split](bug-clients-after-a-merge.md#while-they-stay-split) | **not reached** | `known_bug_a_client_follows_the_first_council_while_two_stay_split` |
-| [A census that hears few of the first council takes the second's copies](bug-second-councils-copies.md#the-census-makes-the-merge) | **not reached** | `known_bug_a_census_that_hears_few_of_the_first_council_takes_nothing_of_the_second` |
-| [A census passes over a save from before a split that one member stands up for](bug-second-councils-copies.md#a-true-save-is-disowned-too) | **not reached** | Two fixes narrowed it, and a third was not built. `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_one_member_stands_up_for` |
+| [A client can follow the second council while two stay split](bug-clients-after-a-merge.md#while-they-stay-split) | **tried and failed** | Fewer witnesses didn't mend it, since its versions can't fall. Refusing both halves was not built. `known_bug_a_client_follows_the_first_council_while_two_stay_split` |
+| [A census that hears few of the first council takes the second's copies](bug-second-councils-copies.md#the-census-makes-the-merge) | **tried and failed** | With fewer witnesses, two members outweighed a whole council. `known_bug_a_census_that_hears_few_of_the_first_council_takes_nothing_of_the_second` |
+| [A census passed over true saves from before a split](bug-second-councils-copies.md#a-true-save-is-disowned-too) | fixed | `a_census_finds_the_saves_from_before_a_split_that_only_one_member_of_the_first_council_stands_up_for` |
+| [It still does if only the second council's newcomers hold them](bug-second-councils-copies.md#a-true-save-is-disowned-too) | **impossible** | All that they know came from one member, who may lie. `known_bug_a_census_finds_the_saves_from_before_a_split_that_only_newcomers_to_the_second_council_hold` |
 | [An invite from before the founding leads to either of two foundings](bug-founded-twice.md) | **impossible** | It is the same for both, as long as `init` prints one. `known_bug_an_invite_from_before_the_founding_leads_to_one_swarm_only` |
 | [A holder that returned to a grown swarm was never asked](bug-holder-never-asked.md) | fixed | `a_waiting_part_goes_on_when_a_holder_returns_to_a_swarm_that_has_grown` |
 | [An owner of over 134 MB stopped saving](bug-large-owners.md) | fixed | `three_nodes_with_room_save_a_model_of_450_mb` |
@@ -82,21 +90,22 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A wrong date at founding stopped all snapshots](bug-snapshots-and-dates.md) | fixed | `snapshots_are_taken_once_the_first_nodes_calendar_has_been_put_right` |
 | [The last snapshot lacked the last steps, or was never taken](bug-snapshots-and-dates.md) | fixed | `the_last_snapshot_waits_for_the_last_steps_to_be_saved`, `the_last_snapshot_is_taken_after_sixteen_ordered_ones` |
 | [Clocks that were wrong together expired snapshots](bug-wrong-dates-together.md) | fixed | `no_snapshot_is_lost_while_every_calendar_is_a_year_ahead` |
-| [They still date a snapshot falsely, and are believed after ten days](bug-wrong-dates-together.md) | **impossible** | A swarm has no other date than its members'. |
+| [They still date a snapshot falsely, and are believed after ten days](bug-wrong-dates-together.md) | **impossible** | A jump can't be told from an outage. `known_bug_no_snapshot_is_lost_however_long_every_calendar_is_a_year_ahead` |
 | [Nobody challenged snapshots' copies](bug-wrong-dates-together.md#challenges) | fixed | `copies_for_a_snapshot_that_their_holder_only_claims_are_made_again` |
 | [Weekly snapshots piled up](bug-snapshots-pile-up.md) | fixed | `a_swarm_that_never_stops_keeps_no_snapshot_past_its_time` |
 | [A swarm that is off at night lost its daily snapshots](bug-nights.md) | fixed | `a_swarm_that_is_off_every_night_has_a_snapshot_of_each_day` |
-| [`snapshots` shows a stand-in with an expiry that it outlasts](bug-nights.md) | **not reached** |  |
+| [`snapshots` shows a stand-in with an expiry that it outlasts](bug-nights.md) | no bug | That is the earliest date at which it may go. |
 | [Automatic snapshots took an ordered one's room](bug-ordered-snapshot-without-room.md) | fixed | `expired_snapshots_make_room_for_an_ordered_one_amid_automatic_ones` |
 | [Stale voters forgot a snapshot, and took its id again](bug-forgotten-snapshot.md) | fixed | `a_snapshot_that_every_voter_has_forgotten_is_listed_and_gives_the_same_weights`, `an_id_that_every_disk_has_forgotten_is_not_taken_again` |
 | [A stray copy was inherited into a forgotten snapshot](bug-stray-copies.md) | fixed | `a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy`, `a_member_does_not_leave_with_the_only_marked_copy_of_a_part` |
+| [`leave` let the true copy go for such a stray](bug-stray-copies.md) | fixed | `a_member_does_not_leave_with_the_only_true_copy_of_a_part_for_which_a_stray_was_inherited` |
 | [The last snapshot is retaken if the last saves are forgotten with it](bug-forgotten-snapshot.md#what-is-left) | **tried and failed** | Closing it left a run with none after a blackout. `known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it` |
 | [A forgotten id is retaken when its date comes twice](bug-forgotten-snapshot.md#what-is-left) | **impossible** | Nothing within reach shows that it was ever due. `known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time` |
-| [So is a forgotten order that is heard of just before its date](bug-forgotten-snapshot.md#what-is-left) | **not reached** | `known_bug_a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` |
+| [A forgotten order was retaken if it was heard of just before its date](bug-outdated-order.md) | fixed | `a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again` |
 | [A stray copy of an earlier release can be inherited](bug-stray-copies.md) | **impossible** | Its file is just like an entered one's. `known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_of_an_earlier_release` |
-| [`order snapshot` doesn't notice that a recovery has ended it](../check/PROMISES.md) | **not reached** | Seen in run 48. |
+| [`order snapshot` didn't notice that a recovery had ended it](bug-outdated-order.md) | fixed | `a_snapshot_is_ordered_again_when_a_recovery_interrupts_it` |
 | [A census went on from an older copy whose holder had heard of a later save](bug-census-forgets.md) | fixed | `a_census_waits_for_a_save_of_which_the_holder_of_an_older_copy_has_heard` |
-| [It still does if no running member has heard of the last save](bug-census-forgets.md) | **not reached** | A wait for every absent holder was not built. `known_bug_a_census_waits_for_a_save_of_which_no_running_member_has_heard` |
+| [It still does if no running member has heard of the last save](bug-census-forgets.md) | **tried and failed** | Waiting for a second holder also held up true saves, and two old disks defeat it. `known_bug_a_census_waits_for_a_save_of_which_no_running_member_has_heard` |
 | [A council that is only cut off goes on saving after `order recover`](bug-census-forgets.md) | **tried and failed** | The rule that stopped it also stopped five true survivors. `known_bug_a_council_that_is_cut_off_confirms_no_save_after_it_is_recovered`, `known_bug_a_council_that_is_cut_off_with_most_members_confirms_no_save_after_it_is_recovered` |
 | [An organiser that was cut off alone lost saves by that order](bug-recovered-alone.md) | fixed | `an_organiser_that_is_cut_off_and_recovers_the_council_loses_no_save` |
 | [A recovered council forgot earlier losses](bug-census-forgets.md) | fixed | `a_council_that_is_founded_anew_goes_on_warning_of_earlier_losses` |
@@ -112,7 +121,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [False claims kept a piece from being copied](bug-false-claims-of-text.md) | fixed | `volunteers_copy_the_pieces_that_only_liars_claim` |
 | [One member's pleas stopped the copying](bug-pleas.md) | fixed | `one_members_pleas_do_not_keep_volunteers_from_copying_the_text` |
 | [Three holders show a piece to a leaver, and then won't send it](bug-false-claims-of-text.md) | **impossible** | They can refuse after any check. `known_bug_holders_that_show_the_text_and_will_not_send_it_let_no_volunteer_go` |
-| [A liar hid that a piece was lost](bug-hidden-loss-of-text.md) | fixed | `a_liar_does_not_hide_that_the_text_is_lost` |
+| [A liar hid that a piece was lost](bug-hidden-loss-of-text.md) | fixed | `a_liar_does_not_hide_that_the_text_is_lost`, `one_kept_excerpt_answers_few_questions_whatever_length_is_claimed`. One that keeps over half of the piece still can. |
 | [Text whose first copies have not gone out dies with its machines](bug-text.md) | no bug | Nobody is told that it is safe. `every_piece_is_synced_on_four_other_disks_at_the_moment_that_the_organiser_may_leave` |
 | [A passing read error was taken for corruption](bug-read-errors.md) | fixed | `files_that_fail_to_be_read_for_a_while_are_not_taken_for_corrupt` |
 | [A node overwrote a user's files](bug-read-errors.md) | fixed | `a_node_refuses_a_folder_in_which_it_would_overwrite_somebodys_files` |
@@ -166,10 +175,11 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A look under `no_grad` stopped the experts from learning](bug-python-gradients.md) | fixed | `test_looking_at_the_experts_without_gradients_does_not_cut_the_graph` |
 | [The Python example's loss jumped about](bug-example-loss.md) | fixed | `test_the_example_learns_and_is_short` |
 | [Rows of odd widths were not rotated](bug-odd-widths.md) | fixed | `rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_their_errors_cancel` |
+| [An import's rate starts at its highest, and something once sent rows in a paused run](balancing.md#after-a-pause) | **not reached** | The guide tells of the first, and the second was never traced. |
 | [A node that rested first forgot its limits and invite](bug-starting-and-resting.md) | fixed | `a_node_that_rests_before_it_joins_remembers_its_invite_and_its_limits` |
 | [A clock that was set back cleared the month's count](bug-starting-and-resting.md) | fixed | `a_clock_that_is_set_back_past_a_billing_day_and_then_right_keeps_the_count` |
 | [So did one that jumped ahead](bug-clock-ahead.md) | fixed | `a_clock_that_jumps_past_a_billing_day_and_is_set_right_keeps_the_count` |
-| [While it is ahead, the node spends a fresh month's shares](bug-clock-ahead.md) | **impossible** | A jump can't be told from a computer that was off. `known_bug_a_clock_that_is_a_month_ahead_gives_no_fresh_cap` |
+| [While it is ahead, the node spends a fresh month's shares](bug-clock-ahead.md) | **not reached** | Its own clock can't tell a jump from a month off, and asking its peers' was not tried. `known_bug_a_clock_that_is_a_month_ahead_gives_no_fresh_cap` |
 | [A node near its cap stopped without handing over](bug-handover-at-a-cap.md) | fixed | `no_handover_is_cut_short_by_a_small_cap` |
 | [A node sent a little more than its upload limit](bug-upload-limit.md) | fixed | `a_node_with_more_to_send_passes_its_upload_limit_in_no_fifteen_seconds` |
 
@@ -184,8 +194,9 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A leader that took no snapshots had the last complete one dropped](bug-neglected-snapshots.md) | fixed | `a_leader_that_takes_no_snapshots_cannot_have_another_council_drop_the_last_complete_one`, `a_snapshot_is_taken_although_its_leader_neglects_it` |
 | [The leader of a swarm of three signs alone when a member leaves](bug-a-leaders-last-acts.md) | **tried and failed** | Refusing that stopped the two at any restart. `known_bug_the_leader_of_a_swarm_of_three_does_not_come_to_sign_alone_when_a_member_leaves` |
 | [A leader makes its chain too long to send](bug-neglected-snapshots.md#a-chain-that-is-too-long) | **tried and failed** | A stricter limit stalled honest councils. `known_bug_a_leader_cannot_make_the_chain_too_long_to_send_in_two_months` |
-| [A leader spoils a snapshot by declaring a doubt](bug-neglected-snapshots.md#the-holes-themselves) | **not reached** | `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt` |
-| [A leader makes no new copies of a snapshot](bug-neglected-snapshots.md#the-holes-themselves) | **not reached** | `known_bug_a_snapshot_is_repaired_although_its_leader_neglects_that` |
+| [A leader spoils a snapshot by declaring a doubt](bug-neglected-snapshots.md#the-holes-themselves) | **not reached** | The last complete one stays. `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt` |
+| [A leader made no new copies of a snapshot](bug-unrepaired-snapshots.md) | fixed | `a_snapshot_is_repaired_although_its_leader_neglects_that` |
+| [In a large swarm a leader hides one lost part of a snapshot from `snapshots`](bug-neglected-snapshots.md) | **not reached** | Asking every holder was not tried at that size. `known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm` |
 | [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md) | fixed | `a_leader_cannot_have_every_copy_of_a_shard_deleted` |
 | [A leader used up the room for snapshots](bug-forged-snapshots.md) | fixed | `a_voter_that_leads_for_a_moment_cannot_use_up_the_room_for_snapshots_for_good` |
 | [A leader turned a rollback into random weights](bug-beyond-a-rollback.md) | fixed | `a_leader_cannot_turn_a_rollback_into_a_return_to_the_initial_weights` |
@@ -210,7 +221,6 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A mirror's redirects reached the volunteer's machine, and its failures escaped the cap](bug-reflection.md) | fixed | `a_mirror_redirects_to_itself_but_to_no_other_service_on_this_machine`, `a_file_that_is_too_long_counts_against_the_monthly_limit` |
 | [Replies could be turned on another member, or on a forged address](bug-reflection.md#a-forged-address) | fixed | `replies_cannot_be_turned_on_another_node_of_the_run`, `a_forged_address_is_sent_little_more_than_was_sent_in_its_name` |
 | [Each new connection can turn 16 KB on a forged address](bug-reflection.md#what-is-left) | **not reached** | `known_bug_new_connections_earn_nothing_to_turn_on_a_forged_address` |
-| [A newcomer's only address has changed](bug-unreachable-hosts.md) | **impossible** | No packet can pass between it and the swarm. `known_bug_a_newcomer_joins_though_the_only_address_in_its_invite_has_changed` |
 | [A contact can name any address, which is then dialled for 10 s](bug-reflection.md#what-is-left) | **not reached** | A probe would cost every first call a round trip. `known_bug_an_address_that_a_contact_names_is_sent_little_more_than_the_contact` |
 | [Other users of a computer read a key and deleted a node](bug-other-users.md) | fixed | `other_users_get_neither_a_members_key_nor_the_pages_token` |
 | [An invite that is given as an argument is public for an instant](bug-other-users.md) | **impossible** | The system lists it before the program runs. `known_bug_an_invite_that_is_given_as_an_argument_is_never_public` |
@@ -233,8 +243,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [One that pretends its work is held back still does](bug-unsaving-owner.md) | **tried and failed** | Taking such parts dropped honest work. `known_bug_an_owner_that_pretends_its_work_is_held_back_loses_its_part` |
 | [Crude noise was saved after an election, or in a part's first seconds](bug-claims-of-time.md) | fixed | `a_new_leader_believes_no_more_training_time_than_has_passed`, `noise_is_refused_in_a_parts_first_seconds_whatever_age_it_claims` |
 | [And after a minute of unsaved training](bug-crude-noise.md) | fixed | `noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` |
-| [A leader checks nobody's receipts for its own parts](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **tried and failed** | Asking its holders didn't stop a false claim of time. `known_bug_a_leader_cannot_save_its_own_part_without_receipts` |
-| [A census goes on from a copy that holders took on a false claim of time](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **not reached** | `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training` |
+| [A leader checks nobody's receipts for its own parts, and so can save noise](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **tried and failed** | Asking its holders didn't stop a false claim of time. `known_bug_a_leader_cannot_save_its_own_part_without_receipts` |
+| [A census goes on from a copy that holders took on a false claim of time](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **not reached** | A ban and a rollback undo it. `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training` |
 | [One person could hold two of a council's keys by default](bug-other-users.md#personal-invites-are-the-default) | fixed | `a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address` |
 | [Two replicas together can erase a council's parts, and an owner with a holder can pass any save](../SECURITY.md#what-is-not) | **not reached** | The design is for one liar. |
 | [Pure clients filled lists, queues, tickets and relays, and had losses reported](bug-pure-clients.md) | fixed | `a_members_pure_clients_take_no_place_on_a_councils_list`, `a_crowd_of_readers_keeps_nobody_from_a_leader`, `a_pure_client_cannot_have_a_loss_reported_after_a_recovery` |
@@ -242,7 +252,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |
 | [Any peer kept a small council from electing, with a huge revision](bug-councils-that-never-elect.md) | fixed | `a_newcomers_made_up_revision_does_not_keep_a_small_council_from_electing` |
 | [A host that lies only in backward calls is not named](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | `known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used` |
-| [A lie about room starts a run early, and the Python client screens no answers](../SECURITY.md#what-is-not) | **not reached** | `known_bug_a_member_that_overstates_its_room_starts_no_run` |
+| [A lie about room starts a run early](gathering.md#not-done) | **not reached** | `known_bug_a_member_that_overstates_its_room_starts_no_run` |
+| [The Python client screens no answers](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | The known issues have it with the lying owner. |
 | [A patient owner spoils its parts](bug-needs-recomputing.md) | **tried and failed** | Tighter bounds only slowed it, and held honest work back. Only recomputing would tell, which was not built. `known_bug_a_patient_owner_cannot_spoil_the_saved_model`. A ban and a rollback undo it: `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` |
 | [One of only two trainers reverses its gradients](bug-needs-recomputing.md) | **tried and failed** | The rule that we tried named both. `known_bug_one_of_only_two_trainers_that_reverses_its_gradients_is_named`. A ban and a rollback undo it: `a_ban_and_a_rollback_undo_what_one_of_only_two_trainers_has_done` |
 
@@ -266,14 +277,13 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A full disk counted as a voter's restart](bug-full-disk-restart.md) | fixed | `five_of_nine_voters_go_on_saving_after_their_disks_have_been_full` |
 | [Under short-lived leaders no dead owner was replaced](bug-short-lived-leaders.md) | fixed | `the_parts_of_dead_leaders_get_new_owners_while_one_leader_dies_after_another`, `a_dead_members_parts_get_new_owners_though_no_leader_lasts_for_ten_seconds` |
 | [A new leader's `status` said that more members must join](bug-new-leaders-false-shortage.md) | fixed | `a_new_leader_that_has_yet_to_hear_its_members_does_not_say_that_more_must_join` |
+| [So did a council's last voter](bug-new-leaders-false-shortage.md) | fixed | `the_last_of_five_voters_says_who_must_return_and_not_that_more_must_join` |
 | [A council whose only voter is lost needs an order](bug-councils-that-need-an-order.md#those-that-stay) | **impossible** | That voter may only be cut off. `known_bug_a_council_goes_on_when_its_only_voter_is_lost` |
 | [So does one with four voters destroyed and a fifth restarted](bug-census-forgets.md) | **impossible** | It can't be told from a partition with one old disk. `known_bug_saving_goes_on_when_four_voters_are_destroyed_and_a_fifth_restarts` |
 | [And one of under seven that lacks a voter after a blackout](bug-councils-that-need-an-order.md#those-that-stay) | **tried and failed** | A smaller quorum gave two leaders in the model. `known_bug_five_voters_can_spare_one_after_a_blackout` |
 | [And one whose new leaders keep dying within 6 s](bug-councils-that-need-an-order.md#those-that-stay) | **tried and failed** | Six variants were tried. `known_bug_a_council_outlives_leaders_that_die_five_seconds_apart` |
 | [Owners wait if every copy of a rollback's order is lost](bug-councils-that-need-an-order.md#a-rollback-whose-order-is-lost) | **tried and failed** | Starting without it undid confirmed saves. `known_bug_owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost` |
-| [Followers stood against a leader that had already stopped leading](bug-neglected-parts.md) | fixed | `nobody_gives_notice_to_a_leader_that_has_stopped_leading` |
-| [A council's last voter said that more must join](bug-new-leaders-false-shortage.md) | fixed | `the_last_of_five_voters_says_who_must_return_and_not_that_more_must_join` |
-| [A part whose checkpoints stayed damaged was never saved again](bug-damaged-for-good.md) | fixed | `a_part_whose_checkpoints_stay_damaged_goes_to_another_owner_unasked` |
+| [Followers stood against a leader that had stopped leading](bug-neglected-parts.md) | fixed | `nobody_gives_notice_to_a_leader_that_has_stopped_leading` |
 | [A node died on a full disk, or couldn't start on one](bug-starting-and-resting.md) | fixed | `a_node_goes_on_when_its_log_cant_be_written`, `a_node_starts_on_a_full_disk` |
 | [A founder exited if its key was in use or gone, and a failed founding kept the key](bug-starting-and-resting.md) | fixed | `a_founder_waits_for_its_key_and_later_goes_on_without_it`, `a_key_whose_founding_failed_founds_from_another_folder` |
 | [A killed `init` couldn't be repeated](bug-cut-off-init.md) | fixed | `an_init_that_was_killed_at_its_very_end_can_be_repeated_but_a_run_without_its_key_is_left_alone` |
@@ -293,6 +303,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [The sides of a partition never merged](bug-partition-never-merges.md) | fixed | `two_sides_that_have_both_restarted_in_a_partition_merge_when_it_heals` |
 | [A running node never looked its invite's name up again](bug-unreachable-hosts.md) | fixed | `volunteers_behind_routers_follow_the_only_open_member_to_its_new_address` |
 | [Without a name, nobody finds the only known member that has moved](bug-unreachable-hosts.md) | **impossible** | Neither end can learn the other's address. `known_bug_volunteers_behind_routers_follow_the_only_open_member_without_a_host_name` |
+| [A newcomer's only address has changed](bug-unreachable-hosts.md) | **impossible** | No packet can pass between it and the swarm. `known_bug_a_newcomer_joins_though_the_only_address_in_its_invite_has_changed` |
 | [Joins were late through a flooded downlink, or to a capped uplink](bug-late-joins-and-floods.md) | fixed | `a_newcomer_joins_through_and_reaches_an_owner_whose_downlink_is_flooded`, `a_newcomer_reaches_an_owner_whose_capped_uplink_is_full` |
 | [Three joins were late in a rollback](bug-late-joins-and-floods.md#joins-in-a-rollback) | **not reached** | It could not be repeated. `newcomers_reach_their_experts_all_through_a_rollback` passes. |
 | [A member whose ban was lifted handed it to newcomers](bug-late-joins-and-floods.md#a-member-that-is-admitted-again) | fixed | `a_member_that_has_just_been_admitted_again_gives_a_newcomer_no_old_bans`, `a_member_that_was_down_when_a_ban_was_lifted_keeps_no_newcomer_from_an_expert` |
@@ -302,8 +313,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Joins to a starved owner are late](bug-late-joins-and-floods.md#a-starved-owner) | **tried and failed** | It now hands over, but only after 30 s. `known_bug_a_newcomer_reaches_the_expert_of_an_owner_with_a_thousandth_of_a_core` |
 | [So are joins through a starved node](bug-late-joins-and-floods.md#a-starved-owner) | **impossible** | A newcomer knows no other. `known_bug_a_newcomer_joins_through_a_node_with_a_ten_thousandth_of_a_core` |
 | [A client on 2 Mbps reaches few of thousands of experts at once](bug-late-joins-and-floods.md#still-open-a-downlink-of-2-mbps) | **tried and failed** | Six variants were tried. `known_bug_a_client_on_two_mbps_reaches_most_experts_when_it_calls_them_all_at_once` |
-| [An owner stopped serving while its expert was still in review](bug-owners-stop-in-a-review.md) | fixed | `an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone_on` |
-| [The same, if its council has forgotten that owner](bug-owners-stop-in-a-review.md) | **not reached** | `known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review` |
+| [Nobody serves an expert whose review lasts longer than the others'](bug-owners-stop-in-a-review.md) | **tried and failed** | Serving on let a deposed owner answer, so it was undone. `known_bug_an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone_on`, `known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review` |
 | [A reader on a slow link blamed the council](bug-slow-reader-blames-the-council.md) | fixed | `a_reader_whose_link_is_too_slow_is_told_so_and_not_that_the_holders_are_away` |
 | [An owner didn't notice that callers refused its certificate](bug-refused-certificate.md) | fixed | `an_owner_whose_certificate_is_refused_gets_another` |
 | [Memory rose by 16% under churn](bug-memory-under-churn.md) | no bug | In 72 minutes the live heaps rose by 4 MB at most. The rest was the allocator's. |
@@ -318,13 +328,16 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Two tests could choose the same port](bug-ports-of-tests.md) | done | No test forces that race. |
 | [The judges' blind spots](bug-blind-judges.md#what-the-judges-still-missed) | done | Each new rule has a planted violation. |
 | [The checker took an unconfirmed heir for a running owner](bug-unconfirmed-heir.md) | done | `an_heir_is_no_running_owner_until_its_council_has_confirmed_it` |
-| [The simulator took two known issues for new failures](bug-stranded-seeds.md) | done | Both seeds pass, and the order ends their stalls. |
+| [The simulator took two known issues for new failures](bug-stranded-seeds.md) | done | Both seeds pass, and the order ends their stalls. `a_change_that_faults_have_stranded_gets_the_organisers_order_only_if_it_was_sound` |
+| [Seeds never drew one of the attacks](bug-stranded-seeds.md#seeds-never-drew-no_pulls) | done | `they_draw_every_attack` |
+| [The judge of joins didn't know that an expert waited for room](bug-joins-to-waiting-experts.md) | done | `the_record_names_the_experts_that_wait_for_room` |
 | [Seeds draw what was never drawn](bug-blind-judges.md) | done | `they_draw_every_attack`, `they_draw_what_ordinary_use_brings` |
 | [The councils' three fuzzers are in the tree](bug-skipped-certificates.md) | done | `stories/wandering.rs` |
 | [2,000 new seeds on the final code](long-checks.md#five-hundred-new-seeds) | **not reached** | 500 were run, on earlier code. |
 | [Eleven loosened tests](bug-loosened-tests.md) | done | Five were restored, and six confirmed by a second reader. [Later changes](tests-that-changed.md) were read too. |
 | [Every promise checked from outside](../check/PROMISES.md) | done | Its table has each result, and the commit. |
 | [Every scenario and drill on the final code](long-checks.md) | **not reached** | That entry says which were run, and on what. |
+| [The long run with two slow hosts](long-checks.md) | **not reached** | In 20 million tokens the export kept within 0.03 bits of the trainers. But its last quarter was 0.002 above the third, so the script failed. |
 | [`home` and `full-size` timed on the final code](cost-of-the-fixes.md) | **not reached** | They were timed with the first fixes. |
 | [Two older fixes that were made by reading are replayed](a-day-of-churn.md) | **not reached** | An expert that was never saved again, and [a council of `loom` that never started](the-whole-loom.md#the-first-launch-failed). |
 | [Windows itself, macOS, Docker, systemd, real routers, and training on a graphics card](../docs/volunteers.md#what-has-been-tried) | **not reached** | Never run. |
