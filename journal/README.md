@@ -237,6 +237,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A second council](bug-second-council.md): a founder's first disk split the run for good, and a lone founder never resumed.
 - [A review or a census took a second council's copies for later saves](bug-second-councils-copies.md)
 - [A council's only voter could start a second one, where no note stopped it](bug-sole-voters.md)
+- [A council kept its one voter after a crowd had come while it waited for the organiser's folder](bug-learners-pile-up.md)
 - [An organiser that was cut off lost saves by `order recover`](bug-recovered-alone.md)
 - [After a change of leader, `status` said that more members must join](bug-new-leaders-false-shortage.md)
 - [Clients after a merge](bug-clients-after-a-merge.md): they took the true owners for impostors.

@@ -18,3 +18,7 @@ Seed 7310012 failed until that kind counted too. It now passes, and names the kn
 
 **Tried against it.** At first any infinite movement counted as damage. That dropped work which was only held back, and `an_owner_that_can_save_none_of_its_work_for_over_an_hour_keeps_it` failed. It took in a last save that memory had damaged too, which can be fetched again.
 Now only a checkpoint that its host finds younger than the last save counts. The test of that kind tells its fake host so, and the older tests are as they were.
+
+**Tried against it with whole nodes.** A fresh run and an imported one each had a rate of 0 and then of 5, two rollbacks, calendars set back by an hour and a day, a restart, a pause and a blackout. We also ran the stories of
+young experts' waypoints, of large experts and of one rollback after another. In about 100,000 measurements of movement no checkpoint was younger than its base, and none failed its own check. In the first two runs no `status` told of damage or of lost steps.
+By reading, an age only grows within an epoch, and an owner's base is always what it installed or has saved since.

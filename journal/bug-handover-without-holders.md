@@ -26,3 +26,5 @@ The owner was alive and had them.
 
 **Tried against that.** The slow owner's parts lost no step at 0.8, 0.5 and 0.1 Mbps, with a downlink as slow, or at 0.3 Mbps when a holder died or restarted in the middle.
 At 0.1 Mbps the handover took 50 minutes, since the shorter attempts come first. A `leave` at 0.5 Mbps gave up, and rightly said that two parts were unsaved and that the folder was needed.
+
+After ten minutes of training at 0.5 Mbps, the limit was lifted, or a member died, or two members' syncs took 3 s. On three seeds the slow owner's parts lost no step. Their next saves came within 18 s in the first case, and after 5 to 11 minutes in the others.

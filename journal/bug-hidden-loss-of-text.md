@@ -16,3 +16,5 @@ It takes longer if many other pieces are as rare, or rarer than the liars make t
 
 **Tried against it.** The leaf was the question's remainder by the length that the holder claimed, and an excerpt proves little of the length. So a liar that had kept one kibibyte could name a length for which that was the leaf.
 In `one_kept_excerpt_answers_few_questions_whatever_length_is_claimed` it answered 100 questions of 100. The remainder is now by a power of two, so it must keep the piece's first half or more. One that does can still hide that the rest is lost.
+
+**Tried against that.** No honest excerpt was disbelieved or too long in 40,473 questions: every length from 0 to 4,200 bytes, and those around the edges of leaves up to a whole piece, each at nine places.

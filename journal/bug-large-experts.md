@@ -73,3 +73,8 @@ Until the save has come, a trainer has the same numbers from an honest large exp
 just after each save and with huge noise otherwise. Now a verdict excuses only answers of up to four times the largest that was borne out. `one_true_answer_excuses_no_noise_that_is_far_larger` fails without that. No whole swarm has played the attack.
 An honest expert that grows fourfold between two checks is left out until the next. Such a liar can still send noise within that size, and is not named while it answers truly near its saves, which is
 the known issue of [an owner that serves other weights than its version names](bug-blind-judges.md).
+
+**Tried against the limit of four times.** An honest expert needn't grow to pass it, since an answer's size depends on its rows. We made eight trained experts' weights four times as large, at widths of 8 and 32, and gave them real text.
+With one row an answer, 6 to 27% of an expert's answers were over the limit after one check, up to 5% after four, and up to 1% after ten. With four rows it was up to 10% after one check, and with 16 rows up to 0.5%.
+After a check of a quiet row the export was up to 0.2 bits from a trainer's score, just as before any check: `known_bug_an_export_is_what_trainers_see_after_they_have_checked_only_a_quiet_answer`.
+So the limit lengthens that known issue by a few checks. We kept it, since without it one true answer lets in noise of any size, and tried no other rule. The tests of whole nodes pass on four other seeds.

@@ -11,3 +11,5 @@ That traded a wait for a wrong answer, so we undid it all. The test stays, and p
 
 **No fix, and its cost.** The expert waits: `known_bug_an_owner_serves_on_while_its_expert_is_in_review_though_other_parts_have_gone_on`. If the record has gone back to before the owner was given the part, the attempt didn't reach it anyway:
 `known_bug_an_owner_that_its_council_has_forgotten_serves_on_while_its_expert_is_in_review`.
+
+**Tried against the undoing.** The code of polls, tasks and assignments is what it was before the attempt, but for `lacks_voters`, which belongs to another fix. The test of the deposed owner passes on two more seeds.

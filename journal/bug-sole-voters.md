@@ -51,6 +51,9 @@ had grown on newcomers alone a second council still began, with all four former 
 **Tried against it.** After `order recover` on the founder, with a folder that is full or unreadable, and with a power cut at five moments while its own disk syncs more slowly than the folder. It went on each time, on five seeds:
 `a_council_is_recovered_on_the_founder_although_the_organisers_folder_is_full_or_unreadable` and `the_note_stops_no_founder_whose_own_slow_disk_loses_power_just_after_a_recovery`.
 
+A swarm also shrank to its founder and grew again three times over: with one council and three, with old members and new, and with restarts and `order recover` between. On three seeds it had grown within 13 s each time, and saved.
+But members that keep coming while the folder is slow or full [can leave the council with one voter](bug-learners-pile-up.md).
+
 **What is left.** They don't wait for a write that fails: `known_bug_a_founder_that_could_write_no_note_of_a_later_growth_starts_no_second_council`. We built that too, and undid it. The expected failure then passed, but
 `a_swarm_grows_again_and_saves_although_the_organisers_folder_cannot_be_written` failed. A small swarm whose organiser has put the key's drive away would stop saving whenever it had been down to two. No rule passes both,
 since nothing else outlasts the founder's disk.

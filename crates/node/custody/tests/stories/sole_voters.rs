@@ -659,3 +659,25 @@ fn a_founder_says_so_while_it_waits_for_the_organisers_folder() {
         assert!(swarm.voters().len() > 1 && !swarm.has_trouble(0, "organiser's folder"));
     });
 }
+
+/// Members keep coming while promotions wait for the note. See `journal/bug-learners-pile-up.md`.
+#[test]
+#[should_panic(expected = "until the council grows")]
+fn known_bug_a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full() {
+    run(902, async |bed| {
+        let mut swarm = Swarm::new(bed, 12);
+        let folder = swarm.organiser_folder.clone().unwrap();
+        folder.set_full(true);
+        for _ in 0..70 {
+            swarm.grow(1).await;
+            swarm.wait(1).await;
+        }
+        swarm.wait(30).await;
+        assert_eq!(swarm.voters(), [0]);
+        folder.set_full(false);
+        swarm.until("the council grows", 60, |swarm| swarm.voters().len() > 1).await;
+        swarm.train(true);
+        swarm.save_all(60).await;
+        swarm.until("it is whole", 120, Swarm::has_whole_council).await;
+    });
+}
