@@ -41,4 +41,8 @@ A larger quorum costs only more keys, and an interval's nearest keys can be foun
 With those the same person can also raise the count directly. Scorers can't be counted by IP address, since scores come second-hand and from disk. Taking no floor from others in an open run would bring back the dips above, for honest runs. Personal invites are the remedy, and the default.
 
 **Still open: an owner that visits the model slowly.** An heir goes on from the count in its save. So one member that has had most experts in turn has raised the median too, and can end the run early
-(`known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count`). Only the owner sees the rows, and an honest count can leap when a crowd joins. We tried no fix. A rollback undoes it, and no save is lost.
+(`known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count`). Only the owner sees the rows, and an honest count can leap when a crowd joins. A rollback undoes it, and no save is lost.
+
+We tried having a trainer remember which experts had leapt past four medians, and take the median from the rest. That test then counted 2,800 rows of 1,000, within its bound, and the rule's other tests passed. But a trainer that
+came afterwards counted 60 billion, and its hosts and the curve hear its count. And a liar that only quadruples each count is never marked: three tours gave 2,800, 10,000 and 38,800. So we didn't keep it, and didn't play it in a whole swarm.
+No rule on the counts alone can help the late trainer. It sees just what it would if 60 experts were old and 40 had only now got room.

@@ -12,6 +12,7 @@ is not saved again, so its copy kept the whole file.
 
 **No fix is possible** where the copies that must be kept fill every disk by themselves. A save is synced before the last may
 go, so it needs room beside it, with or without a rollback. `status` says so, and the model can be exported.
+`known_bug_saving_goes_on_when_the_needed_copies_fill_every_disk` shows it, and that each last save stays on three disks.
 
 **Cost.** While a file is rewritten, the folder is over its limit by up to that file, which is at most 2 MB.
 

@@ -36,3 +36,6 @@ counts as starved itself, for five minutes. It stays if two other voters are sta
 **Cost.** An election. Where three or more voters are starved, failover is as slow as before. We didn't run `modest` again, in which all are slow.
 
 **Tried against it.** With one, two, three or all nine voters slow and flooded for 400 s, the lead moved at most once, no step was dropped, and every part was served at the end.
+
+**Still open.** With the leader and three other voters in that state, the repair took 105, 21 and 95 s (`known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog`). We tried passing the lead on however many are starved.
+It then took 32, 21 and 32 s, which is better and still late. We didn't keep that. Where the lead is too much for anyone it could go round all nine voters, with an election each time, and we have not run such a swarm with it.

@@ -128,10 +128,10 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A half-written file warned for good](bug-half-written.md) | fixed | `a_bundle_that_a_power_cut_has_left_half_written_is_no_cause_for_a_warning` |
 | [Repair waited behind ordinary saves, and `status` said nothing](bug-slow-repair.md) | fixed | `on_a_slow_link_repair_goes_ahead_of_ordinary_saves`. The whole `loom` was not run again. |
 | [Repair waited for a failover, or for a leader with a backlog](bug-repair-without-an-owner.md) | fixed | `a_save_outlives_holders_that_die_one_at_a_time_while_no_heir_can_load_it`, `a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute` |
-| [Failover is still slow where three or more voters are starved](bug-repair-without-an-owner.md#a-leader-with-a-backlog) | **not reached** |  |
+| [Failover is still slow where three or more voters are starved](bug-repair-without-an-owner.md#a-leader-with-a-backlog) | **tried and failed** | Always passing the lead on took 32 s where it takes 100, which is still late, and could send it round. `known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog` |
 | [Experts changed owner 300 times after two crashes](the-whole-loom.md) | **not reached** | Seen once, and not traced. |
 | [Disks filled up with dropped copies](bug-full-of-dropped-copies.md) | fixed | `saving_goes_on_after_a_rollback_on_disks_with_room_for_twice_what_they_must_keep` |
-| [Nothing is saved if the needed copies fill every disk](bug-full-of-dropped-copies.md) | **impossible** | A save is synced before the last may go. `status` says so. |
+| [Nothing is saved if the needed copies fill every disk](bug-full-of-dropped-copies.md) | **impossible** | A save is synced before the last may go. `status` says so. `known_bug_saving_goes_on_when_the_needed_copies_fill_every_disk` |
 
 ## Wrong answers
 
@@ -163,7 +163,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A crash took hours off the curve](bug-count-of-tokens.md) | fixed | `a_crash_late_in_a_long_run_takes_no_old_points_off_the_curve` |
 | [A finished run trained again after a blackout](bug-count-of-tokens.md) | fixed | `the_count_falls_only_once_every_expert_has_been_heard_of`. That this was the cause is our reading; the failure was never traced. |
 | [In an open run, three keys make a point of the curve](bug-count-of-tokens.md) | **impossible** | Keys are free. `known_bug_one_persons_keys_make_no_point_on_an_open_runs_curve` |
-| [An owner that has had most experts in turn inflates the count](bug-count-of-tokens.md) | **not reached** | A rollback undoes it. `known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count` |
+| [An owner that has had most experts in turn inflates the count](bug-count-of-tokens.md) | **tried and failed** | Remembering which experts had leapt helped no later trainer, and a slower liar passed. A rollback undoes it. `known_bug_an_owner_that_has_had_most_experts_in_turn_does_not_inflate_the_count` |
 | [A lookup was called complete with 11 of 19 writers](bug-partial-lookup.md) | fixed | `a_server_calls_a_listing_complete_only_once_writers_have_come_to_it_for_that_key` |
 | [A lying server hid a host](bug-partial-lookup.md#a-server-that-lies) | fixed | `a_server_that_calls_a_partial_listing_complete_keeps_no_host_out_of_a_lookup`, `a_lying_server_hides_no_host_while_the_keys_other_servers_are_overdue` |
 | [The only member that a newcomer knows hides a host](bug-partial-lookup.md#a-server-that-lies) | **impossible** | A lone founder says just the same. `known_bug_the_only_member_that_a_newcomer_knows_hides_no_host_from_it` |
@@ -175,11 +175,12 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A look under `no_grad` stopped the experts from learning](bug-python-gradients.md) | fixed | `test_looking_at_the_experts_without_gradients_does_not_cut_the_graph` |
 | [The Python example's loss jumped about](bug-example-loss.md) | fixed | `test_the_example_learns_and_is_short` |
 | [Rows of odd widths were not rotated](bug-odd-widths.md) | fixed | `rotated_rows_are_as_near_as_their_bits_allow_whatever_their_outliers_and_their_errors_cancel` |
-| [An import's rate starts at its highest, and something once sent rows in a paused run](balancing.md#after-a-pause) | **not reached** | The guide tells of the first, and the second was never traced. |
+| [An import's rate starts at its highest](starting-from-an-export.md#left-as-it-is) | no bug | It is the new run's own schedule, which can warm up. `the_rate_warms_up_holds_and_decays` |
+| [Something once sent rows in a paused run](balancing.md#after-a-pause) | **not reached** | It could not be repeated, and was never traced. |
 | [A node that rested first forgot its limits and invite](bug-starting-and-resting.md) | fixed | `a_node_that_rests_before_it_joins_remembers_its_invite_and_its_limits` |
 | [A clock that was set back cleared the month's count](bug-starting-and-resting.md) | fixed | `a_clock_that_is_set_back_past_a_billing_day_and_then_right_keeps_the_count` |
 | [So did one that jumped ahead](bug-clock-ahead.md) | fixed | `a_clock_that_jumps_past_a_billing_day_and_is_set_right_keeps_the_count` |
-| [While it is ahead, the node spends a fresh month's shares](bug-clock-ahead.md) | **not reached** | Its own clock can't tell a jump from a month off, and asking its peers' was not tried. `known_bug_a_clock_that_is_a_month_ahead_gives_no_fresh_cap` |
+| [While it is ahead, the node spends a fresh month's shares](bug-clock-ahead.md) | **tried and failed** | Taking the count along starved a computer that had been off. Its peers' date miscounted at each start. Keeping that on disk was not built. `known_bug_a_clock_that_is_a_month_ahead_gives_no_fresh_cap` |
 | [A node near its cap stopped without handing over](bug-handover-at-a-cap.md) | fixed | `no_handover_is_cut_short_by_a_small_cap` |
 | [A node sent a little more than its upload limit](bug-upload-limit.md) | fixed | `a_node_with_more_to_send_passes_its_upload_limit_in_no_fifteen_seconds` |
 
@@ -225,8 +226,9 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Other users of a computer read a key and deleted a node](bug-other-users.md) | fixed | `other_users_get_neither_a_members_key_nor_the_pages_token` |
 | [An invite that is given as an argument is public for an instant](bug-other-users.md) | **impossible** | The system lists it before the program runs. `known_bug_an_invite_that_is_given_as_an_argument_is_never_public` |
 | [A thief's text survived the key's replacement](bug-replace-key.md) | fixed | `a_new_key_undoes_a_thiefs_text_and_bans` |
-| [A replaced key can still give a newcomer a false run file](bug-replace-key.md#a-newcomer-that-joins-through-the-thief) | **not reached** | No rule can mend it for an old invite, but later ones could name the new key. `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file` |
-| [It can also sign a rival first council, and the recovery key can't be replaced](../SECURITY.md#what-is-not) | **not reached** |  |
+| [A replaced key can still give a newcomer a false run file](bug-replace-key.md#a-newcomer-that-joins-through-the-thief) | **tried and failed** | No rule can mend it for an old invite. A hash in the founding's id shut older runs out, or was too short. A new form of invite was not built. `known_bug_a_replaced_key_gives_no_newcomer_a_false_run_file` |
+| [It can also sign a rival first council](bug-replace-key.md#a-rival-first-council) | **tried and failed** | Refusing the old key refused the true council too. A new form of order was not built. `known_bug_a_replaced_key_founds_no_rival_first_council` |
+| [The recovery key can't be replaced](../SECURITY.md#what-is-not) | **not reached** |  |
 | [A connected client never learned of a later ban](bug-late-bans.md) | fixed | `a_client_that_connected_before_a_ban_refuses_the_banned_key` |
 | [One member had honest members named for a week](bug-framed-members.md) | fixed | `trainers_that_a_shards_owner_has_framed_are_not_left_named_once_it_is_banned`, `one_trainer_cannot_have_an_honest_owner_named_for_false_saves` |
 | [A shard's owner stalled training or framed trainers, and newcomers believed any lender](bug-shard-owners.md) | fixed | `a_shards_owner_that_answers_no_pulls_is_relieved_of_its_shards`, `trainers_that_a_shards_owner_has_framed_find_it_out` |
@@ -251,7 +253,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A member has a false loss reported after a recovery](bug-pure-clients.md) | **tried and failed** | Wanting a second witness hid true losses, and so did wanting the owner's signature. `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery` |
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |
 | [Any peer kept a small council from electing, with a huge revision](bug-councils-that-never-elect.md) | fixed | `a_newcomers_made_up_revision_does_not_keep_a_small_council_from_electing` |
-| [A host that lies only in backward calls is not named](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | `known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used` |
+| [A host that lies only in backward calls is not named](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **tried and failed** | A check without the weights caught a plain reversal, and not a slightly altered one. Recomputing was not built. `known_bug_an_input_gradient_that_its_host_has_reversed_is_not_used` |
 | [A lie about room starts a run early](gathering.md#not-done) | **not reached** | `known_bug_a_member_that_overstates_its_room_starts_no_run` |
 | [The Python client screens no answers](bug-needs-recomputing.md#a-host-that-lies-only-in-backward-calls) | **not reached** | The known issues have it with the lying owner. |
 | [A patient owner spoils its parts](bug-needs-recomputing.md) | **tried and failed** | Tighter bounds only slowed it, and held honest work back. Only recomputing would tell, which was not built. `known_bug_a_patient_owner_cannot_spoil_the_saved_model`. A ban and a rollback undo it: `an_owner_that_creeps_away_from_what_it_serves_is_named_and_a_ban_and_a_rollback_undo_it` |

@@ -201,23 +201,27 @@ fn a_rewrite_that_fails_on_a_full_disk_leaves_no_draft() {
 }
 
 /// A slow leader gets more packets than it can read, and two holders of a save die. Returns how long the repair took, and
-/// whether the leader's `status` said why. On some draws it is voted out first, so there are three.
-fn repairs_under_a_backlog() -> [(Duration, bool); 3] {
+/// whether the leader's `status` said why. On some draws it is voted out first, so there are three. So many
+/// `other_voters` are in the leader's plight too.
+fn repairs_under_a_backlog(round: u64, other_voters: usize) -> [(Duration, bool); 3] {
     [(616, 0.03, 2), (618, 0.05, 4), (620, 0.1, 10)].map(|(seed, speed, packets_per_ms)| {
-        run(seed, async |bed| {
+        run(seed + 10 * round, async |bed| {
             let swarm = Swarm::training(bed, 16, 18).await;
             swarm.rest().await;
             let ((part, owner), leader) = (swarm.ordinary_part(), swarm.voters()[0]);
             let other = swarm.holders(part).into_iter().find(|one| ![owner, leader].contains(one)).unwrap();
-            swarm.machine(leader).set_cpu(speed);
-            let (flooder, address) = (swarm.bed.machine(), swarm.machine(leader).address());
-            let (world, socket) = flooder.boot();
-            world.clone().spawn(async move {
-                loop {
-                    (0..packets_per_ms).for_each(|_| socket.send(address, &[0; 20]));
-                    world.sleep(Duration::from_millis(1)).await;
-                }
-            });
+            let others = swarm.voters().into_iter().filter(|one| ![leader, owner, other].contains(one));
+            for slow in others.take(other_voters).chain([leader]) {
+                swarm.machine(slow).set_cpu(speed);
+                let (flooder, address) = (swarm.bed.machine(), swarm.machine(slow).address());
+                let (world, socket) = flooder.boot();
+                world.clone().spawn(async move {
+                    loop {
+                        (0..packets_per_ms).for_each(|_| socket.send(address, &[0; 20]));
+                        world.sleep(Duration::from_millis(1)).await;
+                    }
+                });
+            }
             swarm.wait(8).await;
             swarm.kill(&[owner, other]);
             let (began, mut has_said) = (swarm.bed.now(), false);
@@ -233,12 +237,42 @@ fn repairs_under_a_backlog() -> [(Duration, bool); 3] {
 
 #[test]
 fn a_leader_with_a_backlog_says_so_and_has_saves_repaired_in_the_end() {
-    assert!(repairs_under_a_backlog().iter().any(|&(_, has_said)| has_said));
+    assert!(repairs_under_a_backlog(0, 0).iter().any(|&(_, has_said)| has_said));
 }
 
 /// Spare copies wait for the leader's verdict too, so it must pass the lead on.
 #[test]
 fn a_leader_with_a_backlog_has_saves_repaired_within_half_a_minute() {
-    let repairs = repairs_under_a_backlog();
+    let repairs = repairs_under_a_backlog(0, 0);
     assert!(repairs.iter().all(|&(took, _)| took < seconds(30)), "the repair was late: {repairs:?}");
+}
+
+/// See `journal/bug-repair-without-an-owner.md`.
+#[test]
+#[should_panic(expected = "the repair was late")]
+fn known_bug_saves_are_repaired_within_half_a_minute_though_four_voters_have_a_backlog() {
+    // Two draws in five are in time.
+    for repairs in (0..4).map(|round| repairs_under_a_backlog(round, 3)) {
+        assert!(repairs.iter().all(|&(took, _)| took < seconds(30)), "the repair was late: {repairs:?}");
+    }
+}
+
+/// See `journal/bug-full-of-dropped-copies.md`.
+#[test]
+#[should_panic(expected = "nothing has been saved")]
+fn known_bug_saving_goes_on_when_the_needed_copies_fill_every_disk() {
+    run(622, async |bed| {
+        let swarm = Swarm::training(bed, 8, 10).await;
+        swarm.rest().await;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(Some(1000)));
+        swarm.wait(10).await;
+        let saves = || Vec::from_iter(swarm.parts().map(|part| swarm.saved(part)));
+        let before = saves();
+        swarm.train(true);
+        swarm.wait(120).await;
+        for part in swarm.parts() {
+            assert!(swarm.disks_with(part).await.len() >= 3, "a save has been given up");
+        }
+        assert!(saves() != before, "nothing has been saved");
+    });
 }
