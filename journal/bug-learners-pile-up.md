@@ -6,6 +6,8 @@ Nor did a new run's, whose folder had been full meanwhile and had room again. `s
 **Cause.** The planner takes its promotions for granted, so it removes no spare learner, and it goes on adding those of better rank. Each addition is a new configuration, which a later growth must note again.
 Near 48 replicas every change that it plans has too many, and is not proposed.
 
-**No fix yet, and its cost.** The run depends on its founder as if nobody had come.
+**Fix** (`replica/reconfiguration.rs`). While promotions wait for the note, a council of 24 replicas or more adds no learner. With syncs of 5 and 15 s it now grew after 43 and 52 s.
 
-**Test.** `known_bug_a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full` fails so on six seeds of six.
+**Test.** `a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full` failed on six seeds of six, and passes on them.
+
+**Cost.** None that we saw. With fewer replicas nothing has changed, so a slow drive can still hold a growth up for a minute or two while members keep coming.

@@ -17,7 +17,7 @@ use rand::Rng as _;
 use super::leader::LeaderState;
 use super::{FirstMembers, Heard, Replica};
 use crate::consensus::{ConfChange, Configuration, RaftNode, is_met_after};
-use crate::limits::{CALL_TIME, MEMBER_LATE, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
+use crate::limits::{CALL_TIME, MEMBER_LATE, REPLICAS_MAX, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
 use crate::scheduler::VoterPlan;
 use crate::snapshots::calendar::own_date_s;
 use crate::state_machine::{Authority, Command, CouncilState};
@@ -59,6 +59,10 @@ impl Replica {
         let promoted = conf_change.promote.iter().filter_map(|&replica| configuration.peer(replica));
         if conf_change.promote.len() > 1 && first_members.lacks((configuration, state), promoted) {
             conf_change.promote.clear();
+            // The planner drops no spare learner while it promotes, so they would pile up until no change fits.
+            if configuration.replicas().count() >= REPLICAS_MAX / 2 {
+                conf_change.add_learners.clear();
+            }
         }
         let sole = limit_shrinking(&mut conf_change, configuration, authority, leader_state.certifying);
         let staying =

@@ -662,8 +662,7 @@ fn a_founder_says_so_while_it_waits_for_the_organisers_folder() {
 
 /// Members keep coming while promotions wait for the note. See `journal/bug-learners-pile-up.md`.
 #[test]
-#[should_panic(expected = "until the council grows")]
-fn known_bug_a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full() {
+fn a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full() {
     run(902, async |bed| {
         let mut swarm = Swarm::new(bed, 12);
         let folder = swarm.organiser_folder.clone().unwrap();
