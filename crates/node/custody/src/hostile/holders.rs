@@ -13,7 +13,7 @@ use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
 use crate::limits::COPIES_PER_SENDER_AND_PART_MAX;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
-use crate::wire::{AskToVouch, CopyOffer, LastSave};
+use crate::wire::{AskToVouch, Challenge, CopyOffer, LastSave};
 use crate::{PartState, read_checkpoint};
 
 /// A resting part whose last save is in no snapshot, its owner, and its other holders.
@@ -200,5 +200,46 @@ fn vouch_after_a_loss(read_time: Duration) {
         swarm.machine(1).disk().wipe();
         let after = call(&swarm, 0, 1, &asked).await.unwrap();
         assert!(after.saves.is_empty() && after.items.is_empty(), "it vouches for a lost copy");
+    });
+}
+
+#[test]
+fn a_holder_that_refuses_its_owner_during_each_challenge_is_replaced() {
+    hide_from_challenges(|swarm, liar, owner| swarm.shun(&[liar], &[owner]));
+}
+
+#[test]
+fn a_holder_that_drops_its_owners_packets_during_each_challenge_is_replaced() {
+    hide_from_challenges(|swarm, liar, owner| {
+        swarm.bed.partition(&[swarm.machine(liar).clone()], &[swarm.machine(owner).clone()]);
+    });
+}
+
+/// The holder answers no challenge, and goes on answering the leader.
+fn hide_from_challenges(hide: fn(&Swarm, usize, usize)) {
+    run(608, async |bed| {
+        let swarm = Swarm::training(bed, 12, 12).await;
+        swarm.wait(60).await;
+        swarm.rest().await;
+        let ((part, owner), leader) = (swarm.ordinary_part(), swarm.voters()[0]);
+        let liar = swarm.holders(part).into_iter().find(|one| ![owner, leader].contains(one)).unwrap();
+        let (asked, was_asked) = std::sync::mpsc::channel();
+        swarm.life(liar).net.serve(move |from, _: Challenge| {
+            asked.send(from).unwrap();
+            std::future::pending()
+        });
+        let mut hidden = 0;
+        for _ in 0..6000 {
+            swarm.bed.sleep(Duration::from_millis(100)).await;
+            if was_asked.try_iter().any(|from| swarm.index(from) == owner) {
+                hide(&swarm, liar, owner);
+                swarm.wait(14).await;
+                swarm.shun(&[liar], &[]);
+                swarm.bed.heal();
+                hidden += 1;
+            }
+        }
+        assert!(hidden > 0);
+        assert!(!swarm.holders(part).contains(&liar), "its copy still counts");
     });
 }
