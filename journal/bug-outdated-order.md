@@ -17,3 +17,7 @@ replica has confirmed. A council whose own is another closes it, whatever the ca
 **On real processes.** Five of nine were killed a second after the order, and `order recover` followed. The command ordered a second, and ended 32 s after the recovery with that one complete. The first stayed incomplete.
 
 **Cost.** A new kind of order, 32 to 160 bytes longer, and a field each in the list and in its check. Two reviews of one council that are dated to the same second still look alike.
+
+**Tried against it.** The command was given 0 to 80 s after a blackout, in runs of one council and of three, with all members back or one away. Eight of nine cases gave a complete snapshot, within 75 s. In the ninth, given at once
+with a member away, no council listed its snapshots within a reader's 40 s, and the command said so. Two are kept in `a_snapshot_can_be_ordered_while_three_councils_review_their_records`.
+No second replica confirms that an order is closed, so a lying leader can make the command fail, as it can by not listing.

@@ -16,3 +16,6 @@ We chose that over an election. An honest leader may need hours on slow links, a
 
 **Limits.** It buys time for a ban: each voter makes about 160 copies an hour at most, for as long as it has room. Named holders that don't answer are counted, as long as three others confirm the copy. These
 copies have no leader's voucher, so a council that has forgotten the snapshot needs two of them.
+
+**Tried against it.** Swarms of 4, 6 and 20 lost a member and gained one, six times in nine minutes. Every part ended with five copies, or four in the smallest, so voters added none to an honest leader's. The snapshot read the same.
+Slow links were not tried.

@@ -12,3 +12,5 @@
 
 **What is left.** What the holder can't read in that second is still taken from the index: `known_bug_a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost`. In a large swarm a holder shares few parts with a leaver, but
 in a small one it can be gigabytes. Reading all of that would outlast the leaver's minute, and tell honest members to keep their folders. We didn't build a longer wait. A holder that lies is still believed, and leaves two copies.
+
+**Tried against it.** With every read taking 0.3 or 1.5 s, one or five of twelve members left at once. Each was told within 21 s that its folder could go.

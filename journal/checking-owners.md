@@ -129,3 +129,8 @@ In the first, two trainers had accused it within 76 s. Its heirs then loaded the
 too, from 1.88 to 4.22. As many experts as it had ruined missed the last reachability sweep, here and in the table
 above. In the simulator their calls were answered, so we suppose that the outputs were too large to be accepted. The ban
 and the rollback were tried in the simulator only, since the lab can't give orders.
+
+## A holder that hides from challenges
+
+Not answering is a failure only while the link still works, so we feared that a holder could hide behind a silence. One that refuses its owner, or drops that owner's packets, for 14 s at each challenge is replaced all the same:
+`a_holder_that_refuses_its_owner_during_each_challenge_is_replaced` and `a_holder_that_drops_its_owners_packets_during_each_challenge_is_replaced`. The tests don't ask that it be accused.
