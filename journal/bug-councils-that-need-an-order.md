@@ -35,6 +35,9 @@ Each waits and loses nothing, and its test also asserts that `status` names `ord
 | A council of under seven lacks a voter after a blackout. | With five, two old disks and the absent voter may have made a save that the others can't know of. For six, see below. | `known_bug_five_voters_can_spare_one_after_a_blackout` |
 | Each new leader dies within about 6 s. | A voter is lost each time, and replacing it takes a leader that long. [Six variants were tried](keeping-a-majority.md#when-the-leader-dies-first). | `known_bug_a_council_outlives_leaders_that_die_five_seconds_apart` |
 
+It can also happen when only the nine founders die, 3 s apart and the leader first. `a_council_outlives_founders_that_die_leader_first_soon_after_a_crowd_has_come` passed 19 of 20 sets of three seeds at `2b161058`,
+where 1.0.0-rc.1 had passed 60 seeds of 60. With `HIVEMESH_SEED_SHIFT=4` the council stops in the middle of a change of voters, and `status` asks for `order recover`. We didn't trace that seed.
+
 **An attempt that failed.** Half of an even council meets every majority. So we let a quorum be any majority of which half the voters are reliable, and six voters then
 started without one, and eight without two. Every story passed. The model checker found two leaders in one term, with four voters and with six: two elections overlap, and each
 counts a voter that has forgotten its vote in the other. We undid it.
