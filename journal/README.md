@@ -231,6 +231,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [An outdated order](bug-outdated-order.md): `order snapshot` didn't notice a recovery, and a forgotten order was taken again.
 - [Unrepaired snapshots](bug-unrepaired-snapshots.md): a lying leader let their copies dwindle.
 - [Vouching unread](bug-vouching-unread.md): a holder told a leaver of copies that it had lost.
+- [Two replicas](bug-two-replicas.md): together they can erase a council's parts.
 - [A stray copy](bug-stray-copies.md): a council that had forgotten a snapshot inherited a copy that was never entered.
 - [A swarm that is off at night](bug-nights.md): the snapshots that stand in for its daily ones were not taken, or not kept.
 - [A run that is founded twice](bug-founded-twice.md): why its first invite leads to either swarm.

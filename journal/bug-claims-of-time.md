@@ -27,9 +27,13 @@ That was [mended later](bug-held-back-waits.md).
 Holders believe any claim of time, and it lifts their bound. Only a leader checks it, on the receipts. So two liars can have crude noise saved at once, where a patient owner needs minutes. A ban and a rollback undo both.
 
 - A leader needn't read its own receipts, which are not in the log: `known_bug_a_leader_cannot_save_its_own_part_without_receipts`.
-- An owner needn't ask for the commit, and a census then goes on from the copy: `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training`. We made no attempt in code. A holder that has just
+- An owner needn't ask for the commit, and a census then goes on from the copy: `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training`. A holder that has just
   joined can't tell for how long a part has gone unsaved, and must take honest work that [was held back for hours](bug-held-back-saves.md).
 
 **An attempt that failed.** A follower appended a leader's own save only once one of its other holders had shown the copy. That stopped a leader that had sent its holders nothing, but not one that had sent them the noise
 with a claim of years. We undid it. Followers would have to judge the time themselves, from receipts in the log. They would then refuse an honest leader's entries whenever their clocks had stood still, or its log came from
 an older release, and that stops a council. The liar would only have to wait some minutes, as [a patient owner](bug-needs-recomputing.md) does.
+
+**Another, for the census.** A holder refused a claim of over four minutes plus twice its own time since it started. The claim of years then got no signature, and the census went on from the true save. But honest work was held
+back for good. In a swarm of four whose other members restarted in turn, one a minute, work at 100 times the rate was still unsaved after an hour, where it is otherwise saved in 24 minutes. And an owner that claimed four
+minutes still had its copy taken, though that test's host has no bound that depends on the time. We undid it.

@@ -15,8 +15,9 @@ which goes on to remove the leader and roll back, `no_replica_seconds_the_end_of
 `a_leader_cannot_overstate_the_copies_of_an_older_snapshot`.
 
 **Cost.** For an expiry, a second replica makes about four calls to each other council. `snapshots` calls up to about 256 holders for each complete snapshot, three at a time.
-In a swarm with more members that is still a sample, in which one lost part is seldom found: `known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm`. Asking all holders finds it, as that test
-also shows. But that is 4,000 connections from the organiser's home for each snapshot, which we had no time to try at that size. `export --snapshot` fetches every part, and so does show it.
+In a swarm with more members that is still a sample, in which one lost part is seldom found: `known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm`. We tried asking all holders, and that test then
+passed. In a simulated swarm of 500, the first 257 took 8 s, and all of them 9 s more, with the right answer. At that rate 4,000 would take two minutes for each snapshot, and as many connections from the organiser's home. We
+could not run that size, and every honest run would pay it, so we undid it. `export --snapshot` fetches every part, and so does show it.
 
 ## The holes themselves
 

@@ -41,6 +41,11 @@ It is also adopted from two members that have followed only the present chain, s
 Newcomers that have left a second council, or seen a sole voter restart, can't say so. A wait could end only in `give-up`, with the same result:
 `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know`.
 
+**A wait, tried.** A part waited for any such save that two had signed for, or in a second version only if the founder was not among them. The second passes that test, which asks only that the part
+not go on. But the holders have already answered, so nothing that could come would end the wait, except `give-up`, after which the part goes on from the same save as now. And two tests failed, in which just such copies
+are a second council's and the part must go on: `a_save_with_fewer_steps_is_taken_from_two_newcomers_that_have_been_in_no_second_council` and the one of the same leap. In stories of a blackout during a merge, neither version
+ever waited. We undid it, since it saves nothing. It would take a new order, by which the organiser chooses the other save.
+
 The order that ends such a wait had [two bugs of its own](bug-give-up-in-a-review.md).
 
 ## A review adopted a save that no disk had

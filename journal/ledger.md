@@ -41,9 +41,9 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A give-up in a review let a version fall, and stayed in force](bug-give-up-in-a-review.md) | fixed | `a_give_up_in_a_review_lets_no_version_fall` |
 | [A give-up that found a later checkpoint kept nothing](bug-give-up-finds-more.md) | fixed | `a_give_up_that_finds_a_later_checkpoint_is_warned_of_and_the_save_is_kept_when_it_turns_up` |
 | [A review passed over a save after a leap of which only newcomers knew](bug-one-members-memory.md) | fixed | `a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcomers_know` |
-| [It still does if they have been in a second council, or seen a sole voter restart](bug-one-members-memory.md) | **not reached** | A wait was not tried. `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know` |
+| [It still does if they have been in a second council, or seen a sole voter restart](bug-one-members-memory.md) | **tried and failed** | A wait could end only in `give-up`, with the same result. `known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know` |
 | [One member's false memory holds up a review or a census](bug-one-members-memory.md#what-is-left) | **tried and failed** | Wanting a second witness lost true saves, and wanting the owner's signature hid true losses. `known_bug_a_replicas_false_memory_of_a_save_on_an_absent_member_holds_up_no_review`, `known_bug_a_review_waits_for_no_holder_that_a_learner_makes_up`, `known_bug_a_false_memory_of_a_save_on_absent_holders_holds_up_no_census` |
-| [A council's log can lose an entry if four disks forget within one election](model-checking.md#what-is-left) | **not reached** | Only the model shows it. By reading a review follows, but no test does, and reviews are not model-checked. |
+| [A council's log can lose an entry if four disks forget within one election](model-checking.md#what-is-left) | no bug | The model lacks the rule of the firm quorum. `a_council_loses_no_entry_when_four_disks_forget_within_one_election` |
 | [A founder's first disk started a second council that never merged](bug-second-council.md) | fixed | `a_founder_whose_note_says_that_its_council_has_grown_starts_no_second_one`, `a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot` |
 | [A lone founder never hosted again after a restart](bug-second-council.md) | fixed | `a_founder_that_is_still_alone_hosts_again_after_a_restart` |
 | [Other sole voters could start a second council](bug-sole-voters.md) | fixed | `a_last_voter_that_is_not_the_founder_starts_no_second_council_from_an_old_disk` |
@@ -197,7 +197,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A leader makes its chain too long to send](bug-neglected-snapshots.md#a-chain-that-is-too-long) | **tried and failed** | A stricter limit stalled honest councils. `known_bug_a_leader_cannot_make_the_chain_too_long_to_send_in_two_months` |
 | [A leader spoils a snapshot by declaring a doubt](bug-neglected-snapshots.md#the-holes-themselves) | **not reached** | The last complete one stays. `known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt` |
 | [A leader made no new copies of a snapshot](bug-unrepaired-snapshots.md) | fixed | `a_snapshot_is_repaired_although_its_leader_neglects_that` |
-| [In a large swarm a leader hides one lost part of a snapshot from `snapshots`](bug-neglected-snapshots.md) | **not reached** | Asking every holder was not tried at that size. `known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm` |
+| [In a large swarm a leader hides one lost part of a snapshot from `snapshots`](bug-neglected-snapshots.md) | tried, and not kept | Asking every holder works with 500 members. With 4,000, which was not run, it would take minutes. `known_bug_a_leader_cannot_hide_one_lost_part_of_a_snapshot_in_a_large_swarm` |
 | [A leader had every copy of a shard deleted](bug-dropped-for-no-save.md) | fixed | `a_leader_cannot_have_every_copy_of_a_shard_deleted` |
 | [A leader used up the room for snapshots](bug-forged-snapshots.md) | fixed | `a_voter_that_leads_for_a_moment_cannot_use_up_the_room_for_snapshots_for_good` |
 | [A leader turned a rollback into random weights](bug-beyond-a-rollback.md) | fixed | `a_leader_cannot_turn_a_rollback_into_a_return_to_the_initial_weights` |
@@ -246,9 +246,10 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Crude noise was saved after an election, or in a part's first seconds](bug-claims-of-time.md) | fixed | `a_new_leader_believes_no_more_training_time_than_has_passed`, `noise_is_refused_in_a_parts_first_seconds_whatever_age_it_claims` |
 | [And after a minute of unsaved training](bug-crude-noise.md) | fixed | `noise_is_refused_after_a_minute_of_training_that_could_not_be_saved` |
 | [A leader checks nobody's receipts for its own parts, and so can save noise](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **tried and failed** | Asking its holders didn't stop a false claim of time. `known_bug_a_leader_cannot_save_its_own_part_without_receipts` |
-| [A census goes on from a copy that holders took on a false claim of time](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **not reached** | A ban and a rollback undo it. `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training` |
+| [A census goes on from a copy that holders took on a false claim of time](bug-claims-of-time.md#where-no-leader-checks-the-claim) | **tried and failed** | Holders that bounded the claim never took honest work that had been held back. `known_bug_a_census_takes_no_copy_for_which_its_owner_claimed_years_of_training` |
 | [One person could hold two of a council's keys by default](bug-other-users.md#personal-invites-are-the-default) | fixed | `a_run_needs_personal_invites_unless_it_is_opened_or_at_a_private_address` |
-| [Two replicas together can erase a council's parts, and an owner with a holder can pass any save](../SECURITY.md#what-is-not) | **not reached** | The design is for one liar. |
+| [Two replicas together can erase a council's parts](bug-two-replicas.md) | **impossible** | While two signatures speak for a council. More were not tried. `known_bug_two_replicas_together_cannot_erase_a_councils_parts` |
+| [An owner with a holder can pass any save](../SECURITY.md#what-is-not) | **not reached** | The design is for one liar. |
 | [Pure clients filled lists, queues, tickets and relays, and had losses reported](bug-pure-clients.md) | fixed | `a_members_pure_clients_take_no_place_on_a_councils_list`, `a_crowd_of_readers_keeps_nobody_from_a_leader`, `a_pure_client_cannot_have_a_loss_reported_after_a_recovery` |
 | [A member has a false loss reported after a recovery](bug-pure-clients.md) | **tried and failed** | Wanting a second witness hid true losses, and so did wanting the owner's signature. `known_bug_a_member_cannot_have_a_loss_reported_after_a_recovery` |
 | [A banned key stopped a relay's clients](bug-banned-keys-and-relays.md) | fixed | `a_banned_key_cannot_take_all_that_a_relay_passes_on` |

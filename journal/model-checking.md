@@ -92,5 +92,7 @@ theirs, all while one candidate's requests are on their way. A request is given 
 that sleeps as it sends them. A blank voter has no incarnation to name, so the fix above doesn't carry over. We have put
 it in [the assumptions](../docs/custody.md#what-we-assume): an election counts as one moment.
 
-That model has no review. By reading, in a node such an election has one: its only sure vote of five is the candidate's own, so the quorum isn't firm (`raft_node/doubt.rs`). Those votes are not counted, and a leader that is elected so later begins with
-[a review of the record](../docs/custody.md#a-record-that-has-gone-back), which looks for the saves that the log has lost. We have no test of this order of events: the model ran for 100 s without reaching it.
+That model lacks a rule that a council has. The only sure vote of the five is the candidate's own, so the quorum isn't firm (`raft_node/doubt.rs`), and those votes are not counted.
+`a_council_loses_no_entry_when_four_disks_forget_within_one_election` plays that order of events on real replicas. Without the rule the sleeper is elected. With it, it isn't, and every voter ends with the entry.
+A candidate whose pre-vote wasn't firm either can still be elected so. By reading, it begins with [a review of the record](../docs/custody.md#a-record-that-has-gone-back), as after any blackout, which looks for the saves
+that the log has lost. Reviews are not model-checked.

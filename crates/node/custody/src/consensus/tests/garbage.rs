@@ -39,7 +39,7 @@ fn body() -> impl Strategy<Value = MessageBody> {
             let founded = Configuration::of_founder(PeerId([1; 32]));
             let configuration =
                 founded.enter_joint(&conf_change).map_or(founded, |(configuration, _)| configuration);
-            encode(&AppliedState { configuration, machine: CommandList::default() })
+            encode(&AppliedState { configuration, machine: <CommandList>::default() })
         })
     ];
     let campaign =

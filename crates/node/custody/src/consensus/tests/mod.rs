@@ -13,19 +13,21 @@ use super::*;
 
 /// Remembers every command.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct CommandList(Vec<u32>);
+struct CommandList<const DOUBTS: bool = false>(Vec<u32>);
 
-impl StateMachine for CommandList {
+impl<const DOUBTS: bool> StateMachine for CommandList<DOUBTS> {
     type Command = u32;
     type Effect = ();
+
+    const DOUBTS: bool = DOUBTS;
 
     fn apply(&mut self, command: u32, _: &mut Vec<()>) {
         self.0.push(command);
     }
 }
 
-struct Voter {
-    raft: RaftNode<CommandList>,
+struct Voter<const DOUBTS: bool> {
+    raft: RaftNode<CommandList<DOUBTS>>,
     file: Vec<u8>,
     old_file: Vec<u8>,
     unpersisted: Vec<DiskWrite>,
@@ -33,8 +35,8 @@ struct Voter {
 }
 
 /// Replica `n` is `voters[n - 1]`.
-struct Council {
-    voters: Vec<Voter>,
+struct Council<const DOUBTS: bool = false> {
+    voters: Vec<Voter<DOUBTS>>,
     in_flight: Vec<RaftMessage>,
     /// Messages cross only between voters on the same side.
     sides: Vec<bool>,
@@ -45,6 +47,12 @@ struct Council {
 
 impl Council {
     fn of(size: u8, seed: u64) -> Self {
+        Self::new(size, seed)
+    }
+}
+
+impl<const DOUBTS: bool> Council<DOUBTS> {
+    fn new(size: u8, seed: u64) -> Self {
         let persistent_state = |replica| match replica {
             1 => PersistentState::founding(0, PeerId([1; 32]), CommandList::default()),
             _ => PersistentState::blank(0, replica),
