@@ -178,6 +178,7 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A shard's owner could stall training or frame trainers](bug-shard-owners.md): and newcomers believed any lender.
 - [The export got worse in a calm run](bug-large-experts.md): experts outgrew the trainers' filter, and froze.
 - [The export routed differently from the trainers](bug-export-routing.md): and the biases drifted.
+- [Trainers drop slow hosts' answers, and the export uses those experts](bug-slow-hosts-experts.md): open.
 - [Gradients were applied over 32 versions late](bug-late-gradients.md): and what clearing the residual costs.
 - [Eleven tests that were loosened after a failure](bug-loosened-tests.md): which are right as they are, and how the others were restored.
 - [The head's bias sank for ever](bug-sinking-bias.md): it had no weight decay.

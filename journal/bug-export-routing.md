@@ -17,5 +17,6 @@ They stay within 0.1 of zero, and the top 5% draw 0.068.
 
 **Again on real processes,** with `scripts/long-run.py --slow-mbps 2 --tokens 3e6 --comparisons 3 --held-out-windows 64`: the export less the trainers was -0.0007, +0.0035 and +0.0003 bits.
 The mean bias stayed at -0.1 for ten minutes, where the old program's had reached 0.48 in six.
+Longer runs went past 0.03 bits, for [another reason, which is open](bug-slow-hosts-experts.md).
 
 **What it costs.** A host under pressure sheds load over tens of seconds, and not at once. The slow hosts' pressure was 0.5 to 0.75 both before and after. A forward message has 5 bytes for each layer in which its host has experts.

@@ -143,6 +143,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [That fix let in a host that answered only its first rows truly](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out`, `a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked` |
 | [And one true answer excused noise of any size](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `one_true_answer_excuses_no_noise_that_is_far_larger` |
 | [The export routed differently from the trainers](bug-export-routing.md) | fixed | `the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow` |
+| [Trainers drop slow hosts' answers, and the export uses those experts](bug-slow-hosts-experts.md) | **tried and failed** | Waiting for most answers was not enough. Waiting for all passes the test, at a third of the speed, and is not in this release. `known_bug_the_export_uses_slow_hosts_experts_no_more_than_training_did` |
 | [With few rows for each expert, all biases rose to their limit](bug-biases-at-their-limit.md) | fixed | `biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows` |
 | [Scoring the held-out text moved the model](bug-score-moved-biases.md) | fixed | `a_score_leaves_the_model_as_it_is` |
 | [A client saw a version fall after a download](bug-versions-fall.md) | fixed | `a_client_that_has_downloaded_the_heirs_save_is_not_answered_by_the_deposed_owner` |
@@ -340,7 +341,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [Eleven loosened tests](bug-loosened-tests.md) | done | Five were restored, and six confirmed by a second reader. [Later changes](tests-that-changed.md) were read too. |
 | [Every promise checked from outside](../check/PROMISES.md) | done | Its table has each result, and the commit. |
 | [Every scenario and drill on the final code](long-checks.md) | **not reached** | That entry says which were run, and on what. |
-| [The long run with two slow hosts](long-checks.md) | **not reached** | In 20 million tokens the export kept within 0.03 bits of the trainers. But its last quarter was 0.002 above the third, so the script failed. |
+| [The long run with two slow hosts](bug-slow-hosts-experts.md) | done | It **failed**: after 40 million tokens the export was 0.05 bits worse than the trainers' score, where 0.03 is allowed. That bug is open. |
 | [`home` and `full-size` timed on the final code](cost-of-the-fixes.md) | **not reached** | They were timed with the first fixes. |
 | [Two older fixes that were made by reading are replayed](a-day-of-churn.md) | **not reached** | An expert that was never saved again, and [a council of `loom` that never started](the-whole-loom.md#the-first-launch-failed). |
 | [Windows itself, macOS, Docker, systemd, real routers, and training on a graphics card](../docs/volunteers.md#what-has-been-tried) | **not reached** | Never run. |
