@@ -1,7 +1,41 @@
 # What the fixes of 1.0.0-rc.2 cost
 
-In calm training, nothing that we could measure. The costs are in faults and in formats, and
-[the changelog](../CHANGELOG.md#what-it-costs) lists them.
+Training is no slower: `home` reaches its target about 15 s sooner, and `full-size` as soon as before. A failover in `full-size` took 4 to 8 s longer, and
+the largest node had 3 to 19% more memory. The other costs are in faults and in formats, and [the changelog](../CHANGELOG.md#what-it-costs) lists them.
+
+## `home` and `full-size`
+
+We ran `ba5fea5` and `ecc4286a` alternately, three times each, on 32 idle cores. The later commit lacks only the last few small fixes. **Both scenarios were shortened,** alike
+for both programs, and their crashes brought forward. Each run went to its end, which was before the crashed nodes' return. The text is Debian's `dict-gcide`.
+
+```sh
+export HIVEMESH_BACK_OFF=never HIVEMESH_NO_PORT_MAPPING=1
+run="target/release/hivemesh lab run --data /usr/share/dictd/gcide.dict.dz --out out/run --seed 4501"
+$run scenarios/home.toml --set train_s=210 --set faults.0.at_s=160
+$run scenarios/full-size.toml --set train_s=150 --set faults.0.at_s=105
+```
+
+No run was void, broke a promise, lost a save or accused anyone, and every expert was callable at the end. Each cell has seeds 4501, 4502 and 4503, in that order.
+
+| | `home`, 1.0.0-rc.1 | with the fixes | `full-size`, 1.0.0-rc.1 | with the fixes |
+| --- | --- | --- | --- | --- |
+| time to the target, s, as reported | 120, 120, 140 | 120, 120, 100 | 120, 100, 100 | 100, 100, 100 |
+| the same, interpolated | 116, 117, 125 | 102, 102, 100 | 104, 94, 96 | 97, 95, 89 |
+| loss at the end | 1.872, 1.872, 1.886 | 1.846, 1.844, 1.838 | 2.252, 2.208, 2.219 | 2.226, 2.221, 2.178 |
+| useful tokens/s | 89,283; 94,788; 95,451 | 94,942; 100,249; 103,040 | 4,236; 4,716; 4,615 | 4,308; 4,433; 5,008 |
+| longest failover, s | 12.2, 12.8, 14.4 | 12.2, 12.7, 12.5 | 17.1, 15.1, 12.8 | 25.1, 19.3, 17.1 |
+| longest repair, s | 20, 16, 19 | 18, 18, 17 | 39, 18, 23 | 30, 24, 20 |
+| slowest join, s | 5.6, 6.5, 5.8 | 5.7, 6.0, 5.9 | 5.9, 6.0, 6.0 | 7.0, 5.6, 5.7 |
+| longest that work stayed unsaved, s | 17, 15, 16 | 14, 17, 14 | 56, 72, 64 | 62, 73, 60 |
+| the largest node's memory, MB | 234, 233, 218 | 258, 243, 259 | 925, 1,003, 926 | 952, 1,110, 979 |
+| relayed bytes, MB | under 1 | 18, 18, 19 | under 1 | 2, 2, 2 |
+
+- Each run of `full-size` has only two failovers. The longer was longer with the fixes on all three seeds, and we didn't trace why.
+- The relayed bytes are [dials to dead nodes](bug-unreachable-hosts.md), and under 0.1% of the traffic here.
+- Both scenarios together took 1 to 4% more processor time.
+- The machine's host withheld about 1% of the processor from the first two pairs of runs of 1.0.0-rc.1, and less from all others. That favours the fixes a little.
+
+## With the first fixes
 
 We timed ba5fea5 and b3cec11 alternately, on 32 idle cores. The later commit has the first fixes, and lacks most of those
 that came of attacking them. The times to the target are interpolated between samples.
