@@ -24,7 +24,7 @@ It passed, in two hours on five cores. In all eight comparisons the export was 0
 We ran it again at `598ad52a`, which has the later changes to the learning rule, and it passed in 84 minutes. The export was 0.008 to 0.011 bits better than the trainers' score
 in all eight comparisons, its means over the quarters were 1.710, 1.637, 1.628 and 1.620, and nobody was accused. Drills shared its five cores for the first 35 minutes. When they ended,
 the rate rose from about 30,000 tokens/s to 60,000 and later 90,000, and the export went from 1.60 to 1.68 before it fell again. The nodes warned that the loss had turned up. We didn't show that the rate was the cause.
-That program lacks the fix of the next section, and the run has not been repeated with it or with slow hosts.
+That program lacks the fix of the next section. [A third run](long-checks.md#the-export-and-the-trainers), which has it, passed too. [With slow hosts it fails](bug-slow-hosts-experts.md).
 
 **What it costs.** With all the fixes to learning, `home` in the simulator (12 nodes, 64 experts, 200 s, seed 1) ended at 2.09 bits and 17,354 useful tokens/s, against 2.10 and 16,781 before.
 `home` and `full-size` were [timed later](cost-of-the-fixes.md) at their own sizes. So was a shortened `hostile`.

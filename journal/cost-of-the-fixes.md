@@ -33,7 +33,7 @@ No run was void, broke a promise, lost a save or accused anyone, and every exper
 - Each run of `full-size` has only two failovers. The longer was longer with the fixes on all three seeds, and we didn't trace why.
 - The relayed bytes are [dials to dead nodes](bug-unreachable-hosts.md), and under 0.1% of the traffic here.
 - Both scenarios together took 1 to 4% more processor time.
-- The machine's host withheld about 1% of the processor from the first two pairs of runs of 1.0.0-rc.1, and less from all others. That favours the fixes a little.
+- The machine's host withheld 0.5 and 0.8% of the processor from 1.0.0-rc.1 on the first two seeds, and under 0.2% from the other runs.
 
 ## With the first fixes
 

@@ -1,53 +1,81 @@
 # The long checks of 1.0.0-rc.2
 
-**Result.** The run of 300 million tokens passed, and no scenario that was run broke a promise or was void. The drills found one bug,
-a stall that lost nothing. **Only three of the ten scenarios were run,** for want of cores, and `home` and `full-size` are not among them.
+**Result.** The run of 300 million tokens passed, as did all 50 drills and the rolling upgrade, and no scenario broke a promise.
+**The long run with two slow hosts failed,** and [that bug is open](bug-slow-hosts-experts.md). `thousand` was void, and [some scenarios were not run](#not-run).
 
-All ran on one machine of 32 cores, whose other cores and disk were busy with builds and tests. So their speeds can't be compared with
-[those of an idle machine](../docs/performance.md).
+All ran on one machine of 32 cores. Except for `thousand`, its other cores and its disk were busy with builds and tests, so the speeds can't be compared with
+[those of an idle machine](../docs/performance.md). [The cost of the fixes](cost-of-the-fixes.md) was timed apart. `2b161058` has all but the last fix or two, and `63c0676b` lacks the last batch.
 
-## 300 million tokens
+## The export and the trainers
 
-It passed at `598ad52a`. [The bug's entry](bug-large-experts.md) has the figures.
+`scripts/long-run.py`, at `63c0676b`. The export may differ from the trainers' score by 0.03 bits, and no quarter's mean may be above the one before.
+
+| hosts | tokens | the export less the trainers, bits | the quarters' means | |
+| --- | --- | --- | --- | --- |
+| five alike | 300 million, in 104 minutes | -0.008 to -0.014, in eight comparisons | 1.755, 1.640, 1.627, 1.570 | passed |
+| two of five at 2 Mbps | 20 million | -0.005 to +0.016, in eight | 2.080, 1.958, 1.894, **1.896** | **failed** |
+| the same, from that run's export | 20 million more | +0.004, +0.013, **+0.039, +0.050** | 1.976, 1.912, **1.947, 1.953** | **failed** |
+
+- In the first, nobody was accused. Drills took half of its speed in the last quarter. The loss fell whenever the rate of tokens did, so that quarter is flattered. The nodes warned four times that the loss had turned up.
+  [Two earlier runs](bug-large-experts.md) passed too.
+- With slow hosts the swarm makes 10,000 tokens/s, so 300 million would take over eight hours. Each of those runs had one core.
+- In the third, one member charged an honest slow trainer with false gradients. Nobody seconded that, and it lapsed after 20 minutes.
 
 ## Scenarios
 
-Each ran once, as its file has it, with its own seed and all its faults. The text is Debian's `dict-gcide`.
+Each ran once, as its file has it, with its own seed and all its faults. The text is Debian's `dict-gcide`. A run is void if over 1% of its packets are late.
 
 | scenario | commit | cores | broken promises | packets over 100 ms late | time to the target, s | loss at the end | useful tokens/s | failover p99, s | slowest join, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `home` | `2b161058` | 16 | 0 | 0.39% | 120 | 1.746 | 75,857 | 15 | 6.94 |
+| `thousand`, **void** | `63c0676b` | 32 | 0 | 6.25% | 460 | 1.913 | 17,495 | 32 | 5.75 |
 | `hostile` | `33cced25` | 5 | 0 | 0.53% | 140 | 1.880 | 41,736 | none | 8.67 |
 | `split` | `33cced25` | 5 | 0 | 0.07% | 20 | 1.883 | 25,272 | 50 | 9.85 |
 | `night` | `33cced25` | 5, shared for its last minutes | 0 | 0.02% | 60 | 1.879 | 23,383 | 727, while holders were off | 5.69 |
 
-Every expert was callable at the end of each.
+Every expert was callable at the end of each, but for two of 4,096 in `thousand`, where three hosts crashed in the last 33 s.
 
-- `hostile` named all eleven liars, each within a minute, and nobody else. It filled its five cores, and reached its target 40 s later than
-  [a shortened one](cost-of-the-fixes.md#hostile) did on 32.
+- `hostile` named all eleven liars, each within a minute, and nobody else.
 - In `split`, 1.0.0-rc.1 had a failover p99 of 37 s, on another seed. We didn't trace the difference. The saved loss was 1.90 before the power cut and after it.
+
+### `thousand`
+
+1.0.0-rc.1 reached the target in 158 and 173 s, at 65,000 tokens/s. This run had the machine to itself, but the machine's own host withheld 11 to 22% of the processor, which
+[has voided it before](void-runs.md#nor-is-an-idle-machine-if-it-is-virtual). A fifth of its calls failed as starved, and the 30 s after the crash kept 31% of the tokens, against 78%. Nobody was accused, and no save was lost.
+
+A profile was flat. Straight afterwards we ran both programs side by side at a tenth of the size, without faults: 100 nodes on three cores each. Both were void, with 4.5% of packets late for
+1.0.0-rc.1 and 4.8% for this one, and they made 5,711 and 5,676 tokens/s. So we blame the machine. That comparison would miss a cost that grows with the swarm, and **the speed of 1,000 nodes with the fixes is not known.**
+
+It did show one cost: [dials to dead nodes](bug-unreachable-hosts.md) raised the relayed bytes from 5 MB to 1,136 MB, or 4% of all traffic.
 
 ## The drills
 
 These are the 50 reproductions on real processes by which the bugs of 1.0.0-rc.1 were first shown. They use the public commands and the Python client, and
-are not in the tree. All shared their cores with other work. We ran 46 at `7fe0a998`, with the client of `598ad52a`, and the four others at `bd660ef0`.
-47 passed as they were written:
+are not in the tree. **All 50 passed at `2b161058`,** with the client of that commit, each at the first try and on shared cores. So had the 46 that we ran at `63c0676b`.
+Four of them depend on a race, and don't always show their bug in 1.0.0-rc.1 either. The drill of a full disk waits for 30 minutes, so we allowed it more time than the drills' runner does.
 
-| the other three | what happened | whose fault |
-| --- | --- | --- |
-| An owner leaves after 80 steps from Python on features that are not centred | `leave` had not returned after the drill's 300 s. | **The node's.** In ten traces it waited for 90 to 334 s, the longer the younger the last save was, and kept every step. The drill that allows 150 s for that save had passed by chance. [It has since been mended](bug-held-back-saves.md#a-young-expert-that-moves-very-far). |
-| A huge call makes no other thread's call late | It had timed no call, and failed on an empty list. | The drill's: the huge call is now refused at once. We made it time at least one, and it passed. |
-| A user's files in a node's folder | It waited in vain for the node to join. | The drill's: the node now refuses that folder. We took out the wait, and the files were left alone. |
+48 ran as they were written. The fixes had made the other two impossible, and someone who didn't change them has read the changes:
 
-The drill of a full disk waits for 30 minutes, which is longer than the drills' runner allows, so it was run by itself.
+| drill | why it was wrong | the change | second reading |
+| --- | --- | --- | --- |
+| A huge call makes no other thread's call late | The huge call is now refused before a small one begins, so it failed on an empty list. | It times at least one call. | As strict: every call that overlaps the huge one is still timed, against the same 3 s. |
+| A user's files in a node's folder | It waited for the node to join, and the node now refuses that folder. | It doesn't wait. | Its check of the files is the same. It would now also pass if the node stopped for another reason, so we read the log, which has that refusal. |
 
-We ran 25 of the drills of the commands again at `33cced25`, and 10 of those of the Python client and of learning at `fd0c1b80`, which has that fix. All passed, the owner that leaves among them.
-The rest were not run on that later code.
+An earlier pass, at `7fe0a998`, found one bug: `leave` waited for up to 334 s for a young expert's save, and lost nothing. [That is mended](bug-held-back-saves.md#a-young-expert-that-moves-very-far).
+
+## Upgrading, and the demo
+
+`scripts/rolling-upgrade` passed all its 14 checks at `63c0676b`. None of 108 new owners began before the last save. It upgrades to a make-believe next release: from 1.0.0-rc.1 there is
+[no rolling upgrade](../docs/upgrades.md), since the two don't connect.
+
+`cargo run --release -- demo` ran in a fresh clone of `2b161058`, with its dependencies already built. It learned, brought a killed host's experts back in 9 s, and kept every promise. But it shared six cores
+with a long run and four drills, so it called itself void, and exited with 3.
 
 ## Not run
 
-- `thousand` needs the whole machine, `modest` 24 cores, `deep` 20 and `routers` about 14.
-- `home` and `full-size` need 16 cores or more, and `hot` about 8. So nothing here ran experts of `loom`'s size, or more than 40 nodes.
-- `scripts/rolling-upgrade` needs two more release builds.
+- `routers` and `hot`, and `full-size` at its full length.
+- `modest` needs 24 cores and `deep` 20. So nothing here ran all 16 layers of `loom`.
+- `thousand` and the long runs were not repeated after `63c0676b`.
 - `scripts/whole-loom` needs 41 machines.
 
 ## Five hundred new seeds
