@@ -8,9 +8,17 @@
 
 **Test.** `a_holder_vouches_to_a_leaver_for_no_copy_that_it_has_lost` failed before.
 
-**Cost.** Up to a second of reading for each holder and question. A leaver asks once a second until it is satisfied, for 12 s at most.
+## What it couldn't read in that second
 
-**What is left.** What the holder can't read in that second is still taken from the index: `known_bug_a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost`. In a large swarm a holder shares few parts with a leaver, but
-in a small one it can be gigabytes. Reading all of that would outlast the leaver's minute, and tell honest members to keep their folders. We didn't build a longer wait. A holder that lies is still believed, and leaves two copies.
+That was still taken from the index, and in a small swarm it can be gigabytes.
 
-**Tried against it.** With every read taking 0.3 or 1.5 s, one or five of twelve members left at once. Each was told within 21 s that its folder could go.
+**Fix.** A holder names only copies that it has read or written since the leaver began to ask (`holder/vouching.rs`). If a second isn't enough, it reads on between the leaver's
+questions. The leaver keeps asking while holders confirm copies that they hadn't before. No message changed.
+
+**Tests.** `a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost` was an expected failure. `a_leaver_waits_for_holders_that_take_long_to_read_their_copies` and
+`a_leaver_keeps_its_folder_and_goes_if_its_holders_would_read_for_many_minutes` guard the other side.
+
+**Cost.** Holders read all that they share with a leaver. With six members, 96 parts and 0.7 s for each read, leaving took 43 s. A leaver stays for up to 90 s beyond its minute, and if its holders
+need longer still, or 12 s for one copy, it says to keep its folder. We ran no real disk with gigabytes.
+
+**What is left.** A copy that is lost after it was read for this leaver, at most five minutes before, is still counted. A holder that lies is still believed, and leaves two copies.

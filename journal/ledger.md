@@ -22,7 +22,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [A node that the last release had paused said that it had handed over](bug-leaving.md) | fixed | `a_node_that_an_earlier_release_had_paused_does_not_say_that_it_has_handed_over` |
 | [A handover gave up on holders of text that were silent for a moment](bug-silent-holders.md) | fixed | `a_member_that_rests_waits_for_holders_that_are_silent_for_a_moment` |
 | [A holder vouched to a leaver for copies that it hadn't read](bug-vouching-unread.md) | fixed | `a_holder_vouches_to_a_leaver_for_no_copy_that_it_has_lost` |
-| [It still does for what it can't read in a second](bug-vouching-unread.md) | **not reached** | A longer wait was not built. `known_bug_a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost` |
+| [It still did for what it couldn't read in a second](bug-vouching-unread.md) | fixed | `a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost` |
 | [An honest checkpoint was held back for ever](bug-held-back-saves.md) | fixed | `honest_training_can_always_be_saved_in_the_end` |
 | [Nothing repaired the last save meanwhile](bug-held-back-saves.md) | fixed | `a_save_is_copied_again_though_the_next_is_held_back` |
 | [One such part stopped its owner's other saves](bug-held-back-saves.md) | fixed | `one_part_that_cannot_be_saved_does_not_stop_the_saves_of_its_owners_others` |

@@ -212,6 +212,15 @@ impl CheckpointStore {
         self.fetch_all(&[(part, digest)]).await.remove(&digest)
     }
 
+    /// Reads the files that have this checkpoint, until one is intact or fails to read.
+    pub async fn check(&self, part: PartId, digest: Digest) {
+        let (file, mut last) = (|| self.state.lock().index.file_of(part, digest), None);
+        while let Some(name) = file().filter(|name| last.as_ref() != Some(name)) {
+            self.verify(&name).await;
+            last = Some(name);
+        }
+    }
+
     /// The bytes of those that are here, and of any others in their files, each of which is read once.
     pub async fn fetch_all(&self, wanted: &[(PartId, Digest)]) -> BTreeMap<Digest, Bytes> {
         let file_of = |&(part, digest): &_| self.state.lock().index.file_of(part, digest);

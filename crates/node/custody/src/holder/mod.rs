@@ -8,8 +8,8 @@ mod snapshots;
 mod spares;
 mod store;
 mod successors;
+mod vouching;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -17,7 +17,6 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Turns;
 use hivemesh_world::World;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom as _;
 
 use crate::checkpoint::{Digest, hashing};
 use crate::checkpoint_store::READ_RETRY;
@@ -43,6 +42,7 @@ pub struct CopyHolder {
     /// of readers holds up a save.
     reading: Turns,
     storing: Turns,
+    readings: Mutex<vouching::Readings>,
 }
 
 impl CopyHolder {
@@ -53,6 +53,7 @@ impl CopyHolder {
             // A file and its checkpoints are in memory together, and a save has its base's as well.
             reading: Turns::of_bytes(2 * file_bytes),
             storing: Turns::of_bytes(4 * file_bytes),
+            readings: Mutex::default(),
             audits: memberships.iter().map(|_| Mutex::default()).collect(),
             snapshot_copying: memberships.iter().map(|_| Default::default()).collect(),
             spare_copying: memberships.iter().map(|_| Default::default()).collect(),
@@ -86,24 +87,6 @@ impl CopyHolder {
         match self.context.store.fetch(part, digest).await {
             Some(bytes) => Some(bytes),
             None => self.snapshots.fetch(part, digest).await,
-        }
-    }
-
-    /// Reads the copies of these parts, so that none that has rotted is listed any more. The caller may not wait for all, so
-    /// the order is random.
-    pub async fn check_copies(&self, from: PeerId, parts: &BTreeSet<PartId>) {
-        let HeldCopies { saves, items, .. } = self.copies(|part| parts.contains(&part));
-        let items = items.into_iter().map(|item| (item.part, item.label));
-        let copies =
-            BTreeSet::from_iter(saves.into_iter().chain(items).map(|(part, label)| (part, label.digest)));
-        let mut copies = Vec::from_iter(copies);
-        copies.shuffle(&mut self.world().rng());
-        for (part, digest) in copies {
-            let read = async {
-                self.context.store.fetch(part, digest).await;
-                self.snapshots.check(part, digest).await;
-            };
-            self.reading.take(self.context.directory.net.member_behind(from), read).await;
         }
     }
 

@@ -182,8 +182,7 @@ fn a_holder_vouches_to_a_leaver_for_no_copy_that_it_has_lost() {
 
 /// It is the same with an ordinary disk that has more of the leaver's parts than it can read in a second.
 #[test]
-#[should_panic(expected = "it vouches for a lost copy")]
-fn known_bug_a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost() {
+fn a_holder_with_a_slow_disk_vouches_to_a_leaver_for_no_copy_that_it_has_lost() {
     vouch_after_a_loss(Duration::from_secs(2));
 }
 

@@ -5,7 +5,7 @@
 //! leaves later must pass on whatever was left with it.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::future::{join, join_all};
@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use hivemesh_ids::{PartId, PeerId};
 
 use super::Member;
-use super::other_copies::OtherCopies;
+use super::other_copies::{Confirmed, OtherCopies};
 use crate::limits::{CALL_TIME, COPIES_MIN, MEMBER_TICK, MEMBERS_MAX};
 use crate::membership::CouncilMembership;
 use crate::snapshots::calendar::own_date_s;
@@ -27,8 +27,8 @@ const HELD_BACK_AWAITED: Duration = Duration::from_secs(3600);
 /// holder has died, and to take its word back.
 const CONFIRM_TIME: Duration = Duration::from_secs(12);
 const CONFIRM_EVERY: Duration = Duration::from_secs(1);
-/// A holder reads the copies that it vouches for, for this long at most. Gigabytes would outlast the leaver's patience.
-const VOUCH_READ_TIME: Duration = Duration::from_secs(1);
+/// While holders keep confirming more copies, as they read their disks, it stays for up to this much longer.
+const READERS_AWAITED: Duration = Duration::from_secs(90);
 
 /// Why a node that has left can't say that it has handed over.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,19 +39,30 @@ pub struct LeftBehind {
     pub unsaved_parts: usize,
 }
 
+/// Tells holders that are still reading from holders that have no more to show.
+#[derive(Default)]
+struct Progress {
+    confirmed: BTreeSet<Confirmed>,
+    /// How often the holders have been asked.
+    rounds: u32,
+    /// When they last confirmed something new, other than in the first round.
+    last: Option<Instant>,
+}
+
 impl Member {
     pub async fn leave(&self) -> LeftBehind {
         self.preferences.lock().is_leaving = true;
         let dropped_before = self.owner.dropped_unsaved();
+        let progress = &mut Progress::default();
         let is_confirmed = tokio::select! {
             biased;
-            is_confirmed = self.hand_over() => Some(is_confirmed),
+            is_confirmed = self.hand_over(progress) => Some(is_confirmed),
             () = self.run_out_of_time() => None,
         };
         let is_confirmed = match is_confirmed {
             Some(is_confirmed) => is_confirmed,
             // Its leaders may be keeping it for the sake of a part of which it has nothing.
-            None => self.is_all_elsewhere().await,
+            None => self.confirm_at_last(progress).await,
         };
         LeftBehind {
             needs_folder: !is_confirmed,
@@ -70,23 +81,46 @@ impl Member {
         }
     }
 
+    async fn confirm_at_last(&self, progress: &mut Progress) -> bool {
+        let began = self.world().now();
+        loop {
+            let rounds = progress.rounds;
+            if self.is_all_elsewhere(progress).await {
+                return true;
+            }
+            // It takes a second round to see whether they are reading.
+            let may_help = progress.rounds > rounds && (rounds == 0 || self.are_holders_reading(progress));
+            if !may_help || self.world().since(began) >= READERS_AWAITED {
+                return false;
+            }
+            self.world().sleep(CONFIRM_EVERY).await;
+        }
+    }
+
+    fn are_holders_reading(&self, progress: &Progress) -> bool {
+        progress.last.is_some_and(|last| self.world().since(last) < CONFIRM_TIME)
+    }
+
     /// Returns true once all is confirmed, and false once waiting can't help.
-    async fn hand_over(&self) -> bool {
+    async fn hand_over(&self, progress: &mut Progress) -> bool {
         let mut released = None;
         loop {
             if self.memberships.iter().any(|membership| self.is_needed(membership)) {
-                released = None;
+                (released, *progress) = (None, Progress::default());
                 self.world().sleep(MEMBER_TICK).await;
                 continue;
             }
             let since = *released.get_or_insert(self.world().now());
-            if self.is_all_elsewhere().await {
+            if self.is_all_elsewhere(progress).await {
                 return true;
             }
             let has_no_takers = self.memberships.iter().any(|membership| {
                 self.holder.holds_anything(membership.council) && membership.partners().len() < COPIES_MIN
             });
-            if self.world().since(since) >= if has_no_takers { CONFIRM_TIME / 4 } else { CONFIRM_TIME } {
+            let waited = self.world().since(since);
+            if (has_no_takers && waited >= CONFIRM_TIME / 4)
+                || (waited >= CONFIRM_TIME && !self.are_holders_reading(progress))
+            {
                 return false;
             }
             self.world().sleep(CONFIRM_EVERY).await;
@@ -94,7 +128,7 @@ impl Member {
     }
 
     /// Whether, just now, the run needs nothing that is on this node's disk.
-    async fn is_all_elsewhere(&self) -> bool {
+    async fn is_all_elsewhere(&self, progress: &mut Progress) -> bool {
         let has_duties = |membership: &CouncilMembership| {
             membership.has_replica() || !self.owner.parts(membership.council).is_empty()
         };
@@ -104,6 +138,12 @@ impl Member {
         }
         let councils = || 0..self.context.layout.councils();
         let found = join_all(councils().map(|council| self.find_other_copies(council))).await;
+        let before = progress.confirmed.len();
+        progress.confirmed.extend(found.iter().flat_map(OtherCopies::confirmed));
+        if progress.rounds > 0 && progress.confirmed.len() > before {
+            progress.last = Some(self.world().now());
+        }
+        progress.rounds += 1;
         // The disk is looked at again, since an owner that has yet to hear of the leaving may have sent more.
         councils().zip(found).all(|(council, others)| self.are_enough(&others, council))
     }
@@ -163,7 +203,7 @@ impl Member {
         let may_vouch =
             || !self.preferences.lock().is_leaving && !self.context.store.read_failures.is_in_doubt();
         may_vouch().then_some(())?;
-        self.world().within(VOUCH_READ_TIME, self.holder.check_copies(from, &parts)).await;
-        may_vouch().then(|| self.holder.copies(|part| parts.contains(&part)))
+        let copies = self.holder.checked_copies(from, parts).await;
+        may_vouch().then_some(copies)
     }
 }

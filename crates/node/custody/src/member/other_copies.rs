@@ -11,6 +11,9 @@ use crate::limits::COPIES_MIN;
 use crate::snapshots::Item;
 use crate::wire::{HeldCopies, Recorded};
 
+/// A holder, and the part of which it has the recorded save or a snapshot's copy.
+pub type Confirmed = (PeerId, PartId, Option<SnapshotId>);
+
 #[derive(Default)]
 pub struct OtherCopies {
     /// What replicas say that the council has on record. One may lie or be behind, so a copy may go only if it may by
@@ -52,6 +55,23 @@ impl OtherCopies {
             self.items.entry(item).or_default().insert(holder);
             self.marked.entry(item).or_default().extend((!unentered.contains(&item)).then_some(holder));
         }
+    }
+
+    /// The copies on record that holders have confirmed. A part's next save adds nothing to them.
+    pub fn confirmed(&self) -> BTreeSet<Confirmed> {
+        let mut confirmed = BTreeSet::new();
+        for recorded in &self.records {
+            for (&part, (saved, _)) in &recorded.saves {
+                let held = self.saves.get(&part).into_iter().flatten();
+                let current = held.filter(|(_, label)| label.version >= saved.label.version);
+                confirmed.extend(current.map(|&(holder, _)| (holder, part, None)));
+            }
+            for (&(id, part), &(label, _)) in &recorded.items {
+                let holders = self.items.get(&Item { id, part, label }).into_iter().flatten();
+                confirmed.extend(holders.map(|&holder| (holder, part, Some(id))));
+            }
+        }
+        confirmed
     }
 
     /// Whether each of the `own` copies, or what has taken its place, is on three other members.

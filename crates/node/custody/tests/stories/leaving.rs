@@ -269,3 +269,36 @@ fn many_can_leave_though_some_are_frozen_halfway() {
 fn many_can_leave_while_a_snapshot_is_taken() {
     run(162, async |bed| many_leave(bed, Meanwhile::SnapshotIsTaken).await);
 }
+
+/// Each disk takes far longer to read than a holder's first answer waits.
+async fn with_slow_disks(bed: Testbed, parts: u32, read_time: Duration) -> (Swarm, usize) {
+    let swarm = Swarm::training(bed, 6, parts).await;
+    swarm.rest().await;
+    swarm.wait(30).await;
+    swarm.up().into_iter().for_each(|node| swarm.machine(node).disk().set_read_time(read_time));
+    let leaver = swarm.voters()[2];
+    (swarm, leaver)
+}
+
+#[test]
+fn a_leaver_waits_for_holders_that_take_long_to_read_their_copies() {
+    for (parts, read_ms) in [(24, 200), (96, 700)] {
+        run(161, async |bed| {
+            let (swarm, leaver) = with_slow_disks(bed, parts, Duration::from_millis(read_ms)).await;
+            let began = swarm.bed.now();
+            assert!(!leave(&swarm, leaver).await.needs_folder, "{parts} parts");
+            println!("{parts} parts took {:?}", swarm.bed.now() - began);
+            assert!(fewest_copies(&swarm, &swarm.up()).await >= 3);
+        });
+    }
+}
+
+#[test]
+fn a_leaver_keeps_its_folder_and_goes_if_its_holders_would_read_for_many_minutes() {
+    run(162, async |bed| {
+        let (swarm, leaver) = with_slow_disks(bed, 192, seconds(3)).await;
+        let began = swarm.bed.now();
+        assert!(leave(&swarm, leaver).await.needs_folder);
+        assert!(swarm.bed.now() - began < seconds(170));
+    });
+}
