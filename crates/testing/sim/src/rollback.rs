@@ -94,7 +94,10 @@ impl RollbackDrill {
         harmed.extend(nodes.map(|member| member.host).filter(|&host| !swarm.machine(host).is_up()));
         let unfinished = async || {
             guest.repeat_orders().await;
-            let Ok(list) = guest.archive.snapshots().await else { return Some("no list can be had".into()) };
+            let list = match guest.archive.snapshots().await {
+                Ok(list) => list,
+                Err(error) => return Some(format!("no list can be had: {error}")),
+            };
             let Some(snapshot) = list.get(id).filter(|snapshot| snapshot.is_complete()) else {
                 return (harmed.len() < COPIES_MIN).then(|| format!("it is incomplete: {list:?}"));
             };
