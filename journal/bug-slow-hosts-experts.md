@@ -6,7 +6,7 @@
 In 20 million more, from that export, it was +0.004, +0.013, **+0.039** and **+0.050**, and the export's loss rose from 1.89 to 1.98 before it fell to 1.94.
 [The earlier check](bug-export-routing.md) had only 3 million tokens.
 
-**The cause.** A round stops at 1.4 times the usual round once half of its rows are back (`round.rs`), which is meant for hosts that have crashed together.
+**The cause.** Training goes without most of the slow hosts' answers. One way was shown on virtual time, and [there is probably another](#what-was-tried). A round stops at 1.4 times the usual round once half of its rows are back (`round.rs`), which is meant for hosts that have crashed together.
 A slow host can be later than that in every round. The usual round is then measured without it, so it stays late. Its answers are dropped, its experts get no gradients, and the trunk learns to do without them.
 But the host has counted those rows as load, so its biases keep a fifth of all rows coming, and keep its link full. The export makes all those visits, to experts that the trunk has left behind.
 
@@ -38,12 +38,15 @@ The test's swarm for 240 s, on one seed. "Under pressure" is above 0.25.
 
 The second is not enough: refusals count among the nine tenths, and at 0.25 Mbps the slow experts learned from 6 to 12% of their rows and still did harm, on four seeds.
 
-The third was then limited to rounds in which over a tenth of the rows go to hosts under pressure. The test passes with that on six seeds of six. **It is not in this release.**
-It costs two thirds of the tokens there. It would let a few members that claim pressure hold every round to its calls' deadline, and it does nothing for slow hosts that have under a tenth of the rows.
-No scenario and no long run has been made with it. A better rule might keep the rounds short, and have an expert whose answers are dropped lower its saved bias until the gate leaves it out. That was not built.
+The third was then limited to rounds in which over a tenth of the rows go to hosts under pressure. The test passed with that on six seeds of six, and so did the trainers' 67 other quick tests.
+**But it hardly helped on real processes, and was not kept.** In 75 s at 2 Mbps, side by side on a busy machine, the swarm counted 67% of the tokens that were trained on, and 63% without the change.
+The slow hosts' experts still took 35 steps to the others' 116. So lateness is not all: there most of their calls probably fail even when they are waited for, by refusal or by their deadline. Which was not measured.
+
+It would also let a few members that claim pressure hold every round to its calls' deadline, and does nothing for slow hosts that have under a tenth of the rows.
+A better rule might have an expert that learns from few of its rows, for whatever reason, lower its saved bias until the gate leaves it out. That was not built.
 
 ## Who meets it
 
-It takes hosts that are late in every round, so it depends on how short the others' rounds are. In the test's swarm it showed at 0.5 Mbps with round trips of 10 and 100 ms.
+It takes hosts that miss nearly every round, so it depends on how short the others' rounds are. In the test's swarm it showed at 0.5 Mbps with round trips of 10 and 100 ms.
 It did not show at 500 ms, at 1 Mbps and 100 ms, or at 2 Mbps and 10 ms: there the slow experts learned from 63 to 77% of their rows, and lowered the loss. Each was one short run.
 With links that are all alike, the experts learned from over 99% of their rows. Whether it happens on links of 10 to 50 Mbps with unequal round trips was not measured.

@@ -143,7 +143,7 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [That fix let in a host that answered only its first rows truly](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out`, `a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked` |
 | [And one true answer excused noise of any size](bug-large-experts.md#one-that-is-outside-the-filter-all-the-same) | fixed | `one_true_answer_excuses_no_noise_that_is_far_larger` |
 | [The export routed differently from the trainers](bug-export-routing.md) | fixed | `the_saved_model_routes_as_it_was_trained_when_two_hosts_are_slow` |
-| [Trainers drop slow hosts' answers, and the export uses those experts](bug-slow-hosts-experts.md) | **tried and failed** | Waiting for most answers was not enough. Waiting for all passes the test, at a third of the speed, and is not in this release. `known_bug_the_export_uses_slow_hosts_experts_no_more_than_training_did` |
+| [Trainers drop slow hosts' answers, and the export uses those experts](bug-slow-hosts-experts.md) | **tried and failed** | Waiting for most answers was not enough. Waiting for all passed the test, at a third of the speed, but hardly helped on real processes. `known_bug_the_export_uses_slow_hosts_experts_no_more_than_training_did` |
 | [With few rows for each expert, all biases rose to their limit](bug-biases-at-their-limit.md) | fixed | `biases_stay_far_from_their_limit_when_there_are_many_more_experts_than_rows` |
 | [Scoring the held-out text moved the model](bug-score-moved-biases.md) | fixed | `a_score_leaves_the_model_as_it_is` |
 | [A client saw a version fall after a download](bug-versions-fall.md) | fixed | `a_client_that_has_downloaded_the_heirs_save_is_not_answered_by_the_deposed_owner` |
