@@ -292,3 +292,4 @@ One entry for each: how it showed, its cause, the fix, what that cost, and the t
 - [A part that stayed damaged](bug-damaged-for-good.md): its owner kept it unsaved, and an attack had been narrowed so that no seed showed it.
 - [Owners stopped during a review](bug-owners-stop-in-a-review.md): an expert that waited longer than the others is served by nobody, and why that stays.
 - [The judge of joins and experts that wait for room](bug-joins-to-waiting-experts.md): it called such a join late, though the expert had no owner.
+- [No list of snapshots after a recovery](bug-reader-after-a-recovery.md): a reader that knew the leader never learned of its new generation.

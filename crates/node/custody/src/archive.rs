@@ -264,7 +264,8 @@ impl Archive {
             }
         };
         let is_seconded = self.directory.world().within(ARCHIVE_PATIENCE, ask).await;
-        if is_seconded == Some(false) {
+        // No replica has an opinion on a generation that has ended, whose leader may lead the next one too.
+        if is_seconded != Some(true) {
             self.doubt_leader(council).await;
         }
         is_seconded == Some(true)

@@ -328,6 +328,26 @@ fn a_part_that_is_given_up_goes_on_from_its_snapshot_but_not_before() {
 }
 
 #[test]
+fn a_reader_lists_the_snapshots_after_a_recovery_on_the_leader_that_it_knew() {
+    run(131, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 18).await;
+        let (id, _) = swarm.take_snapshot().await;
+        let (voters, reader) = (swarm.voters(), *swarm.up().last().unwrap());
+        let lost = Vec::from_iter(voters[1..].iter().copied().filter(|&voter| voter != reader).take(5));
+        swarm.kill(&lost);
+        swarm.wait(20).await;
+        swarm.recover(voters[0], &swarm.organiser, 1).await.unwrap();
+        swarm.wait(10).await;
+        for voter in lost {
+            swarm.restart(voter).await;
+        }
+        swarm.settle(120).await;
+        assert_eq!(swarm.voters()[0], voters[0], "another member leads, so this shows nothing");
+        assert!(swarm.snapshots().await.get(id).is_some());
+    });
+}
+
+#[test]
 fn an_early_snapshot_has_what_was_learned_and_not_yet_saved() {
     run(149, async |bed| {
         let mut swarm = Swarm::new(bed, 12);
