@@ -4,7 +4,8 @@
 **The long run with two slow hosts failed,** and [that bug is open](bug-slow-hosts-experts.md). `thousand` was void, and [some scenarios were not run](#not-run).
 
 All ran on one machine of 32 cores. Except for `thousand`, its other cores and its disk were busy with builds and tests, so the speeds can't be compared with
-[those of an idle machine](../docs/performance.md). [The cost of the fixes](cost-of-the-fixes.md) was timed apart. `2b161058` has all but the last fix or two, and `63c0676b` lacks the last batch.
+[those of an idle machine](../docs/performance.md). [The cost of the fixes](cost-of-the-fixes.md) was timed apart. Of the commits below, `5062729a` is the latest.
+`2b161058` lacks two of its fixes, `63c0676b` the last batch, and `33cced25` is older still.
 
 ## The export and the trainers
 
@@ -28,14 +29,20 @@ Each ran once, as its file has it, with its own seed and all its faults. The tex
 | scenario | commit | cores | broken promises | packets over 100 ms late | time to the target, s | loss at the end | useful tokens/s | failover p99, s | slowest join, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `home` | `2b161058` | 16 | 0 | 0.39% | 120 | 1.746 | 75,857 | 15 | 6.94 |
+| `full-size` | `2b161058` | 16 | 0 | 0.07% | 120 | 1.775 | 4,047 | 22 | 6.31 |
+| `routers` | `5062729a` | 16 | 0 | 0.43% | 20 | 1.858 | 47,455 | 20 | 9.74 |
 | `thousand`, **void** | `63c0676b` | 32 | 0 | 6.25% | 460 | 1.913 | 17,495 | 32 | 5.75 |
+| `hostile` | `2b161058` | 6, shared with builds | 0 | 1.00%, just valid | 180 | 1.931 | 29,935 | none | 6.50 |
 | `hostile` | `33cced25` | 5 | 0 | 0.53% | 140 | 1.880 | 41,736 | none | 8.67 |
 | `split` | `33cced25` | 5 | 0 | 0.07% | 20 | 1.883 | 25,272 | 50 | 9.85 |
 | `night` | `33cced25` | 5, shared for its last minutes | 0 | 0.02% | 60 | 1.879 | 23,383 | 727, while holders were off | 5.69 |
 
 Every expert was callable at the end of each, but for two of 4,096 in `thousand`, where three hosts crashed in the last 33 s.
 
-- `hostile` named all eleven liars, each within a minute, and nobody else.
+- `hostile` named all eleven liars, each within a minute, and nobody else, both times.
+- **`full-size` reported four stalls:** experts whose work stayed unsaved for over 85 s, and at most 106 s. They were being saved every 60 to 70 s when two holders crashed. Each had its last save
+  copied again 4 s after the crash, and its next save came late. The run of 1.0.0-rc.1 had 95 s at most, before reports counted stalls. That one made 7,545 tokens/s, on more cores.
+- The slowest join in `routers` was close to the promised 10 s. It was 6.8 s in 1.0.0-rc.1, on another seed. We didn't trace it.
 - In `split`, 1.0.0-rc.1 had a failover p99 of 37 s, on another seed. We didn't trace the difference. The saved loss was 1.90 before the power cut and after it.
 
 ### `thousand`
@@ -52,7 +59,8 @@ It did show one cost: [dials to dead nodes](bug-unreachable-hosts.md) raised the
 
 These are the 50 reproductions on real processes by which the bugs of 1.0.0-rc.1 were first shown. They use the public commands and the Python client, and
 are not in the tree. **All 50 passed at `2b161058`,** with the client of that commit, each at the first try and on shared cores. So had the 46 that we ran at `63c0676b`.
-Four of them depend on a race, and don't always show their bug in 1.0.0-rc.1 either. The drill of a full disk waits for 30 minutes, so we allowed it more time than the drills' runner does.
+The two of leaving with text or as the last member, and that of a council that shrinks and grows, passed again at `5062729a`.
+Four of the 50 depend on a race, and don't always show their bug in 1.0.0-rc.1 either. The drill of a full disk waits for 30 minutes, so we allowed it more time than the drills' runner does.
 
 48 ran as they were written. The fixes had made the other two impossible, and someone who didn't change them has read the changes:
 
@@ -69,13 +77,13 @@ An earlier pass, at `7fe0a998`, found one bug: `leave` waited for up to 334 s fo
 [no rolling upgrade](../docs/upgrades.md), since the two don't connect.
 
 `cargo run --release -- demo` ran in a fresh clone of `2b161058`, with its dependencies already built. It learned, brought a killed host's experts back in 9 s, and kept every promise. But it shared six cores
-with a long run and four drills, so it called itself void, and exited with 3.
+with a long run and four drills, so it called itself void, and exited with 3. On six cores of its own it was valid, took 105 s, and exited with 0.
 
 ## Not run
 
-- `routers` and `hot`, and `full-size` at its full length.
+- `hot`.
 - `modest` needs 24 cores and `deep` 20. So nothing here ran all 16 layers of `loom`.
-- `thousand` and the long runs were not repeated after `63c0676b`.
+- `thousand` and the long runs were not repeated after `63c0676b`, nor `night` after `33cced25`.
 - `scripts/whole-loom` needs 41 machines.
 
 ## Five hundred new seeds
