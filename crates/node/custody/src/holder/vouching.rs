@@ -30,6 +30,7 @@ pub type Readings = BTreeMap<PeerId, Reading>;
 pub struct Reading {
     began: Instant,
     last_asked: Instant,
+    /// From all its questions, since it asks about each council by itself.
     parts: BTreeSet<PartId>,
     /// Of all that was here when it began, since later questions may be about other parts.
     unread: Copies,
@@ -51,16 +52,19 @@ impl CopyHolder {
         let (leaver, began) = (self.context.directory.net.member_behind(from), self.world().now());
         self.readings.lock().retain(|_, reading| reading.is_under_way || reading.is_wanted(began));
         if let Some(reading) = self.readings.lock().get_mut(&leaver) {
-            (reading.last_asked, reading.parts) = (began, parts);
-            return self.answer_and_read_on(leaver, reading);
+            reading.last_asked = began;
+            reading
+                .parts
+                .extend(reading.unread.iter().map(|&(part, _)| part).filter(|part| parts.contains(part)));
+            return self.answer_and_read_on(leaver, reading, &parts);
         }
         let unread = self.read_for_a_moment(leaver, &parts).await;
-        let reading = Reading { began, last_asked: began, parts, unread, is_under_way: false };
+        let reading = Reading { began, last_asked: began, parts: parts.clone(), unread, is_under_way: false };
         let readings = &mut *self.readings.lock();
         let is_kept = readings.len() < READINGS_MAX && reading.next().is_some();
         match readings.entry(leaver) {
-            Entry::Vacant(place) if is_kept => self.answer_and_read_on(leaver, place.insert(reading)),
-            _ => self.copies_read(&reading),
+            Entry::Vacant(place) if is_kept => self.answer_and_read_on(leaver, place.insert(reading), &parts),
+            _ => self.copies_read(&reading, &parts),
         }
     }
 
@@ -82,14 +86,19 @@ impl CopyHolder {
         unread
     }
 
-    fn answer_and_read_on(self: &Arc<Self>, leaver: PeerId, reading: &mut Reading) -> HeldCopies {
+    fn answer_and_read_on(
+        self: &Arc<Self>,
+        leaver: PeerId,
+        reading: &mut Reading,
+        parts: &BTreeSet<PartId>,
+    ) -> HeldCopies {
         if !std::mem::replace(&mut reading.is_under_way, true) {
             self.world().spawn(self.clone().read_on(leaver));
         }
-        self.copies_read(reading)
+        self.copies_read(reading, parts)
     }
 
-    fn copies_read(&self, Reading { parts, unread, .. }: &Reading) -> HeldCopies {
+    fn copies_read(&self, Reading { unread, .. }: &Reading, parts: &BTreeSet<PartId>) -> HeldCopies {
         let mut held = self.copies(|part| parts.contains(&part));
         held.saves.retain(|(part, label)| !unread.contains(&(*part, label.digest)));
         held.items.retain(|item| !unread.contains(&(item.part, item.label.digest)));
