@@ -9,4 +9,6 @@ They had no opinion on that, and only a denial made the client doubt its leader.
 
 **Test.** `a_reader_lists_the_snapshots_after_a_recovery_on_the_leader_that_it_knew` failed without the fix on three seeds of three.
 
+Seeds 9000034 and 9000293 now pass. Someone else read the fix, ran its test on three more seeds, and found nothing.
+
 **Cost.** Such a reader's first list still takes 40 s.

@@ -21,4 +21,7 @@ questions. The leaver keeps asking while holders confirm copies that they hadn't
 **Cost.** Holders read all that they share with a leaver. With six members, 96 parts and 0.7 s for each read, leaving took 43 s. A leaver stays for up to 90 s beyond its minute, and if its holders
 need longer still, or 12 s for one copy, it says to keep its folder. We ran no real disk with gigabytes.
 
+**Tried against that.** Someone else found by reading that a leaver's questions about two councils displaced each other, so a holder read for one at a time. It now reads for all.
+`holders_read_for_all_of_a_leavers_councils_at_once` takes 34 s where it took 40, and allows 37. The needless "keep your folder" that the reading predicted was not seen. Nobody has tried to break that last change.
+
 **What is left.** A copy that is lost after it was read for this leaver, at most five minutes before, is still counted. A holder that lies is still believed, and leaves two copies.

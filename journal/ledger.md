@@ -337,7 +337,10 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [The judge of joins didn't know that an expert waited for room](bug-joins-to-waiting-experts.md) | done | `the_record_names_the_experts_that_wait_for_room` |
 | [Seeds draw what was never drawn](bug-blind-judges.md) | done | `they_draw_every_attack`, `they_draw_what_ordinary_use_brings` |
 | [The councils' three fuzzers are in the tree](bug-skipped-certificates.md) | done | `stories/wandering.rs` |
-| [2,000 new seeds on the final code](long-checks.md#five-hundred-new-seeds) | **not reached** | 500 were run, on earlier code. |
+| [2,000 new seeds on the final code](long-checks.md#the-last-seeds) | **not reached** | About 580 were run just before the last four fixes, and 880 on earlier code. |
+| [A reader got no list of snapshots after a recovery](bug-reader-after-a-recovery.md) | fixed | `a_reader_lists_the_snapshots_after_a_recovery_on_the_leader_that_it_knew` |
+| [Two seeds' exports differ from a trainer's score, and one seed's part stays unsaved for 85 s](long-checks.md#the-last-seeds) | **not reached** | No cause was found, and there is no test. |
+| [Snapshots pass their half of the disk by a few kilobytes](../check/PROMISES.md#the-latest-runs) | **not reached** | There is no test. |
 | [Eleven loosened tests](bug-loosened-tests.md) | done | Five were restored, and six confirmed by a second reader. [Later changes](tests-that-changed.md) were read too. |
 | [Every promise checked from outside](../check/PROMISES.md) | done | Its table has each result, and the commit. |
 | [Every scenario and drill on the final code](long-checks.md) | **not reached** | All 50 drills passed. `modest` and `deep` were not run, and `thousand` was void. That entry has each one's commit. |

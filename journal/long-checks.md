@@ -96,3 +96,19 @@ Of seeds 6000000 to 6000499, at `92fe64a2`, 498 passed. Of those, 36 met a known
   serving garbage for a spare that the council should have used, and so gives no order either.
 
 Both are known issues of councils that need an order. The simulator [now sees that](bug-stranded-seeds.md).
+
+## The last seeds
+
+We meant to run 2,000 new seeds on the final code, and had the cores for about 580. They lack the last four small fixes to the node.
+
+| seeds | commit | failed |
+| --- | --- | --- |
+| 8000000 to about 8000480 | `63c0676b` | 8000188, [by a fault of the judge](bug-joins-to-waiting-experts.md) |
+| 8100000 to 8100399 | `576ba0fc` | none |
+| 9000000 to about 9000580 | `2b161058` | 9000034 and 9000293, [since mended](bug-reader-after-a-recovery.md), and the three below |
+
+The first and last batches were stopped, so a few of their seeds never ended. **Three seeds still fail. We found no cause, tried no fix, and have no test for them.** `hivemesh lab sim --seeds N` replays each.
+
+- **9000249.** The export scores 3.297 bits and a trainer 3.220, for minutes with all at rest. The run has 1,024 experts, a blackout and a long partition. That trainer saw every expert, and left none out as too large.
+- **9000499.** The export scores 4.366 bits and a trainer 4.333, where 0.03 is allowed.
+- **9000529.** A part stayed unsaved for 85 s from the run's first second, though its owner and its council were well.

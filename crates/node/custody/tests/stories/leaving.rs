@@ -302,3 +302,20 @@ fn a_leaver_keeps_its_folder_and_goes_if_its_holders_would_read_for_many_minutes
         assert!(swarm.bed.now() - began < seconds(170));
     });
 }
+
+#[test]
+fn holders_read_for_all_of_a_leavers_councils_at_once() {
+    run(163, async |bed| {
+        let mut swarm = Swarm::new(bed, 384);
+        swarm.config.councils = 2;
+        let swarm = swarm.trained_by(6).await;
+        swarm.rest().await;
+        swarm.wait(30).await;
+        let read_time = Duration::from_millis(100);
+        swarm.up().into_iter().for_each(|node| swarm.machine(node).disk().set_read_time(read_time));
+        let began = swarm.bed.now();
+        assert!(!leave(&swarm, 3).await.needs_folder);
+        let took = swarm.bed.now() - began;
+        assert!(took < seconds(37), "it took {took:?}");
+    });
+}
