@@ -24,16 +24,18 @@ All ran on one machine of 32 cores. Except for `thousand`, its other cores and i
 
 ## Scenarios
 
-Each ran once, as its file has it, with its own seed and all its faults. The text is Debian's `dict-gcide`. A run is void if over 1% of its packets are late.
+Each ran once on a commit, as its file has it, with its own seed and all its faults. The text is Debian's `dict-gcide`. A run is void if over 1% of its packets are late.
 
 | scenario | commit | cores | broken promises | packets over 100 ms late | time to the target, s | loss at the end | useful tokens/s | failover p99, s | slowest join, s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `home` | `2b161058` | 16 | 0 | 0.39% | 120 | 1.746 | 75,857 | 15 | 6.94 |
 | `full-size` | `2b161058` | 16 | 0 | 0.07% | 120 | 1.775 | 4,047 | 22 | 6.31 |
 | `routers` | `5062729a` | 16 | 0 | 0.43% | 20 | 1.858 | 47,455 | 20 | 9.74 |
+| `hot` | `5062729a` | 16 | 0 | 0.00% | 20 | 1.864 | 43,542 | none | 5.84 |
 | `thousand`, **void** | `63c0676b` | 32 | 0 | 6.25% | 460 | 1.913 | 17,495 | 32 | 5.75 |
 | `hostile` | `2b161058` | 6, shared with builds | 0 | 1.00%, just valid | 180 | 1.931 | 29,935 | none | 6.50 |
 | `hostile` | `33cced25` | 5 | 0 | 0.53% | 140 | 1.880 | 41,736 | none | 8.67 |
+| `split` | `5062729a` | 6, shared with builds | 0 | 0.62% | 20 | 1.896 | 24,017 | 49 | 9.85 |
 | `split` | `33cced25` | 5 | 0 | 0.07% | 20 | 1.883 | 25,272 | 50 | 9.85 |
 | `night` | `33cced25` | 5, shared for its last minutes | 0 | 0.02% | 60 | 1.879 | 23,383 | 727, while holders were off | 5.69 |
 
@@ -43,7 +45,7 @@ Every expert was callable at the end of each, but for two of 4,096 in `thousand`
 - **`full-size` reported four stalls:** experts whose work stayed unsaved for over 85 s, and at most 106 s. They were being saved every 60 to 70 s when two holders crashed. Each had its last save
   copied again 4 s after the crash, and its next save came late. The run of 1.0.0-rc.1 had 95 s at most, before reports counted stalls. That one made 7,545 tokens/s, on more cores.
 - The slowest join in `routers` was close to the promised 10 s. It was 6.8 s in 1.0.0-rc.1, on another seed. We didn't trace it.
-- In `split`, 1.0.0-rc.1 had a failover p99 of 37 s, on another seed. We didn't trace the difference. The saved loss was 1.90 before the power cut and after it.
+- In `split`, 1.0.0-rc.1 had a failover p99 of 37 s, on another seed. We didn't trace the difference. Both times, the saved loss was the same before the power cut and after it, and the slowest join was close to the promised 10 s.
 
 ### `thousand`
 
@@ -81,7 +83,6 @@ with a long run and four drills, so it called itself void, and exited with 3. On
 
 ## Not run
 
-- `hot`.
 - `modest` needs 24 cores and `deep` 20. So nothing here ran all 16 layers of `loom`.
 - `thousand` and the long runs were not repeated after `63c0676b`, nor `night` after `33cced25`.
 - `scripts/whole-loom` needs 41 machines.
