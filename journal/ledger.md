@@ -339,6 +339,8 @@ A test whose name has `known_bug_` is expected to fail, and has a row in [the kn
 | [The councils' three fuzzers are in the tree](bug-skipped-certificates.md) | done | `stories/wandering.rs` |
 | [2,000 new seeds on the final code](long-checks.md#the-last-seeds) | **not reached** | About 580 were run just before the last four fixes, and 880 on earlier code. |
 | [A reader got no list of snapshots after a recovery](bug-reader-after-a-recovery.md) | fixed | `a_reader_lists_the_snapshots_after_a_recovery_on_the_leader_that_it_knew` |
+| [Learners piled up while a sole voter waited for its note](bug-learners-pile-up.md) | fixed | `a_council_grows_after_a_crowd_has_come_while_the_organisers_folder_was_full` |
+| [A large expert is left out for a few more checks after a quiet answer](bug-large-experts.md) | **not reached** | No other rule was tried. `known_bug_an_export_is_what_trainers_see_after_they_have_checked_only_a_quiet_answer` |
 | [Two seeds' exports differ from a trainer's score, and one seed's part stays unsaved for 85 s](long-checks.md#the-last-seeds) | **not reached** | No cause was found, and there is no test. |
 | [Snapshots pass their half of the disk by a few kilobytes](../check/PROMISES.md#the-latest-runs) | **not reached** | There is no test. |
 | [Eleven loosened tests](bug-loosened-tests.md) | done | Five were restored, and six confirmed by a second reader. [Later changes](tests-that-changed.md) were read too. |

@@ -110,6 +110,6 @@ We meant to run 2,000 new seeds on the final code, and had the cores for about 5
 
 The first and last batches were stopped, so a few of their seeds never ended. **Three seeds still fail. We found no cause, tried no fix, and have no test for them.** `hivemesh lab sim --seeds N` replays each.
 
-- **9000249.** The export scores 3.297 bits and a trainer 3.220, for minutes with all at rest. The run has 1,024 experts, a blackout and a long partition. That trainer saw every expert, and left none out as too large.
-- **9000499.** The export scores 4.366 bits and a trainer 4.333, where 0.03 is allowed.
+- **9000249.** The export scores 3.297 bits and a trainer 3.220, for minutes with all at rest. The run has 1,024 experts, a blackout and a long partition. That trainer saw every expert, had the same biases as their hosts, and held none to be steadily too large.
+- **9000499.** The export scores 4.366 bits and a trainer 4.333, where 0.03 is allowed. It has 1,024 experts too.
 - **9000529.** A part stayed unsaved for 85 s from the run's first second, though its owner and its council were well.
