@@ -2,7 +2,7 @@ use std::num::NonZeroU64;
 
 use hivemesh_ids::FoundingId;
 
-use crate::{Certificate, Identity, Versions, WIRE_VERSIONS, limits};
+use crate::{Certificate, Identity, WIRE_VERSION, limits};
 
 #[derive(Clone)]
 pub struct NetConfig {
@@ -14,7 +14,7 @@ pub struct NetConfig {
     /// Peers of any other founding are refused. `None` for a newcomer, which takes that of the first
     /// member that it hears from.
     pub founding: Option<FoundingId>,
-    pub versions: Versions,
+    pub version: u8,
     /// False for a pure client, which nobody dials: it needs no relay and is never one.
     pub listens: bool,
     /// Beyond this many, the least recently used connection is closed.
@@ -29,7 +29,7 @@ impl NetConfig {
             secret,
             certificate: None,
             founding: Some(FoundingId(NonZeroU64::MIN)),
-            versions: WIRE_VERSIONS,
+            version: WIRE_VERSION,
             listens: true,
             connections_max: limits::CONNECTIONS_MAX,
         }

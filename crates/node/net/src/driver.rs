@@ -45,7 +45,7 @@ impl SharedEngine {
     fn serve(self: &Arc<Self>, request: ReadyRequest) {
         let shared = self.clone();
         self.world.spawn(async move {
-            let reply = (request.handler)(request.handle.caller, request.version, request.body).await;
+            let reply = (request.handler)(request.handle.caller, request.body).await;
             shared.change(|engine| engine.reply(request.handle, reply));
         });
     }

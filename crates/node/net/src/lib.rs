@@ -45,5 +45,5 @@ pub use peers::{AccessPolicy, Duplicate};
 pub use rpc::{Class, Purpose, Rpc};
 pub use transport::Compatibility;
 pub use turns::Turns;
+pub use wire::WIRE_VERSION;
 pub use wire::envelope::Mismatch;
-pub use wire::version::{Versions, WIRE_VERSIONS};

@@ -60,30 +60,19 @@ impl Net {
         reply_bytes: usize,
         deadline: Instant,
     ) -> Result<R::Reply, CallError> {
-        let version_now = || self.read(|transport| transport.version_for(peer));
-        loop {
-            let version = version_now();
-            let body = request.encode(version).ok_or(CallError::Malformed)?;
-            let request_bytes = body.len();
-            match self.exchange(peer, Method::of::<R>(), version, body.into(), reply_bytes, deadline).await {
-                // The handshake has settled on another version, so the request was never sent.
-                Err(CallError::Unserved) if version_now() != version => {}
-                reply => {
-                    let reply = reply?;
-                    if R::PURPOSE == Purpose::Calls && peer != self.id() {
-                        self.0.shared.engine().link_mut().count_own_call(request_bytes, reply.len());
-                    }
-                    return R::decode_reply(&reply, version).ok_or(CallError::Malformed);
-                }
-            }
+        let body = postcard::to_stdvec(request).or(Err(CallError::Malformed))?;
+        let request_bytes = body.len();
+        let reply = self.exchange(peer, Method::of::<R>(), body.into(), reply_bytes, deadline).await?;
+        if R::PURPOSE == Purpose::Calls && peer != self.id() {
+            self.0.shared.engine().link_mut().count_own_call(request_bytes, reply.len());
         }
+        postcard::from_bytes(&reply).or(Err(CallError::Malformed))
     }
 
     async fn exchange(
         &self,
         peer: PeerId,
         method: Method,
-        version: u8,
         body: Bytes,
         reply_bytes: usize,
         deadline: Instant,
@@ -95,11 +84,11 @@ impl Net {
         let _cancel_on_drop = if peer == self.id() {
             let handler = self.0.shared.engine().handler(method.id)?;
             self.world().spawn(async move {
-                let _ = caller.send(handler(peer, version, body).await.ok_or(CallError::Malformed));
+                let _ = caller.send(handler(peer, body).await.ok_or(CallError::Malformed));
             });
             None
         } else {
-            let call = OutgoingCall::new(peer, method, version, body, reply_bytes, deadline, caller);
+            let call = OutgoingCall::new(peer, method, body, reply_bytes, deadline, caller);
             Some(CancelOnDrop(&self.0.shared, self.0.shared.change(|engine| engine.call(call))?))
         };
         self.world().before(deadline, reply).await.ok_or(CallError::Timeout)?.or(Err(CallError::Closed))?
@@ -112,9 +101,9 @@ impl Net {
         H: Fn(PeerId, R) -> F + Send + Sync + 'static,
         F: Future<Output = R::Reply> + Send + 'static,
     {
-        let handler: Handler = Arc::new(move |from, version, body| {
-            let reply = R::decode(&body, version).map(|request| handler(from, request));
-            async move { R::encode_reply(&reply?.await, version).map(Bytes::from) }.boxed()
+        let handler: Handler = Arc::new(move |from, body| {
+            let reply = postcard::from_bytes::<R>(&body).ok().map(|request| handler(from, request));
+            async move { postcard::to_stdvec(&reply?.await).ok().map(Bytes::from) }.boxed()
         });
         let replaced = self.0.shared.engine().serve(Method::of::<R>(), handler);
         drop(replaced);

@@ -20,25 +20,6 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// How many bytes its handler may hold for each byte of the request. A list of small items takes many times its
     /// size on the wire. That matters only if the handler waits for something.
     const EXPANSION: usize = 1;
-
-    // A release that changes this call overrides these four, to go on speaking to the release before it.
-    // Each is given the version that the connection's two ends have agreed on.
-
-    fn encode(&self, _version: u8) -> Option<Vec<u8>> {
-        postcard::to_stdvec(self).ok()
-    }
-
-    fn decode(bytes: &[u8], _version: u8) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
-    }
-
-    fn encode_reply(reply: &Self::Reply, _version: u8) -> Option<Vec<u8>> {
-        postcard::to_stdvec(reply).ok()
-    }
-
-    fn decode_reply(bytes: &[u8], _version: u8) -> Option<Self::Reply> {
-        postcard::from_bytes(bytes).ok()
-    }
 }
 
 /// A traffic class. When the link is full the classes share it by weight, so none is starved.

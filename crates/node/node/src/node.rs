@@ -397,7 +397,7 @@ impl Node {
         Profile {
             loads,
             has_duplicate: self.0.net.duplicate().is_some(),
-            protocol: compatibility.versions.newest,
+            protocol: compatibility.version,
             too_old: compatibility.too_old().collect(),
             ..self.0.profile.lock().clone()
         }

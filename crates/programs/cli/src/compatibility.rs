@@ -12,18 +12,13 @@ const ADDRESSES_SHOWN_MAX: usize = 5;
 
 /// What concerns this node's own volunteer.
 pub fn troubles(compatibility: &Compatibility) -> impl Iterator<Item = String> {
-    let age = match (compatibility.too_new().count(), compatibility.newer_peers) {
-        (0, 0) => None,
-        (0, newer) => Some(format!(
-            "a newer version of Hivemesh is in use on {}; this one still works with it, but install it \
-             before the next comes out",
-            plural(newer, "peer")
-        )),
-        (refusing, _) => Some(format!(
+    let refusing = compatibility.too_new().count();
+    let age = (refusing > 0).then(|| {
+        format!(
             "this version of Hivemesh is too old for {} of the run; install the newest",
             plural(refusing, "member")
-        )),
-    };
+        )
+    });
     let twin = compatibility.mismatches.iter().find(|(_, why)| *why == Mismatch::Founding);
     age.into_iter().chain(twin.map(|(address, _)| {
         format!(

@@ -81,9 +81,6 @@ struct RunArgs {
     /// Leaves the nodes' folders in DIR/nodes
     #[arg(long)]
     keep_disks: bool,
-    /// Another build, which each process runs until its first restart: for trying a rolling upgrade
-    #[arg(long, value_name = "PROGRAM")]
-    upgrade_from: Option<PathBuf>,
     #[command(flatten)]
     slice: SliceArgs,
 }
@@ -120,9 +117,7 @@ pub(crate) fn exit(outcome: Result<ExitCode, LabError>) -> ExitCode {
     })
 }
 
-fn run(
-    RunArgs { inputs, form_s, export, keep_disks, upgrade_from, slice }: RunArgs,
-) -> Result<ExitCode, LabError> {
+fn run(RunArgs { inputs, form_s, export, keep_disks, slice }: RunArgs) -> Result<ExitCode, LabError> {
     let (scenario, text) = inputs.load()?;
     let slice = slice.resolve(&scenario)?;
     let reports = slice.as_ref().is_none_or(|slice| slice.index == 0);
@@ -135,7 +130,6 @@ fn run(
         form_s: form_s.map(f64::from),
         export: export.clone(),
         keep_disks,
-        upgrade_from,
     };
     conductor::conduct(experiment, &mut progress)?;
     drop(progress);

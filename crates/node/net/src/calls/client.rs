@@ -30,8 +30,6 @@ type Caller = oneshot::Sender<Result<Bytes, CallError>>;
 pub struct OutgoingCall {
     peer: PeerId,
     method: Method,
-    /// The wire version in which the body is encoded.
-    version: u8,
     body: Bytes,
     deadline: Instant,
     caller: Caller,
@@ -58,7 +56,6 @@ impl OutgoingCall {
     pub fn new(
         peer: PeerId,
         method: Method,
-        version: u8,
         body: Bytes,
         reply_bytes: usize,
         deadline: Instant,
@@ -73,7 +70,6 @@ impl OutgoingCall {
         Self {
             peer,
             method,
-            version,
             body,
             deadline,
             caller,
@@ -139,7 +135,7 @@ impl CallLayer {
 
     /// The call has reached the front of the queue. Returns its stream, unless it fails or has to wait again.
     pub(super) fn open_stream(&mut self, transport: &mut Transport, number: CallNumber) -> Option<StreamKey> {
-        let (now, versions, call) = (transport.now, transport.versions(), self.outgoing.get_mut(&number)?);
+        let (now, call) = (transport.now, self.outgoing.get_mut(&number)?);
         let CallState::Queued { position, since } = std::mem::replace(&mut call.state, CallState::Waiting)
         else {
             return None;
@@ -150,10 +146,6 @@ impl CallLayer {
             return None;
         };
         let connection = transport.connections.get_mut(chosen)?;
-        if call.version != connection.version(versions) {
-            self.finish(number, Err(CallError::Unserved));
-            return None;
-        }
         if call.is_long_push() {
             call.admitted =
                 connection.transfers.request_limit.admit(now, call.body.len(), transport.rng.random());

@@ -32,8 +32,8 @@ const NEW_CONNECTION_TIME: Duration = Duration::from_secs(10);
 const FIRST_REPLIES_SHARE: f64 = 0.125;
 const FIRST_REPLIES_BURST: Duration = Duration::from_secs(2);
 
-/// Takes the caller, the connection's version and the request. Gives `None` if the request can't be read.
-pub type Handler = Arc<dyn Fn(PeerId, u8, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+/// Takes the caller and the request. Gives `None` if the request can't be read.
+pub type Handler = Arc<dyn Fn(PeerId, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
 pub struct Service {
     method: Method,
@@ -61,7 +61,6 @@ impl Services {
 /// A complete request, whose handler the driver starts.
 pub struct ReadyRequest {
     pub handler: Handler,
-    pub version: u8,
     pub body: Bytes,
     pub handle: ReplyHandle,
 }
@@ -151,13 +150,12 @@ impl CallLayer {
         let Some(exchange) = self.exchanges.get_mut(&key) else { return self.handlers.leave(place) };
         exchange.held_bytes += decoded_bytes;
         let service = self.services.by_method.get(&method.id);
-        let Some((service, connection)) = service.zip(transport.connections.get(key.0)) else {
+        let Some(service) = service.filter(|_| transport.connections.get(key.0).is_some()) else {
             return self.handlers.leave(place);
         };
         let handle =
             ReplyHandle { caller: peer, place, key, held_bytes: std::mem::take(&mut exchange.held_bytes) };
-        let version = connection.version(transport.versions());
-        self.services.ready.push(ReadyRequest { handler: service.handler.clone(), version, body, handle });
+        self.services.ready.push(ReadyRequest { handler: service.handler.clone(), body, handle });
     }
 
     /// `body` is `None` if the handler could not read the request.

@@ -40,7 +40,7 @@ fn start(bed: &Testbed) -> (Arc<SharedEngine>, Task) {
 fn start_on(world: World, socket: Arc<dyn Socket>) -> (Arc<SharedEngine>, Task) {
     let config = NetConfig::new(Identity::generate(&mut world.rng()), [0; 32]);
     let mut engine = Engine::new(world.clone(), socket.clone(), config).unwrap();
-    engine.serve(METHOD, Arc::new(|_, _, body| Box::pin(async { Some(body) })));
+    engine.serve(METHOD, Arc::new(|_, body| Box::pin(async { Some(body) })));
     let shared = Arc::new(SharedEngine { world, engine: Mutex::new(engine) });
     (shared.clone(), shared.world.spawn_owned(drive(shared.clone(), socket)))
 }
@@ -49,15 +49,7 @@ async fn echoes(bed: &Testbed, from: &SharedEngine, to: &SharedEngine, bytes: us
     let (contact, body) = (to.engine().transport.peers.own().clone(), Bytes::from(vec![7; bytes]));
     let (caller, reply) = futures::channel::oneshot::channel();
     let limit = Duration::from_secs(3);
-    let call = OutgoingCall::new(
-        contact.id(),
-        METHOD,
-        crate::WIRE_VERSIONS.newest,
-        body.clone(),
-        bytes,
-        from.world.now() + limit,
-        caller,
-    );
+    let call = OutgoingCall::new(contact.id(), METHOD, body.clone(), bytes, from.world.now() + limit, caller);
     let Ok(number) = from.change(|engine| engine.learn(contact).then(|| engine.call(call)).unwrap()) else {
         return false;
     };

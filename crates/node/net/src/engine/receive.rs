@@ -117,7 +117,7 @@ impl Engine {
     }
 
     fn receive_quic(&mut self, route: Route, packet: &[u8], preamble: Option<Preamble>) -> Option<Purpose> {
-        match self.transport.receive_quic(route, packet, preamble)? {
+        match self.transport.receive_quic(route, packet)? {
             Received::Delivered(delivery) => {
                 self.handle_events(delivery.connection);
                 return self.transport.acknowledge(delivery);

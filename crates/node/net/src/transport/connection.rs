@@ -9,11 +9,11 @@ use quinn_proto::{ConnectionHandle, Dir, ReadError, StreamId};
 use super::dial::PendingDial;
 use super::route_proof::RouteProof;
 use super::tail_loss::UnackedTails;
+use crate::Purpose;
 use crate::calls::PerConnection;
 use crate::limits::{ACK_DELAY, QUEUE_PROBING, REDIAL_PERIOD};
 use crate::pace::{Rtt, TransferPacer};
 use crate::wire::envelope::Route;
-use crate::{Purpose, Versions};
 
 /// Twice the largest control message, which is a `Hello` with IPv6 relays.
 const CONTROL_MESSAGE_BYTES_MAX: usize = 512;
@@ -43,8 +43,6 @@ pub struct Connection {
 pub(super) struct Handshake {
     /// Known once the handshake is complete.
     pub peer: Option<PeerId>,
-    /// The newest that the peer speaks.
-    pub newest_version: u8,
     /// Present from when we dial until the handshake is complete.
     pub dial: Option<Box<PendingDial>>,
     /// Our first packets, kept for retransmission until the handshake is complete.
@@ -147,11 +145,6 @@ impl Connection {
 
     pub fn is_greeted(&self) -> bool {
         self.handshake.greeted
-    }
-
-    /// The version of the calls on this connection.
-    pub fn version(&self, ours: Versions) -> u8 {
-        self.handshake.newest_version.min(ours.newest)
     }
 
     pub fn route(&self) -> Route {

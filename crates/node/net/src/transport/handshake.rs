@@ -1,9 +1,9 @@
-//! Version negotiation. A node talks only to those of its own founding that share a wire version with it.
+//! A node talks only to those of its own founding and wire version, and tells any other why.
 
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{FoundingId, PeerId};
+use hivemesh_ids::FoundingId;
 use serde::{Deserialize, Serialize};
 
 use super::dial::{DialTarget, PendingDial};
@@ -11,7 +11,7 @@ use super::{Connection, Transport};
 use crate::handles::ConnectionNumber;
 use crate::limits::{INITIAL_PACKET_BYTES, QUEUE_PROBING};
 use crate::wire::envelope::{HandshakeMac, Mismatch, Packet, Preamble, Route};
-use crate::{DialError, Purpose, Versions};
+use crate::{DialError, Purpose};
 
 /// Enough to show a person that there is a problem, and where to begin.
 const MISMATCHES_KEPT_MAX: usize = 16;
@@ -20,9 +20,7 @@ const MISMATCH_LIFETIME: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compatibility {
-    pub versions: Versions,
-    /// The connected peers that also speak a version newer than any of this node's.
-    pub newer_peers: usize,
+    pub version: u8,
     /// The nodes of this run with which a handshake has lately failed, the most recent last.
     pub mismatches: Vec<(SocketAddr, Mismatch)>,
 }
@@ -30,12 +28,12 @@ pub struct Compatibility {
 impl Compatibility {
     /// The nodes that are too old for this one.
     pub fn too_old(&self) -> impl Iterator<Item = SocketAddr> {
-        self.whose_version(|theirs| theirs < self.versions.newest)
+        self.whose_version(|theirs| theirs < self.version)
     }
 
     /// The nodes for which this one is too old.
     pub fn too_new(&self) -> impl Iterator<Item = SocketAddr> {
-        self.whose_version(|theirs| theirs > self.versions.newest)
+        self.whose_version(|theirs| theirs > self.version)
     }
 
     fn whose_version(&self, is_chosen: impl Fn(u8) -> bool) -> impl Iterator<Item = SocketAddr> {
@@ -45,18 +43,18 @@ impl Compatibility {
 }
 
 pub(super) struct Negotiation {
-    versions: Versions,
+    version: u8,
     founding: Option<FoundingId>,
     mismatches: Vec<(SocketAddr, Mismatch, Instant)>,
 }
 
 impl Negotiation {
-    pub fn new(versions: Versions, founding: Option<FoundingId>) -> Self {
-        Self { versions, founding, mismatches: Vec::new() }
+    pub fn new(version: u8, founding: Option<FoundingId>) -> Self {
+        Self { version, founding, mismatches: Vec::new() }
     }
 
     pub fn preamble(&self, urgent: bool) -> Preamble {
-        Preamble { versions: self.versions, founding: self.founding, urgent }
+        Preamble { version: self.version, founding: self.founding, urgent }
     }
 
     /// Returns whether to go on with a handshake. A newcomer joins the first founding that it hears from, before any
@@ -65,7 +63,9 @@ impl Negotiation {
         if theirs.founding.zip(self.founding).is_some_and(|(theirs, ours)| theirs != ours) {
             return Err(Mismatch::Founding);
         }
-        self.versions.agree(theirs.versions).ok_or(Mismatch::Version(theirs.versions.newest))?;
+        if theirs.version != self.version {
+            return Err(Mismatch::Version(theirs.version));
+        }
         self.founding = self.founding.or(theirs.founding);
         Ok(self.founding.is_some())
     }
@@ -80,22 +80,15 @@ impl Negotiation {
 }
 
 impl Transport {
-    pub fn versions(&self) -> Versions {
-        self.negotiation.versions
+    pub fn version(&self) -> u8 {
+        self.negotiation.version
     }
 
     pub fn founding(&self) -> Option<FoundingId> {
         self.negotiation.founding
     }
 
-    /// The version of calls to `peer`. Until there is a connection it is a guess.
-    pub fn version_for(&self, peer: PeerId) -> u8 {
-        self.connection_to(peer)
-            .map_or(self.versions().newest, |connection| connection.version(self.versions()))
-    }
-
     pub fn compatibility(&self) -> Compatibility {
-        let versions = self.versions();
         let connected = || self.peers.iter().filter_map(|(peer, _)| self.connection_to(peer));
         let has_connected_since = |address, at| {
             connected().any(|connection| connection.route().remote() == address && connection.opened > at)
@@ -104,8 +97,7 @@ impl Transport {
             (self.now - at < MISMATCH_LIFETIME && !has_connected_since(address, at)).then_some((address, why))
         };
         Compatibility {
-            versions,
-            newer_peers: connected().filter(|peer| peer.handshake.newest_version > versions.newest).count(),
+            version: self.version(),
             mismatches: self.negotiation.mismatches.iter().filter_map(current).collect(),
         }
     }
@@ -120,7 +112,7 @@ impl Transport {
     ) -> bool {
         self.negotiation.admit(preamble).unwrap_or_else(|why| {
             self.negotiation.record_mismatch(self.now, route, why);
-            let why = if why == Mismatch::Founding { why } else { Mismatch::Version(self.versions().newest) };
+            let why = if why == Mismatch::Founding { why } else { Mismatch::Version(self.version()) };
             self.send_refusal(route, why, self.link.envelope().handshake_mac(preamble, quic), packet_bytes);
             false
         })
@@ -129,8 +121,8 @@ impl Transport {
     /// Answers a handshake whose MAC was not made with this run's secret.
     pub fn refuse_stranger(&mut self, route: Route, version: u8, mac: HandshakeMac, packet_bytes: usize) {
         // The first builds computed the MAC differently, so those may be of this run after all.
-        let ours = self.versions();
-        let why = if version < ours.oldest { Mismatch::Version(ours.newest) } else { Mismatch::Run };
+        let ours = self.version();
+        let why = if version < ours { Mismatch::Version(ours) } else { Mismatch::Run };
         self.send_refusal(route, why, mac, packet_bytes);
     }
 
@@ -165,7 +157,7 @@ impl Transport {
         let error = match why {
             Mismatch::Run => DialError::WrongRun,
             Mismatch::Founding => DialError::OtherFounding,
-            Mismatch::Version(theirs) => DialError::WrongVersion { ours: self.versions().newest, theirs },
+            Mismatch::Version(theirs) => DialError::WrongVersion { ours: self.version(), theirs },
         };
         let refused = self.connections.select(|connection| {
             quoted(connection, mac).is_some_and(|dial| matches!(dial.target, DialTarget::Address(_)))

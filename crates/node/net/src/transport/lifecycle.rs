@@ -68,9 +68,8 @@ impl Transport {
         preamble: Option<Preamble>,
         missed_via: Option<SocketAddr>,
     ) {
-        let (urgent, newest_version) =
-            preamble.map_or((false, 0), |theirs| (theirs.urgent, theirs.versions.newest));
-        let handshake = Handshake { urgent, newest_version, missed_via, ..Handshake::default() };
+        let urgent = preamble.is_some_and(|theirs| theirs.urgent);
+        let handshake = Handshake { urgent, missed_via, ..Handshake::default() };
         if let Some(number) = self.connections.accept(self.now, incoming, route, handshake) {
             // The MAC has shown that the peer knows the run's secret, so our `Hello` can leave with the handshake.
             self.greet(number);

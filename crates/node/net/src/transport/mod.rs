@@ -69,7 +69,7 @@ impl Transport {
             peers: Peers::new(OwnContact::new(&config, rng.random(), socket.local_addr(), now, world.wall())),
             link: Link::new(socket, &config.secret, now),
             connections: ConnectionTable::new(endpoint, client_config, config.connections_max),
-            negotiation: Negotiation::new(config.versions, config.founding),
+            negotiation: Negotiation::new(config.version, config.founding),
             dial_queue: DialQueue::new(now),
             online: OnlineTracker::new(now, world.wall(), rng.random()),
             contact_queries: LeakyBucket::new(now),

@@ -6,7 +6,7 @@ use super::Transport;
 use super::tail_loss::{TAIL_PACKETS, UnackedTails};
 use crate::handles::ConnectionNumber;
 use crate::limits::{ACK_DELAY, INITIAL_PACKET_BYTES, QUIC_PACKET_BYTES};
-use crate::wire::envelope::{Packet, Preamble, Route};
+use crate::wire::envelope::{Packet, Route};
 use crate::{Purpose, quic};
 
 /// An acknowledgement is sent at the latest after this many packets.
@@ -31,20 +31,11 @@ pub struct DeliveredPacket {
 
 impl Transport {
     /// Returns `None` if the packet was dropped.
-    pub fn receive_quic(
-        &mut self,
-        route: Route,
-        packet: &[u8],
-        preamble: Option<Preamble>,
-    ) -> Option<Received> {
+    pub fn receive_quic(&mut self, route: Route, packet: &[u8]) -> Option<Received> {
         let mut response = Vec::new();
         match self.connections.handle_datagram(self.now, packet, &mut response)? {
             DatagramEvent::ConnectionEvent(handle, event) => {
                 let number = self.connections.number_of(handle)?;
-                let handshake = &mut self.connections.get_mut(number)?.handshake;
-                if let Some(theirs) = preamble.filter(|_| handshake.peer.is_none()) {
-                    handshake.newest_version = theirs.versions.newest;
-                }
                 let is_initial = packet.len() >= INITIAL_PACKET_BYTES && quic::is_handshake(packet);
                 self.deliver(number, route, event, is_initial, packet.len()).map(Received::Delivered)
             }

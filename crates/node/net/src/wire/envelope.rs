@@ -3,7 +3,7 @@
 //! Nearly all are bare QUIC. Handshakes carry a MAC made with the run's secret. It covers each
 //! side's fresh key share, so it proves membership with no extra round trip, and a replay is useless
 //! to anyone but the holder of that share. Strangers are turned away before any costly cryptography.
-//! The MAC also covers the sender's founding and the versions that it speaks.
+//! The MAC also covers the sender's founding and its version.
 
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
@@ -12,10 +12,10 @@ use hivemesh_ids::{FoundingId, PeerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::Versions;
 use crate::contact::RelayPath;
 
 // `HANDSHAKE` and `REFUSAL` must keep their layout in every version, so that any two builds can tell why they differ.
+// That layout has the version twice.
 const HANDSHAKE: u8 = 1;
 const REFUSAL: u8 = 2;
 const PARITY: u8 = 3;
@@ -33,7 +33,7 @@ pub type HandshakeMac = [u8; 16];
 /// What the envelope of a handshake packet says of its sender.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Preamble {
-    pub versions: Versions,
+    pub version: u8,
     pub founding: Option<FoundingId>,
     /// A call is waiting for this handshake. The MAC does not cover this.
     pub urgent: bool,
@@ -45,7 +45,7 @@ pub struct Preamble {
 pub enum Mismatch {
     Run,
     Founding,
-    /// They have no version in common. This is the other's newest.
+    /// This is the other's version.
     Version(u8),
 }
 
@@ -157,11 +157,10 @@ impl PacketCodec {
         match packet {
             Packet::Quic(quic) => put(&[quic]),
             Packet::Handshake { preamble, quic } => {
-                let Versions { oldest, newest } = preamble.versions;
                 put(&[
-                    &[HANDSHAKE, newest],
+                    &[HANDSHAKE, preamble.version],
                     &self.handshake_mac(preamble, quic),
-                    &[preamble.urgent.into(), oldest],
+                    &[preamble.urgent.into(), preamble.version],
                 ]);
                 put(&[&preamble.founding_bytes(), quic]);
             }
@@ -206,8 +205,7 @@ impl PacketCodec {
     }
 
     pub fn handshake_mac(&self, preamble: Preamble, quic: &[u8]) -> HandshakeMac {
-        let Versions { oldest, newest } = preamble.versions;
-        self.mac(&[&[oldest, newest][..], &preamble.founding_bytes(), quic].concat())
+        self.mac(&[&[preamble.version; 2][..], &preamble.founding_bytes(), quic].concat())
     }
 
     fn mac<const BYTES: usize>(&self, bytes: &[u8]) -> [u8; BYTES] {
@@ -215,17 +213,16 @@ impl PacketCodec {
         std::array::from_fn(|index| hash.as_bytes()[index])
     }
 
-    fn read_handshake<'a>(&self, newest: u8, rest: &'a [u8]) -> Result<Packet<'a>, UnreadablePacket> {
-        let Some((&mac, [urgent, oldest, rest @ ..])) = rest.split_first_chunk() else {
+    fn read_handshake<'a>(&self, version: u8, rest: &'a [u8]) -> Result<Packet<'a>, UnreadablePacket> {
+        let Some((&mac, [urgent, _version_again, rest @ ..])) = rest.split_first_chunk() else {
             return Err(UnreadablePacket::Noise);
         };
         let (&founding, quic) = rest.split_first_chunk().ok_or(UnreadablePacket::Noise)?;
         let founding = NonZeroU64::new(u64::from_le_bytes(founding)).map(FoundingId);
-        let preamble =
-            Preamble { versions: Versions { oldest: *oldest, newest }, founding, urgent: *urgent != 0 };
+        let preamble = Preamble { version, founding, urgent: *urgent != 0 };
         // Compared as one number, in constant time.
         if u128::from_le_bytes(mac) != u128::from_le_bytes(self.handshake_mac(preamble, quic)) {
-            return Err(UnreadablePacket::Stranger { version: newest, mac });
+            return Err(UnreadablePacket::Stranger { version, mac });
         }
         Ok(Packet::Handshake { preamble, quic })
     }
@@ -253,11 +250,7 @@ impl PacketCodec {
 #[test]
 fn golden() {
     let (envelope, inner, remote) = (PacketCodec::new(&[1; 32]), b"inner", ([192, 0, 2, 1], 7423).into());
-    let preamble = Preamble {
-        versions: Versions { oldest: 4, newest: 5 },
-        founding: Some(FoundingId(NonZeroU64::MAX)),
-        urgent: true,
-    };
+    let preamble = Preamble { version: 5, founding: Some(FoundingId(NonZeroU64::MAX)), urgent: true };
     let packets = [
         Packet::Handshake { preamble, quic: inner },
         Packet::Refusal { why: Mismatch::Run, mac: [2; 16] },
@@ -274,7 +267,7 @@ fn golden() {
         envelope.write(packet, &mut bytes);
         bytes
     });
-    let version = crate::WIRE_VERSIONS.newest.into();
+    let version = crate::WIRE_VERSION.into();
     hivemesh_testbed::golden::check("wire/packet", version, written, |bytes, _| envelope.read(bytes).is_ok());
 }
 
@@ -284,11 +277,8 @@ mod tests {
 
     use super::*;
 
-    const PREAMBLE: Preamble = Preamble {
-        versions: crate::WIRE_VERSIONS,
-        founding: Some(FoundingId(NonZeroU64::MAX)),
-        urgent: true,
-    };
+    const PREAMBLE: Preamble =
+        Preamble { version: crate::WIRE_VERSION, founding: Some(FoundingId(NonZeroU64::MAX)), urgent: true };
 
     fn written(envelope: &PacketCodec, packet: Packet<'_>) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -320,7 +310,7 @@ mod tests {
             let (ours, theirs) = (PacketCodec::new(&[1; 32]), PacketCodec::new(&[2; 32]));
             let to = ([10, 0, 0, 1], 1).into();
             for bytes in [
-                [&[tag, PREAMBLE.versions.newest], &rest[..]].concat(),
+                [&[tag, PREAMBLE.version], &rest[..]].concat(),
                 written(&theirs, Packet::Handshake { preamble: Preamble { urgent: false, ..PREAMBLE }, quic: &rest }),
                 written(&theirs, Packet::Forward { to, inner: &rest }),
             ] {

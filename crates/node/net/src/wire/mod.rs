@@ -3,4 +3,6 @@
 pub mod envelope;
 pub mod message;
 pub mod parity;
-pub mod version;
+
+/// A release that changes any message raises this. Members connect only if theirs are equal.
+pub const WIRE_VERSION: u8 = 6;

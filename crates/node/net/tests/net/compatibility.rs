@@ -1,13 +1,13 @@
-//! Nodes of neighbouring releases, of distant ones, and of two foundings.
+//! Nodes of different releases, and of two foundings.
 
 use hivemesh_ids::FoundingId;
-use hivemesh_net::{CallError, Class, DialError, Mismatch, Purpose, Rpc, Versions};
+use hivemesh_net::{CallError, Class, DialError, Mismatch, Purpose, Rpc};
 use hivemesh_testbed::{Testbed, run};
 use serde::{Deserialize, Serialize};
 
 use crate::support::*;
 
-/// A number to double. Its bytes are shifted by the version, so that any disagreement garbles it.
+/// A number to double.
 #[derive(Serialize, Deserialize)]
 struct Double(u8);
 
@@ -18,28 +18,11 @@ impl Rpc for Double {
     const PURPOSE: Purpose = Purpose::Calls;
     const BYTES_MAX: usize = 1;
     const REPLY_BYTES_MAX: usize = 1;
-
-    fn encode(&self, version: u8) -> Option<Vec<u8>> {
-        Self::encode_reply(&self.0, version)
-    }
-
-    fn decode(bytes: &[u8], version: u8) -> Option<Self> {
-        Self::decode_reply(bytes, version).map(Self)
-    }
-
-    fn encode_reply(reply: &u8, version: u8) -> Option<Vec<u8>> {
-        Some(vec![reply + version])
-    }
-
-    fn decode_reply(bytes: &[u8], version: u8) -> Option<u8> {
-        bytes.first()?.checked_sub(version)
-    }
 }
 
-/// Each release speaks its own version and the one before.
-fn release(bed: &Testbed, replaces: Option<&Node>, newest: u8) -> Node {
+fn release(bed: &Testbed, replaces: Option<&Node>, version: u8) -> Node {
     let machine = replaces.map_or_else(|| bed.machine(), |old| old.machine.clone());
-    let node = Node::boot(bed, machine, |config| config.versions = Versions { oldest: newest - 1, newest });
+    let node = Node::boot(bed, machine, |config| config.version = version);
     node.net.serve::<Double, _, _>(|_, Double(number)| std::future::ready(2 * number));
     node
 }
@@ -54,32 +37,11 @@ async fn dial(from: &Node, to: &Node) -> Result<(), DialError> {
 }
 
 #[test]
-fn a_release_calls_and_serves_both_its_neighbours_from_the_first_call_on() {
-    run(1, |bed| async move {
-        for (caller, server) in [(5, 6), (6, 5), (6, 6)] {
-            let (from, to) = (release(&bed, None, caller), release(&bed, None, server));
-            assert_eq!((double(&from, &to).await, double(&to, &from).await), (Ok(42), Ok(42)));
-            assert_eq!(from.net.compatibility().newer_peers, usize::from(server > caller));
-        }
-    });
-}
-
-#[test]
-fn a_call_reaches_a_peer_that_has_been_upgraded_since_the_last() {
-    run(2, |bed| async move {
-        let (caller, old) = (release(&bed, None, 6), release(&bed, None, 5));
-        assert_eq!(double(&caller, &old).await, Ok(42));
-        let upgraded = release(&bed, Some(&old), 6);
-        assert_eq!(double(&caller, &upgraded).await, Ok(42));
-    });
-}
-
-#[test]
 fn both_ends_learn_that_one_is_too_old_until_it_is_upgraded() {
     run(3, |bed| async move {
-        let (old, new) = (release(&bed, None, 5), release(&bed, None, 7));
-        assert_eq!(dial(&old, &new).await, Err(DialError::WrongVersion { ours: 5, theirs: 7 }));
-        assert_eq!(old.net.compatibility().mismatches, [(new.machine.address(), Mismatch::Version(7))]);
+        let (old, new) = (release(&bed, None, 5), release(&bed, None, 6));
+        assert_eq!(dial(&old, &new).await, Err(DialError::WrongVersion { ours: 5, theirs: 6 }));
+        assert_eq!(old.net.compatibility().mismatches, [(new.machine.address(), Mismatch::Version(6))]);
         assert_eq!(new.net.compatibility().mismatches, [(old.machine.address(), Mismatch::Version(5))]);
         assert!(double(&new, &old).await.is_err());
 

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::join_all;
-use hivemesh_net::{CallError, Class, Contact, DialError, Purpose, Rpc, WIRE_VERSIONS};
+use hivemesh_net::{CallError, Class, Contact, DialError, Purpose, Rpc, WIRE_VERSION};
 use hivemesh_testbed::{Links, run};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -30,7 +30,7 @@ fn a_dial_says_what_is_wrong() {
                 socket.send(from, &[&[2, 200], &packet[2..18]].concat());
             }
         });
-        let wrong_version = DialError::WrongVersion { ours: WIRE_VERSIONS.newest, theirs: 200 };
+        let wrong_version = DialError::WrongVersion { ours: WIRE_VERSION, theirs: 200 };
         assert_eq!(dial(&member, future.address()).await, Err(wrong_version));
     });
 }

@@ -31,8 +31,8 @@ pub struct Args {
 
 pub fn main(args: Args) -> Result<()> {
     let control = find_or_start(&args.home)?;
-    // A node of an earlier release has no key. Where other users can read a browser's arguments, none is needed.
-    let link = control.get("link").unwrap_or(control.url());
+    // Where other users can read a browser's arguments, the link's key is not needed.
+    let link: String = control.get("link")?;
     let url = if caller::IS_KNOWN { control.url() } else { link.clone() };
     println!("Hivemesh is running. Its page is {url}, and `hivemesh leave` stops it.");
     if args.no_browser && url != link {

@@ -4,7 +4,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use hivemesh_net::{Identity, Net, NetConfig, Versions, WIRE_VERSIONS};
+use hivemesh_net::{Identity, Net, NetConfig, WIRE_VERSION};
 use hivemesh_run::Invite;
 use hivemesh_world::real::{self, NoDisk, Udp};
 
@@ -122,10 +122,10 @@ fn a_volunteer_joins_comes_back_at_login_and_leaves_without_a_terminal() {
 fn the_page_says_when_the_run_needs_a_newer_version() {
     let workspace = Workspace::new();
     let invite: Invite = workspace.init("").parse().unwrap();
-    let (address, newer) = (invite.addresses()[0], WIRE_VERSIONS.newest + 1);
+    let (address, newer) = (invite.addresses()[0], WIRE_VERSION + 1);
     let config = NetConfig {
         founding: invite.founding(),
-        versions: Versions { oldest: newer, newest: newer },
+        version: newer,
         ..NetConfig::new(Identity::from_seed([1; 32]), invite.net_secret())
     };
     let (_running, ended) = tokio::sync::oneshot::channel::<()>();

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 
-use hivemesh_net::{Identity, Net, NetConfig, Versions, WIRE_VERSIONS};
+use hivemesh_net::{Identity, Net, NetConfig, WIRE_VERSION};
 use hivemesh_run::Invite;
 use hivemesh_world::Socket;
 use hivemesh_world::real::{self, NoDisk, Udp};
@@ -50,7 +50,7 @@ fn dial_in_vain(node: &Node, version: u8) -> SocketAddr {
         let (address, deadline) = (socket.local_addr(), world.now() + PATIENCE);
         let config = NetConfig {
             founding: invite.founding(),
-            versions: Versions { oldest: version, newest: version },
+            version,
             ..NetConfig::new(Identity::from_seed([version; 32]), invite.net_secret())
         };
         let refusal = Net::start(world, Arc::new(socket), config).unwrap().dial(target, deadline).await;
@@ -65,11 +65,10 @@ fn a_node_that_is_too_old_says_so_and_the_organiser_hears_of_one() {
     let invite = workspace.init("");
     let organiser = workspace.join("organiser", "--key run --found");
     let volunteer = workspace.join("volunteer", &format!("{invite} --port 0"));
-    dial_in_vain(&volunteer, WIRE_VERSIONS.newest + 1);
+    dial_in_vain(&volunteer, WIRE_VERSION + 1);
     assert!(workspace.run("status --dir volunteer").contains("this version of Hivemesh is too old"));
 
-    let warning =
-        format!("keeps 1 node out of the run, at {}", dial_in_vain(&volunteer, WIRE_VERSIONS.oldest - 1));
+    let warning = format!("keeps 1 node out of the run, at {}", dial_in_vain(&volunteer, WIRE_VERSION - 1));
     until("the organiser hears of it", || workspace.run("members --dir organiser").contains(&warning));
     organiser.until("it warns", |status| status["troubles"].to_string().contains(&warning));
 }

@@ -1,7 +1,6 @@
 //! What all parts of the conductor share.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
@@ -43,8 +42,6 @@ pub struct Lab {
     pub zero_s: OnceLock<f64>,
     /// Whether this machine has far more processes than cores.
     pub crowded: bool,
-    /// The program for each host's first life, if it is not this one.
-    pub upgrade_from: Option<PathBuf>,
     pub export: ExportArgs,
     pub remote_disks: RemoteDisks,
     peers: Vec<PeerId>,
@@ -58,7 +55,6 @@ impl Lab {
         addresses: AddressTable,
         machine: usize,
         clock: LabClock,
-        upgrade_from: Option<PathBuf>,
         export: ExportArgs,
     ) -> Result<Self, LabError> {
         let trainers = plan.members.iter().filter(|member| member.trains()).count();
@@ -80,7 +76,6 @@ impl Lab {
             machine,
             clock,
             record,
-            upgrade_from,
             export,
             remote_disks: RemoteDisks::default(),
             peers,

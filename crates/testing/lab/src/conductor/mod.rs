@@ -46,12 +46,11 @@ pub struct Experiment {
     pub form_s: Option<f64>,
     pub export: ExportArgs,
     pub keep_disks: bool,
-    pub upgrade_from: Option<PathBuf>,
 }
 
 /// On return no process runs, and the record in `out` is ready to be judged.
 pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<(), LabError> {
-    let Experiment { scenario, text, out, slice, form_s, export, keep_disks, upgrade_from } = experiment;
+    let Experiment { scenario, text, out, slice, form_s, export, keep_disks } = experiment;
     if !os::CAN_PAUSE && scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Pause { .. })) {
         return Err(LabError::Usage("this system can't pause a process; remove the pause faults".into()));
     }
@@ -74,7 +73,7 @@ pub fn conduct(experiment: Experiment, observer: &mut dyn Observer) -> Result<()
 
     let clock = link.as_ref().map_or_else(|| LabClock::showing(0.0), |link| link.clock);
     let machine = slice.as_ref().map_or(0, |slice| slice.index);
-    let lab = Lab::new(plan, folder.clone(), addresses, machine, clock, upgrade_from, export)?;
+    let lab = Lab::new(plan, folder.clone(), addresses, machine, clock, export)?;
     let lab = Arc::new(lab);
     let stream = link.map(|link| link.stream(lab.clone()));
     let form_s = form_s.unwrap_or(if stream.is_some() { SLICE_FORMING_S } else { FORMING_MAX_S });

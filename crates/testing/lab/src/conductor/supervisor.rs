@@ -133,8 +133,7 @@ impl Supervisor {
         if start.life == 0 {
             lab.log.member(lab.peer(host), lab.plan.member(host).info());
         }
-        let program =
-            lab.upgrade_from.clone().filter(|_| start.life == 0).map_or_else(os::own_program, Ok)?;
+        let program = os::own_program()?;
         self.note(FaultEvent::Up);
         let (lines, queued) = mpsc::unbounded_channel();
         let _receiver_is_alive = lines.send(ipc::line(&lab.launch(host, start)));

@@ -55,7 +55,6 @@ fn run_demo(Args { out: kept }: Args) -> Result<ExitCode, LabError> {
         form_s: None,
         export: ExportArgs::NONE,
         keep_disks: false,
-        upgrade_from: None,
     };
     conductor::conduct(experiment, &mut display)?;
     drop(display);

@@ -8,28 +8,24 @@ mod sample;
 use std::fs;
 use std::path::Path;
 
-use hivemesh_net::{Rpc, WIRE_VERSIONS};
+use hivemesh_net::{Rpc, WIRE_VERSION};
 use hivemesh_world::format::Format;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use sample::samples;
 
-/// A call's request and its reply, in the newest version and any others on record.
+/// A call's request and its reply.
 pub fn call<R: Rpc>() {
-    let [request, reply] = ["request", "reply"].map(|half| format!("wire/{}-{half}", R::METHOD));
-    let newest = WIRE_VERSIONS.newest;
-    let requests = samples::<R>().into_iter().flat_map(|sample| sample.encode(newest));
-    check(&request, newest.into(), requests, |bytes, version| R::decode(bytes, version as u8).is_some());
-    let replies = samples::<R::Reply>().into_iter().flat_map(|sample| R::encode_reply(&sample, newest));
-    check(&reply, newest.into(), replies, |bytes, version| R::decode_reply(bytes, version as u8).is_some());
+    value::<R>(&format!("{}-request", R::METHOD));
+    value::<R::Reply>(&format!("{}-reply", R::METHOD));
 }
 
 /// Something that travels outside a call, or as opaque bytes inside one.
 pub fn value<T: Serialize + DeserializeOwned>(name: &str) {
     let encoded = samples::<T>().into_iter().flat_map(|sample| postcard::to_stdvec(&sample));
     let reads = |bytes: &[u8], _| postcard::from_bytes::<T>(bytes).is_ok();
-    check(&format!("wire/{name}"), WIRE_VERSIONS.newest.into(), encoded, reads);
+    check(&format!("wire/{name}"), WIRE_VERSION.into(), encoded, reads);
 }
 
 /// A binary file.
