@@ -98,15 +98,28 @@ class ExportedModel(nn.Module):
         """Token ids `[B, T]` to logits `[B, T, vocab]`. The `mask`, `[B, S]`, is zero for padding."""
         return self.lm_head(self.transform(tokens, mask, cache))
 
-    def transform(self, tokens: Tensor, mask: Tensor | None, cache: Cache) -> Tensor:
-        """Token ids to the last residual stream, `[B, T, W]`."""
+    def transform(
+        self,
+        tokens: Tensor,
+        mask: Tensor | None,
+        cache: Cache,
+        examples: Tensor | None = None,
+        streams: list[Tensor] | None = None,
+    ) -> Tensor:
+        """Token ids, or their embeddings `[B, T, W]`, to the last residual stream, `[B, T, W]`.
+
+        `examples`, `[B, S]`, numbers the examples that are packed into each row, and none of them sees
+        another. `streams` is given the stream that enters each layer.
+        """
         layers, rounds = self.config.layers, self.config.rounds
         round_ends = {(index + 1) * layers // rounds for index in range(rounds)}
-        h, seen = self.embed(tokens, mask, cache)
-        attention_bias = self.alibi(tokens.shape[1], seen, mask).to(h.dtype)
+        h, seen = self.embed(tokens, mask, cache, examples)
+        attention_bias = self.alibi(tokens.shape[1], seen, mask, examples).to(h.dtype)
         routing_bias = (self.routing.bias + self.routing.skew).reshape(self.config.grid)
         replies = torch.zeros_like(h)
         for done, layer in enumerate(self.layers, start=1):
+            if streams is not None:
+                streams.append(h)
             h, reply = layer(h, attention_bias, cache, self.experts, routing_bias)
             replies = replies + reply
             if done in round_ends:
@@ -116,31 +129,44 @@ class ExportedModel(nn.Module):
     def lm_head(self, h: Tensor) -> Tensor:
         return functional.linear(rms_norm(h), self.head, self.head_bias.flatten())
 
-    def embed(self, tokens: Tensor, mask: Tensor | None, cache: Cache) -> tuple[Tensor, int]:
+    def embed(
+        self, tokens: Tensor, mask: Tensor | None, cache: Cache, examples: Tensor | None = None
+    ) -> tuple[Tensor, int]:
         """A lagged embedding takes its channels from the last four tokens'. Also returns `S`."""
-        embedded = functional.embedding(tokens, self.embedding)[:, None]
+        embedded = tokens if tokens.is_floating_point() else functional.embedding(tokens, self.embedding)
         # The next tokens will need these, so the cache has one slot more than there are layers.
-        embedded = cache(embedded, embedded[..., :1], self.config.layers)[0][:, 0]  # [B, S, W]
-        if mask is not None:
-            embedded = embedded * mask[..., None].to(embedded.dtype)
+        embedded = cache(embedded[:, None], embedded[:, None, :, :1], self.config.layers)[0][:, 0]
+        length, seen = tokens.shape[1], embedded.shape[1]
         if not getattr(self.config, "lagged_embedding", True):
-            return embedded[:, -tokens.shape[1] :], embedded.shape[1]
-        length, edges = tokens.shape[1], [edge * self.config.width // 16 for edge in LAG_EDGES]
-        padded = functional.pad(embedded, (0, 0, 3, 0))[:, -3 - length :]  # [B, 3 + T, W]
-        lagged = [padded[:, 3 - lag : 3 - lag + length, edges[lag] : edges[lag + 1]] for lag in range(4)]
-        return torch.cat(lagged, 2), embedded.shape[1]
+            return embedded[:, -length:], seen
+        # Places count from 1 here. Place 0 is what comes before an example, and its embedding is zero.
+        embedded = functional.pad(embedded, (0, 0, 1, 0))  # [B, 1 + S, W]
+        places = torch.arange(1, 1 + seen, device=tokens.device).expand(len(tokens), -1)
+        previous = functional.pad(previous_places(places, mask, examples), (1, 0))
+        rows, places = torch.arange(len(tokens), device=tokens.device)[:, None], places[:, -length:]
+        lagged = []
+        for start, end in itertools.pairwise(edge * self.config.width // 16 for edge in LAG_EDGES):
+            lagged.append(embedded[rows, places, start:end])
+            places = previous.gather(1, places)
+        return torch.cat(lagged, 2), seen
 
-    def alibi(self, length: int, seen: int, mask: Tensor | None) -> Tensor:
-        """`[B or 1, H, T, S]`. The ALiBi bias, with the causal, window and padding masks."""
+    def alibi(self, length: int, seen: int, mask: Tensor | None, examples: Tensor | None = None) -> Tensor:
+        """`[B or 1, H, T, S]`. The ALiBi bias, with the causal, window, padding and packing masks."""
         heads, device = self.config.heads, self.embedding.device
-        positions = torch.arange(seen, device=device)
-        distance = positions[-length:, None] - positions
-        slopes = torch.exp2(-6 * torch.arange(heads, device=device) / heads)
-        hidden = ((distance < 0) | (distance >= self.config.context))[None, None]
+        places = torch.arange(seen, device=device)[None]
+        # Padding adds nothing to a distance.
+        positions = places if mask is None else (mask != 0).cumsum(1)
+        distance = positions[:, -length:, None] - positions[:, None]  # [B or 1, T, S]
+        offset = places[:, -length:, None] - places[:, None]
+        hidden = (offset < 0) | (distance >= self.config.context)
         if mask is not None:
             # Padding still sees itself, since a softmax over nothing is not a number.
-            hidden = hidden | ((mask == 0)[:, None, None] & (distance != 0))
-        return torch.where(hidden, -math.inf, -(slopes[:, None, None] * distance).clamp(max=30))
+            hidden = hidden | ((mask == 0)[:, None] & (offset != 0))
+        if examples is not None:
+            hidden = hidden | (examples[:, -length:, None] != examples[:, None])
+        slopes = torch.exp2(-6 * torch.arange(heads, device=device) / heads)
+        penalty = (slopes[:, None, None] * distance[:, None]).clamp(max=30)
+        return torch.where(hidden[:, None], -math.inf, -penalty)
 
     @torch.no_grad()
     def bits_per_token(self, tokens: Tensor) -> float:
@@ -237,6 +263,15 @@ class Layer(nn.Module):
             kept = (scores + best_bias[prefixes]).topk(min(beam, scores.shape[1])).indices
             prefixes, scores = prefixes.gather(1, kept), scores.gather(1, kept)
         return prefixes, scores
+
+
+def previous_places(places: Tensor, mask: Tensor | None, examples: Tensor | None) -> Tensor:
+    """`[B, S]`. The place of the token before each one in its example, skipping padding. Else 0."""
+    latest = places if mask is None else (places * (mask != 0)).cummax(1).values
+    previous = functional.pad(latest[:, :-1], (1, 0))
+    if examples is None:
+        return previous
+    return previous * (functional.pad(examples, (1, 0)).gather(1, previous) == examples)
 
 
 def matrix(outputs: int, inputs: int) -> nn.Parameter:
