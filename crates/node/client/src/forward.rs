@@ -233,8 +233,10 @@ impl Client {
         if !is_pull && !self.is_probe {
             request.fair_rows = self.shared.owners.lock().take_fair_rows(host);
         }
-        let sent =
-            self.shared.throttle.admit(host, reply_bytes, self.world().now()).ok_or(CallError::Busy)?;
+        let Some(sent) = self.shared.throttle.admit(host, reply_bytes, self.world().now()) else {
+            self.world().meter().count("refusals", "caller_throttle", 1);
+            return Err(CallError::Busy);
+        };
         let reply = if is_pull {
             self.net().call_expecting(host, &Pull(request), reply_bytes, deadline).await
         } else {

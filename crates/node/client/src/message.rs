@@ -151,7 +151,11 @@ impl Client {
         timing: Timing,
         exchange: impl Future<Output = Result<T, CallError>>,
     ) -> Result<T, CallError> {
-        let (world, leaves) = (self.world(), timing.leaves.ok_or(CallError::Congested)?);
+        let world = self.world();
+        let Some(leaves) = timing.leaves else {
+            world.meter().count("refusals", "caller_pacer", 1);
+            return Err(CallError::Congested);
+        };
         let work = async {
             if leaves > world.now() {
                 world.sleep_until(leaves).await;

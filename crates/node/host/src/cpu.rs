@@ -167,6 +167,11 @@ impl CpuScheduler {
             }
         };
 
+        let label = ["experts", "shards"][queue as usize];
+        self.world.meter().count("jobs", label, 1);
+        self.world.meter().count("job_cpu_us", label, spent.as_micros() as u64);
+        self.world.meter().count("job_elapsed_us", label, took.as_micros() as u64);
+
         // Anything longer was the machine sleeping, not the job.
         let took = took.min(Duration::from_secs(2));
         let mut account = self.account.lock();

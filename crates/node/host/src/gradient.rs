@@ -25,6 +25,7 @@ use hivemesh_world::{Offence, Suspicion, Work};
 use tokio::sync::OwnedMutexGuard;
 
 use crate::Host;
+use crate::cpu::JobQueue;
 use crate::part::{Accumulated, CheckedGradient, Part, QueuedBackward, TrainingState};
 use crate::serve::CallCost;
 
@@ -132,6 +133,7 @@ impl Host {
             return Err(Refusal::Moved);
         }
         if state.is_full() {
+            self.world.meter().count("refusals", "host_step_full", 1);
             return Err(Refusal::Busy);
         }
         let (member, staleness) = (self.net.member_behind(caller), state.staleness(item.version));
@@ -219,7 +221,13 @@ impl Host {
             part.step(&mut state, &world, rates);
             state
         };
-        self.cpu.run_timed(queue, flops, job).await
+        let (state, spent) = self.cpu.run_timed(queue, flops, job).await;
+        let name = match queue {
+            JobQueue::Experts => "expert_step_cpu_s",
+            JobQueue::Shards => "shard_step_cpu_s",
+        };
+        self.world.meter().observe(name, spent.as_secs_f64());
+        (state, spent)
     }
 
     /// A step costs as much however few gradients it applies. So under a cap, or on a host of many large experts,

@@ -228,7 +228,9 @@ impl Part {
         state.stepped_at = world.now();
         state.turnaround.note_step(state.stepped_at);
         if let (Some(log), Some(before)) = (&mut state.log, before) {
-            log.push(Delta::between(&before, state.trainable.quantized()), state.weights);
+            let delta = Delta::between(&before, state.trainable.quantized());
+            world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
+            log.push(delta, state.weights);
             world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));
         }
 

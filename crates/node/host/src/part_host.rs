@@ -101,7 +101,11 @@ impl PartHost for Host {
     }
 
     fn diff(&self, id: PartId, base: Option<&[u8]>, state: &[u8]) -> Option<Vec<u8>> {
-        self.spec.diff(id, base, state).ok()
+        let delta = self.spec.diff(id, base, state).ok()?;
+        let kind = if self.spec.is_expert(id) { "saves_of_experts" } else { "saves_of_shards" };
+        self.world.meter().count("deltas", kind, 1);
+        self.world.meter().count("delta_bytes", kind, delta.len() as u64);
+        Some(delta)
     }
 
     fn patch(&self, id: PartId, base: Option<&[u8]>, delta: &[u8]) -> Option<Vec<u8>> {

@@ -123,7 +123,20 @@ impl Host {
         };
         let fits = reply_bytes <= MESSAGE_BYTES_MAX / 2;
         let member = self.net.member_behind(caller);
-        (fits && self.admission.lock().admit(member, op, estimate)).then(|| self.cpu.enqueue(queue, flops))
+        if fits && self.admission.lock().admit(member, op, estimate) {
+            return Some(self.cpu.enqueue(queue, flops));
+        }
+        // The reason is the largest part of the time that the message would have taken.
+        let reasons = [
+            (self.net.backlog(Class::Call), "host_downlink"),
+            (self.net.uplink_backlog(Class::Call), "host_uplink"),
+            (computing, "host_processor"),
+            (reading, "host_network_thread"),
+            (if fits { estimate.work } else { Duration::MAX }, "host_message_too_large"),
+        ];
+        let longest = reasons.into_iter().max_by_key(|&(time, _)| time);
+        longest.into_iter().for_each(|(_, reason)| self.world.meter().count("refusals", reason, 1));
+        None
     }
 
     pub(crate) fn tickets_for(&self, part: PartId) -> &Mutex<TicketTable> {

@@ -220,6 +220,11 @@ impl Net {
         self.0.shared.engine().backlog(class)
     }
 
+    /// The same for the uplink alone.
+    pub fn uplink_backlog(&self, class: Class) -> Duration {
+        self.0.shared.engine().uplink_backlog(class)
+    }
+
     /// How long packets have been arriving faster than this node reads them. None has waited longer.
     pub fn read_backlog(&self) -> Duration {
         let since = self.0.shared.engine.lock().unread_since;

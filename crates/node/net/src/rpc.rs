@@ -64,6 +64,8 @@ impl Purpose {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Method {
     pub id: u8,
+    /// The request's type, which labels its counters.
+    pub name: &'static str,
     pub class: Class,
     pub purpose: Purpose,
     pub bytes_max: usize,
@@ -75,6 +77,7 @@ impl Method {
     pub fn of<R: Rpc>() -> Self {
         Self {
             id: R::METHOD,
+            name: std::any::type_name::<R>().rsplit("::").next().unwrap_or_default(),
             class: R::CLASS,
             purpose: R::PURPOSE,
             bytes_max: R::BYTES_MAX,

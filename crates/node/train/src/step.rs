@@ -42,7 +42,7 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
         (pass, visits) = step.dispatch(pass).await;
         let mut calls = step.call_forward(visits);
         let pulls = exchange.pull(round + 1);
-        let answers = step.gather(&mut calls).await;
+        let answers = step.gather(&mut calls, "forward_rows").await;
         (pass, tickets) = step.take_outputs(pass, answers).await;
         expert_tickets.push(tickets);
         shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
@@ -65,6 +65,7 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     let stalled_share =
         if exchange.computes_on_cpu() { (1.0 - cpu_time.div_duration_f64(elapsed)).max(0.0) } else { 0.0 };
     world.meter().observe("stalled_share", stalled_share);
+    world.meter().observe("step_cpu_s", cpu_time.as_secs_f64());
     let cores = *trainer.cores.lock();
     trainer.planner.lock().note_step(&StepStats { tokens, cpu_time, stalled_share, missed_share }, cores);
     trainer.note_step(tokens, nats, world.since(began));
@@ -209,7 +210,7 @@ impl<'a> Step<'a> {
     }
 
     async fn take_input_gradients(&mut self, mut pass: Pass, (mut calls, spent): BackwardCalls) -> Pass {
-        let (acks, client) = (self.gather(&mut calls).await, self.trainer.client.clone());
+        let (acks, client) = (self.gather(&mut calls, "backward_rows").await, self.trainer.client.clone());
         let applied = calls.rows.iter().zip(&acks).filter_map(|(rows, ack)| ack.as_ref().and(Some(rows)));
         client.world().meter().count("visits", "applied", applied.sum::<usize>() as u64);
 
@@ -231,10 +232,20 @@ impl<'a> Step<'a> {
         .await
     }
 
-    async fn gather<T>(&mut self, calls: &mut Calls<T>) -> Vec<Option<T>> {
+    /// Waits for a round, and adds its rows to `counter` by their outcome.
+    async fn gather<T>(&mut self, calls: &mut Calls<T>, counter: &'static str) -> Vec<Option<T>> {
         let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round());
         let round = round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual).await;
         self.trainer.planner.lock().note_round(round.took);
+        for (result, &rows) in round.results.iter().zip(&calls.rows) {
+            let outcome = match result {
+                Some(Ok(_)) => "ok",
+                Some(Err(error)) => error.name(),
+                None => "cut_off",
+            };
+            world.meter().count(counter, outcome, rows as u64);
+            world.meter().observe("rows_per_call", rows as f64);
+        }
         world.meter().observe("round_s", round.took.as_secs_f64());
         world.meter().observe("round_missed_share", round.missed_share.into());
         self.missed_share += round.missed_share / (2 * self.trainer.client.spec().rounds) as f32;

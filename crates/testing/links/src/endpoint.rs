@@ -63,6 +63,8 @@ pub struct Endpoint<P> {
     rng: ChaCha8Rng,
     router: Router,
     overflows: u64,
+    /// By the full uplink, and by the full downlink.
+    dropped_bytes: [u64; 2],
     uplink: Queue,
     downlink: Queue,
     /// On ordinary paths, and on those under an override.
@@ -81,6 +83,7 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
             rng: ChaCha8Rng::seed_from_u64(seed),
             router: Router::default(),
             overflows: 0,
+            dropped_bytes: [0; 2],
             uplink: Queue::default(),
             downlink: Queue::default(),
             lost_last: [false; 2],
@@ -105,6 +108,12 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
     /// The packets that the router has dropped for want of room in its table, since the last call.
     pub fn take_overflows(&mut self) -> u64 {
         std::mem::take(&mut self.overflows)
+    }
+
+    /// The bytes that the link's queues have dropped since the last call, with a label for each direction.
+    pub fn take_dropped_bytes(&mut self) -> [(&'static str, u64); 2] {
+        let [up, down] = std::mem::take(&mut self.dropped_bytes);
+        [("uplink", up), ("downlink", down)]
     }
 
     /// The address that the machine itself sees, which behind a router is of no use to anyone else.
@@ -158,7 +167,10 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
             self.overflows += u64::from(port.is_none());
             from.set_port(port?);
         }
-        let departs = self.uplink.offer(now, payload_bytes, up_mbps, milliseconds(queue_ms))?;
+        let Some(departs) = self.uplink.offer(now, payload_bytes, up_mbps, milliseconds(queue_ms)) else {
+            self.dropped_bytes[0] += (payload_bytes + HEADER_BYTES) as u64;
+            return None;
+        };
         let host = host.filter(|&host| !internet.blocks(self.host, host))?;
 
         let path_override = internet.spell_between(self.host, host);
@@ -224,6 +236,9 @@ impl<P: AsRef<[u8]>> Endpoint<P> {
             }
             let bytes = packet.as_ref().len();
             let due = self.downlink.offer(envelope.arrives, bytes, down_mbps, milliseconds(queue_ms));
+            if due.is_none() {
+                self.dropped_bytes[1] += (bytes + HEADER_BYTES) as u64;
+            }
             self.in_downlink.extend(due.map(|due| Delivery { from: envelope.from.into(), due, packet }));
         }
     }

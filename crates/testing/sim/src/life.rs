@@ -11,7 +11,7 @@ use hivemesh_net::Identity;
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
 use hivemesh_run::{Invite, Organiser, RunFile};
 use hivemesh_scenario::{PlannedMember, Role, Scenario, Storm, probe};
-use hivemesh_testbed::SimDisk;
+use hivemesh_testbed::{Machine, SimDisk};
 use hivemesh_train::TrainConfig;
 use hivemesh_world::{Socket, World};
 use parking_lot::Mutex;
@@ -63,6 +63,7 @@ pub struct Life {
     pub founds: bool,
     pub invite: Invite,
     pub bootstrap: Option<PeerId>,
+    pub machine: Machine,
     pub world: World,
     pub socket: Arc<dyn Socket>,
     pub recorder: Arc<NodeRecorder>,
@@ -192,6 +193,9 @@ impl Life {
     }
 
     pub fn sample(&self) {
+        for (direction, bytes) in self.machine.take_dropped_bytes() {
+            self.world.meter().count("bytes_dropped", direction, bytes);
+        }
         self.recorder.sample(&self.world.meter().readings(), None);
         self.mailbox.node.get().inspect(|node| self.recorder.visits(&node.client().visits_by_part()));
     }

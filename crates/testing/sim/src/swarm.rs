@@ -145,6 +145,7 @@ impl Swarm {
             founds: host == Host(0) && start.life == 0,
             invite: context.organiser.invite(start.invited_by.iter().map(|&(_, address)| address)),
             bootstrap: start.invited_by.first().map(|&(inviter, _)| self.id(inviter)),
+            machine: self.machine(host).clone(),
             world: world.clone(),
             mailbox: Default::default(),
             context,

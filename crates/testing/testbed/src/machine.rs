@@ -177,6 +177,11 @@ impl Machine {
         self.0.network.state.lock().ports[self.index()].endpoint.take_overflows()
     }
 
+    /// The bytes that its link's queues have dropped since the last call, with a label for each direction.
+    pub fn take_dropped_bytes(&self) -> [(&'static str, u64); 2] {
+        self.0.network.state.lock().ports[self.index()].endpoint.take_dropped_bytes()
+    }
+
     pub fn set_nat(&self, nat: Nat) {
         self.set_access(Access { nat, ..self.access() });
     }

@@ -549,6 +549,7 @@ impl Scheduler {
         let each =
             |slack: f32| ((MEMBERS_WANTED * slack / homes).ceil() as u16).clamp(1, self.layout.councils());
         if self.councils_each.is_none_or(|now| !(each(0.6)..=each(1.2)).contains(&now)) {
+            tracing::debug!(self.council, homes, was = self.councils_each, now = each(1.0), "councils each");
             self.councils_each = Some(each(1.0));
         }
     }

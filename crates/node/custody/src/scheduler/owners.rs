@@ -200,6 +200,14 @@ impl OwnerPlanner {
                 _ => None,
             };
             if let Some(peer) = choice {
+                let why = match record.owner {
+                    None => "no owner",
+                    Some(owner) if members.is_dead(owner.peer) => "owner dead",
+                    Some(owner) if members.has_ended(owner) => "owner restarted or distrusted",
+                    Some(_) if self.is_stuck(part, record, members) => "never started",
+                    Some(_) => "withheld or stagnant",
+                };
+                hosts.log_move(part, record.owner.map(|owner| owner.peer), Some(peer), why);
                 hosts.count(peer, is_shard, 1);
                 grants.add(members, peer, part, record);
             }
@@ -237,6 +245,9 @@ impl OwnerPlanner {
                 hosts.count(peer, is_shard, 1);
                 Some(peer)
             });
+            if !self.is_moving(part) {
+                hosts.log_move(part, Some(from.peer), peer, "given back");
+            }
             match peer.filter(|&peer| peer != self.me || self.self_grant_quota(council_state) > 0) {
                 Some(peer) => grants.add(members, peer, part, record),
                 None => grants.vacated.push((part, epoch)),
@@ -338,6 +349,7 @@ impl OwnerPlanner {
                         self.next_move_for_speed =
                             members.now + MOVE_FOR_SPEED_EVERY * self.layout.councils().into();
                     }
+                    hosts.log_move(part, Some(from), heir, if must_go { "must go" } else { "rebalanced" });
                     out += usize::from(record.saved.is_some());
                     hosts.count(from, is_shard, -1);
                     heir.into_iter().for_each(|heir| hosts.count(heir, is_shard, 1));

@@ -84,6 +84,15 @@ impl HostTable {
         }
     }
 
+    /// Logs why a part is to change owner, with both hosts' loads and shares.
+    pub fn log_move(&self, part: PartId, from: Option<PeerId>, to: Option<PeerId>, why: &str) {
+        let load = |peer: Option<PeerId>| {
+            let host = peer.and_then(|peer| self.get(peer));
+            (peer, host.map(|host| (host.counts, host.share, host.capacity)))
+        };
+        tracing::debug!(part = part.0, why, from = ?load(from), to = ?load(to), "a part moves");
+    }
+
     pub fn owned(&self, peer: PeerId, is_shard: bool) -> u32 {
         self.get(peer).map_or(0, |host| host.counts[usize::from(is_shard)])
     }

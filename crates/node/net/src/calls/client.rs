@@ -108,6 +108,7 @@ impl CallLayer {
         if self.outgoing.len() >= CALLS_MAX
             || !self.can_leave_within(transport, time_left, call.method.class, call.body.len())
         {
+            transport.link.tally.refusal("caller_uplink");
             return Err(CallError::Busy);
         }
         self.last_number += 1;
@@ -150,6 +151,7 @@ impl CallLayer {
             call.admitted =
                 connection.transfers.request_limit.admit(now, call.body.len(), transport.rng.random());
             if call.admitted.is_none() {
+                transport.link.tally.refusal("caller_push_limit");
                 self.finish(number, Err(CallError::Flooded));
                 return None;
             }
@@ -164,7 +166,14 @@ impl CallLayer {
             }
         };
         match delay {
-            None => self.finish(number, Err(CallError::Busy)),
+            None => {
+                transport.link.tally.refusal(if spare.is_some() {
+                    "caller_downlink"
+                } else {
+                    "caller_uplink"
+                });
+                self.finish(number, Err(CallError::Busy));
+            }
             Some(delay) if !delay.is_zero() => {
                 self.enqueue_call(now, number, QueuePosition::Front(now + delay))
             }

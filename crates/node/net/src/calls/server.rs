@@ -208,6 +208,11 @@ impl CallLayer {
 
     /// A rejection is smaller than the request that provoked it, so it skips the queue.
     pub(super) fn reject(&mut self, transport: &mut Transport, key: StreamKey, why: Rejection) {
+        transport.link.tally.refusal(match why {
+            Rejection::Busy => "server_memory",
+            Rejection::TooLate => "server_reply_too_late",
+            _ => "server_bad_request",
+        });
         self.remove_exchange(transport, key);
         let header = encode(&MessageHeader {
             kind: MessageKind::Rejected(why),

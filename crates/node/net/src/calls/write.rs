@@ -53,7 +53,7 @@ impl CallLayer {
     }
 
     /// How long until `bytes` more of `class` would have left.
-    pub(super) fn time_to_send(&self, transport: &Transport, class: Class, bytes: usize) -> Duration {
+    pub fn time_to_send(&self, transport: &Transport, class: Class, bytes: usize) -> Duration {
         transport.link.up.delay(transport.now, with_parity(self.queue.bytes_through(class, bytes)))
     }
 
@@ -260,6 +260,13 @@ impl CallLayer {
         unsent.header = Some(header_left);
         unsent.body.advance(bytes);
         connection.purpose = method.purpose;
+        let tally = &mut transport.link.tally;
+        if exchange.side == CallSide::Server {
+            tally.count("reply_bytes", method.name, bytes);
+        } else {
+            tally.count("request_bytes", method.name, bytes);
+            tally.count("requests", method.name, is_finished.into());
+        }
         if needs_parity {
             connection.request_parity();
         }

@@ -25,6 +25,7 @@ use crate::{Class, Identity, NetConfig, Purpose, limits};
 const METHOD: Method = Method {
     expansion: 1,
     id: 1,
+    name: "Test",
     class: Class::Call,
     purpose: Purpose::Calls,
     bytes_max: 400_000,

@@ -199,6 +199,10 @@ impl Engine {
         self.calls.backlog(&self.transport, class)
     }
 
+    pub fn uplink_backlog(&self, class: Class) -> Duration {
+        self.calls.time_to_send(&self.transport, class, 0)
+    }
+
     pub fn reachability(&self) -> Reachability {
         self.nat.reachability()
     }

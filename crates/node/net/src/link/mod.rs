@@ -1,6 +1,7 @@
 //! The node's socket and its pacer. Every byte in or out passes here, and is counted.
 
 mod flows;
+mod tally;
 mod written;
 
 use std::net::SocketAddr;
@@ -20,6 +21,7 @@ use crate::quic::AckReport;
 use crate::wire::envelope::{Packet, PacketCodec, Route};
 use crate::wire::parity::RecentPackets;
 use flows::FlowTable;
+use tally::Tally;
 use written::WrittenTo;
 
 /// The share of each direction that a node keeps to while it backs off (journal/backing-off.md).
@@ -33,6 +35,7 @@ pub struct Link {
     pub flows: FlowTable,
     pub written_to: WrittenTo,
     pub recent_packets: RecentPackets,
+    pub tally: Tally,
     back_off: BackOff,
     standing_queue: StandingQueue,
     envelope: PacketCodec,
@@ -56,6 +59,7 @@ impl Link {
             flows: FlowTable::default(),
             written_to: WrittenTo::new(now),
             recent_packets: RecentPackets::default(),
+            tally: Tally::default(),
             back_off: BackOff::default(),
             standing_queue: StandingQueue::default(),
             envelope: PacketCodec::new(secret),
@@ -193,6 +197,7 @@ impl Link {
         meter.set("uplink_bytes_per_s", self.up.rate());
         meter.set("downlink_bytes_per_s", self.down.rate());
         meter.set("link_used", self.used_share());
+        self.tally.report(meter);
         if self.is_backing_off() {
             meter.count("backed_off_s", "", 1);
         }

@@ -100,6 +100,7 @@ impl RelayServer {
         let is_modest = self.note_offer(from.ip(), inner.len() + HEADER_BYTES);
         if self.bucket.queue(now) < if is_modest { MODEST_BURST_TIME } else { BURST_TIME } {
             self.bucket.charge(now, inner.len() + HEADER_BYTES, link.up.rate() * RELAY_SHARE);
+            link.tally.overhead("relayed", inner.len());
             link.send(now, Route::Direct(to), Packet::Forwarded { from, inner }, Purpose::Relay);
         }
     }

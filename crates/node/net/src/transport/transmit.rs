@@ -75,6 +75,8 @@ impl Transport {
                 connection.transfers.choke.sent(self.now, burst.scratch.len());
                 burst.bytes.extend_from_slice(&burst.scratch);
                 burst.ends.push(burst.bytes.len());
+            } else {
+                self.link.tally.overhead("acks", burst.scratch.len());
             }
             let copies =
                 if has_data && connection.handshake.urgent && is_handshake(&burst.scratch) { 2 } else { 1 };
@@ -105,6 +107,7 @@ impl Transport {
             for group in short_header.chunks(PARITY_GROUP) {
                 scratch.clear();
                 parity::write(group, scratch);
+                self.link.tally.overhead("parity", scratch.len());
                 self.link.send(self.now, connection.route(), Packet::Parity(scratch), connection.purpose);
             }
         }
@@ -184,7 +187,10 @@ impl Transport {
     pub fn retransmit(&mut self, number: ConnectionNumber, overdue: Overdue) {
         let is_held = self.connections.get(number).is_some_and(|known| known.awaits_route_proof(self.now));
         if !overdue.tail_packets.is_empty() && !is_held {
-            overdue.tail_packets.iter().for_each(|packet| self.send_quic(number, packet));
+            for packet in &overdue.tail_packets {
+                self.link.tally.overhead("repeated_tails", packet.len());
+                self.send_quic(number, packet);
+            }
             // If it was the acknowledgement that was lost, only a new packet brings another.
             self.ping_over(number, &[overdue.route]);
         }

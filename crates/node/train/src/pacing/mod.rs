@@ -218,6 +218,7 @@ impl Shared {
                 (self.client.world().lag(), *self.cores.lock(), self.planner.lock());
             planner.link.note_others(used);
             if is_training {
+                self.client.world().meter().observe("training_link_share", planner.link.share());
                 planner.messages.note_lag(lag, cores);
             }
         }

@@ -9,6 +9,7 @@ use super::BIN_S;
 use super::data::{NodeData, RunData};
 use super::incidents::{self, Crash, PowerCut, StormFigures};
 use super::learning::{self, UsefulTokens};
+use super::messages::{self, MessageFigures};
 use super::recovery;
 use super::spread::{Spread, ratio, rounded};
 use super::stalls::{Stall, excused_stalls, stalls};
@@ -40,6 +41,8 @@ pub struct Figures {
     pub link_limit_tokens_per_s: f64,
     pub wire_bytes_per_visit: Option<f64>,
     pub bytes: Counts,
+    pub bytes_by_kind: Counts,
+    pub messages: BTreeMap<String, MessageFigures>,
     pub most_bytes_over_median: Option<f64>,
     pub step_s: Spread,
     pub call_s: Spread,
@@ -55,6 +58,9 @@ pub struct Figures {
     pub save_movement_percent: Spread,
     pub served_disagreement_percent: Spread,
     pub calls: Counts,
+    pub refusals: Counts,
+    pub forward_rows: Counts,
+    pub backward_rows: Counts,
     pub calls_by_role: BTreeMap<RecordedRole, Counts>,
     pub top5_call_share: Option<f64>,
     pub experts_updated_share: Option<f64>,
@@ -121,6 +127,8 @@ impl Figures {
             link_limit_tokens_per_s: rounded(link_limit_tokens_per_s(setup, data)),
             wire_bytes_per_visit: ratio(meter.total("bytes_sent") as f64, applied_visits as f64),
             bytes: counts(&meter, "bytes_sent", &PURPOSES),
+            bytes_by_kind: messages::bytes_by_kind(&meter),
+            messages: messages::by_kind(&meter),
             most_bytes_over_median: sent.max.zip(sent.p50).and_then(|(most, median)| ratio(most, median)),
             step_s: spread("step_s"),
             call_s: spread("call_s"),
@@ -136,6 +144,9 @@ impl Figures {
             save_movement_percent: spread("save_movement_percent"),
             served_disagreement_percent: spread("served_disagreement_percent"),
             calls: counts(&meter, "calls", &OUTCOMES),
+            refusals: counts(&meter, "refusals", &[]),
+            forward_rows: counts(&meter, "forward_rows", &[]),
+            backward_rows: counts(&meter, "backward_rows", &[]),
             calls_by_role: data.meters.iter().map(|(&role, own)| (role, counts(own, "calls", &[]))).collect(),
             top5_call_share: top5_share(&data.visits),
             experts_updated_share: ratio(

@@ -4,6 +4,7 @@ mod data;
 mod figures;
 mod incidents;
 mod learning;
+mod messages;
 mod page;
 mod plot;
 mod recovery;

@@ -127,6 +127,7 @@ impl fmt::Display for Figures {
             ("saved bits per byte", format!("{saved} ({reset} with the experts reset)")),
             ("useful tokens/s", format!("{tokens} (the links allow {limit})")),
             ("calls", counts(&self.calls)),
+            ("refusals", counts(&self.refusals)),
             ("bytes", counts(&self.bytes)),
         ];
         rows.iter().chain(&self.shares()).try_for_each(|(name, value)| writeln!(f, "  {name:<34}{value}"))?;

@@ -166,6 +166,9 @@ impl LabMachine {
         let peak_rss_mb = os::peak_rss_mb().unwrap_or(rss_mb);
         let usage = Usage { rss_mb, peak_rss_mb, cpu_s: ProcessTime::now().as_duration().as_secs_f64() };
         self.world.meter().count("router_overflows", "", self.socket.take_overflows());
+        for (direction, bytes) in self.socket.take_dropped_bytes() {
+            self.world.meter().count("bytes_dropped", direction, bytes);
+        }
         self.recorder.sample(&self.world.meter().readings(), Some(usage));
     }
 }

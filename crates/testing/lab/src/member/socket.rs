@@ -104,6 +104,10 @@ impl ShapedSocket {
         self.link.lock().endpoint.take_overflows()
     }
 
+    pub fn take_dropped_bytes(&self) -> [(&'static str, u64); 2] {
+        self.link.lock().endpoint.take_dropped_bytes()
+    }
+
     pub fn take_punctuality(&self) -> Punctuality {
         std::mem::take(&mut self.link.lock().lateness.tally)
     }
