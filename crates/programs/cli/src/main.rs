@@ -102,6 +102,8 @@ enum Command {
     Eval(sample::EvalArgs),
     /// Sample text from an exported model
     Generate(sample::GenerateArgs),
+    /// Time the full-size model's arithmetic on this computer's processor
+    Bench(commands::bench::Args),
     /// Put a swarm through a scenario of links and faults, and judge it
     // The demo starts its processes with `lab member`, so a build with only the demo hides this and keeps it.
     #[cfg(feature = "demo")]
@@ -157,6 +159,7 @@ fn main() -> ExitCode {
         Command::Monitor(args) => monitor::main(args),
         Command::Snapshots(args) => snapshots::list(args),
         Command::Export(args) => export::main(args),
+        Command::Bench(args) => commands::bench::main(args),
         Command::Eval(args) => sample::eval(args),
         Command::Generate(args) => sample::generate(args),
     };

@@ -1,6 +1,7 @@
 //! What each command reads, does and prints.
 
 mod add_data;
+pub mod bench;
 mod data;
 pub mod export;
 mod give_up;

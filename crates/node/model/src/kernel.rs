@@ -1,0 +1,71 @@
+//! The pieces of arithmetic that take a node's processor time, and what each costs at full size.
+//!
+//! `bench.rs` measures them. Each also tells `stand_in::charge` when it runs, so that a toy in the simulator takes as
+//! long. To add one, name it here, time it there, and charge it where it runs.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ModelSpec;
+
+/// Each has a *count*, on which its time depends. That is 1 unless it says otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kernel {
+    /// A batch of calls to an expert, by its rows.
+    ExpertForward,
+    ExpertBackward,
+    /// An optimizer step, and for a shard its delta.
+    ExpertStep,
+    ShardStep,
+    /// An expert's save: the delta from the last, the checkpoint from that delta, and the check on how far it moved.
+    SaveDiff,
+    SavePatch,
+    SaveMovement,
+    /// The trunk's share of a pass, by its sequences: a round forward, the loss, and a round back.
+    TrunkForward,
+    TrunkLoss,
+    TrunkBackward,
+    /// A trainer takes in a shard, by the number of deltas.
+    ShardPull,
+    /// A trainer compresses a shard's gradient, and the owner accumulates it.
+    ShardCompress,
+    ShardAccumulate,
+}
+
+/// Processor time, as measured on one machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Costs {
+    pub model: ModelSpec,
+    /// The weights in the shard that was timed.
+    pub shard_len: usize,
+    /// `(count, seconds)`, in order of count.
+    pub kernels: BTreeMap<Kernel, Vec<(usize, f64)>>,
+}
+
+impl Costs {
+    /// On a straight line between the measured counts, and in proportion outside them. `None` if it wasn't measured.
+    pub fn seconds(&self, kernel: Kernel, count: f64) -> Option<f64> {
+        let points = self.kernels.get(&kernel)?;
+        let mut below = (0.0, 0.0);
+        for point in points.iter().map(|&(count, seconds)| (count as f64, seconds)) {
+            if count == point.0 {
+                return Some(point.1);
+            } else if count < point.0 {
+                return Some(below.1 + (point.1 - below.1) * (count - below.0) / (point.0 - below.0));
+            }
+            below = point;
+        }
+        (below.0 > 0.0).then(|| below.1 * count / below.0)
+    }
+}
+
+#[test]
+fn a_time_is_interpolated_between_counts_and_in_proportion_beyond_them() {
+    let kernels = [(Kernel::ExpertForward, vec![(2, 4.0), (10, 8.0)])].into();
+    let costs = Costs { model: ModelSpec::tiny(), shard_len: 1, kernels };
+    let seconds = [0.0, 1.0, 2.0, 6.0, 10.0, 20.0].map(|rows| costs.seconds(Kernel::ExpertForward, rows));
+    assert_eq!(seconds, [0.0, 2.0, 4.0, 6.0, 8.0, 16.0].map(Some));
+    assert_eq!(costs.seconds(Kernel::ExpertStep, 1.0), None);
+}
