@@ -357,17 +357,20 @@ mod tests {
 
     /// No rename changes both the config and the weights. See `journal/bug-swap-without-links.md`.
     #[test]
-    #[should_panic(expected = "`transformers` finds no model")]
-    fn known_bug_without_links_transformers_finds_a_model_all_through_a_swap_to_another_config() {
+    fn without_links_transformers_finds_no_model_rather_than_a_mixed_one_in_a_swap_to_another_config() {
         let folder = tempfile::tempdir().unwrap();
         let (dir, drafts) = (folder.path(), folder.path().join("drafts"));
         let (old, _) = export(dir, "same", "old", &[tensors::ONLY_FILE], &[]);
         let (new, _) = export(&drafts, "other", "new", &[tensors::ONLY_FILE], &[]);
+        let [old_load, new_load] = [dir, &drafts].map(|dir| as_transformers_reads(dir).unwrap());
         take(gather(dir, &drafts, &new).into_iter().chain(turn_by_note(dir, &old, &new))).unwrap();
+        let mut found = vec![as_transformers_reads(dir)];
         for step in follow_note(dir).unwrap() {
             take([step]).unwrap();
-            assert!(as_transformers_reads(dir).is_some(), "`transformers` finds no model");
+            found.push(as_transformers_reads(dir));
         }
+        found.dedup();
+        assert_eq!(found, [Some(old_load), None, Some(new_load)]);
     }
 
     #[test]

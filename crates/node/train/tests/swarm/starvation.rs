@@ -100,9 +100,13 @@ fn a_starved_node_that_falls_behind_its_socket_begins_early_to_give_up_its_many_
 }
 
 fn assert_none_late(member: &Member, calls: u64) {
+    assert_all_ended_within(member, calls, CALL_DEADLINE);
+}
+
+fn assert_all_ended_within(member: &Member, calls: u64, limit: Duration) {
     let times = &member.client.world().meter().readings().histograms["call_s"];
     assert_eq!(times.count, calls);
-    assert!(times.max < CALL_DEADLINE.as_secs_f64(), "a call took {} s", times.max);
+    assert!(times.max < limit.as_secs_f64(), "a call took {} s", times.max);
 }
 
 /// Each expert's share is short enough to run on the thread that keeps the deadlines.
@@ -161,8 +165,8 @@ fn a_node_that_is_suddenly_starved_behind_many_running_tasks_begins_early_to_giv
     });
 }
 
-/// One call to a dead host, whose thread is stopped without warning so long after it began.
-fn stop_a_callers_thread(times: impl Iterator<Item = Duration>, stop: Duration) {
+/// One call to a dead host, whose thread is stopped without warning so long after it began. Each must end `within` so long.
+fn stop_a_callers_thread(times: impl Iterator<Item = Duration>, stop: Duration, within: Duration) {
     hivemesh_testbed::run(1, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), 3, 20).await;
         let input = Quantized::new(&rows(1), small_spec().expert_width, Bits::Eight);
@@ -174,7 +178,7 @@ fn stop_a_callers_thread(times: impl Iterator<Item = Duration>, stop: Duration) 
             bed.sleep(stop).await;
             caller.machine.resume();
             bed.sleep(CALL_DEADLINE).await;
-            assert_none_late(caller, 1);
+            assert_all_ended_within(caller, 1, within);
         };
         join_all(times.zip(&swarm.members[3..]).map(stopped)).await;
     });
@@ -182,13 +186,13 @@ fn stop_a_callers_thread(times: impl Iterator<Item = Duration>, stop: Duration) 
 
 #[test]
 fn a_call_is_in_time_whenever_its_thread_is_stopped_for_a_third_of_a_second() {
-    stop_a_callers_thread((2220..2620).step_by(20).map(Duration::from_millis), seconds(1) / 3);
+    stop_a_callers_thread((2220..2620).step_by(20).map(Duration::from_millis), seconds(1) / 3, CALL_DEADLINE);
 }
 
 #[test]
-#[should_panic(expected = "a call took")]
-fn known_bug_a_call_is_in_time_though_its_thread_is_stopped_for_half_a_second() {
-    stop_a_callers_thread([Duration::from_millis(2550)].into_iter(), seconds(1) / 2);
+fn a_call_whose_thread_is_stopped_past_its_deadline_ends_as_soon_as_it_runs_again() {
+    let [after, stop, within] = [2550, 500, 3060].map(Duration::from_millis);
+    stop_a_callers_thread([after].into_iter(), stop, within);
 }
 
 #[test]

@@ -403,20 +403,23 @@ fn a_backup_that_lifts_a_thiefs_bans_asks_about_the_issuers_that_were_banned() {
     workspace.run("order --key backup replace-key");
 }
 
+/// The system lists arguments before the program can hide them, so only this way and the page are safe from the start.
 #[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "the invite was in the list of processes")]
-fn known_bug_an_invite_that_is_given_as_an_argument_is_never_public() {
+fn an_invite_that_is_given_in_the_environment_is_never_public() {
     let workspace = Workspace::new();
     workspace.init("--invite-only");
+    let founder = workspace.join("founder", "--key run --found");
     let invite = workspace.run("invite --key run");
-    for _ in 0..200 {
-        let mut command = workspace.command(&format!("join {invite} --version")).spawn().unwrap();
-        let mut was_public = false;
-        while command.try_wait().unwrap().is_none() {
-            let arguments = fs::read_to_string(format!("/proc/{}/cmdline", command.id()));
-            was_public |= arguments.is_ok_and(|arguments| arguments.contains(invite.trim()));
-        }
-        assert!(!was_public, "the invite was in the list of processes");
-    }
+    let mut command = workspace.command("join --dir ada --port 0");
+    let process = command.env("HIVEMESH_INVITE", invite.trim()).spawn().unwrap();
+    let volunteer = Node { workspace: &workspace, name: "ada".into(), process };
+    let was_public = std::cell::Cell::new(false);
+    until("it has joined", || {
+        let arguments = fs::read_to_string(format!("/proc/{}/cmdline", volunteer.process.id())).unwrap();
+        was_public.update(|was| was || arguments.contains(invite.trim()));
+        workspace.output("members --dir ada").status.success()
+    });
+    has_peers(&founder, 1);
+    assert!(!was_public.get(), "the invite was in the list of processes");
 }
