@@ -55,7 +55,7 @@ calls! {
     32: RaftCall [2 * LIST] => RaftCallReply [SMALL], Control, Custody;
     33: FindLeader [SMALL] => Option<(LeaderCertificate, Contact)> [LIST], Control, Custody;
     34: Poll [LIST] => Option<PollReply> [LIST], Control, Custody;
-    35: Commit [LIST] => Option<Vec<PartId>> [LIST], Control, Custody;
+    35: Commit [LIST] => Option<CommitReply> [LIST], Control, Custody;
     36: Audit [LIST] => Option<Vec<SaveStatus>> [LIST], Control, Custody;
     37: Search [LIST] => Option<DiskInventory> [4 * LIST], Call, Custody;
     38: Survey [SMALL] => Option<Surveyed> [2 * LIST], Call, Custody;
@@ -311,7 +311,7 @@ impl Discard {
     }
 }
 
-/// Owner to leader. Once the council has decided, the reply names the parts that it refused.
+/// Owner to leader. The reply comes once the council has decided.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Commit {
     pub council: u16,
@@ -320,8 +320,17 @@ pub struct Commit {
     pub receipts: Vec<StorageReceipt>,
     /// Of the command that saves the batch.
     pub signature: Option<Signature>,
-    /// Parts that the owner has stopped, with their epochs, for the council to give to others.
+    /// Parts that the owner has stopped, with their epochs, for the council to give to others. One whose save in this
+    /// batch is refused stays with its owner.
     pub released: Vec<(PartId, u32)>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct CommitReply {
+    /// The parts whose saves are not on record.
+    pub refused: Vec<PartId>,
+    /// The batch's holders that this leader doesn't know to be members. It records no batch that lists one.
+    pub strangers: Vec<PeerId>,
 }
 
 /// Holder to leader: what should I have, and what may I drop?

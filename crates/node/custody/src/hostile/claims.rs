@@ -91,7 +91,7 @@ fn a_member_can_neither_save_nor_release_anothers_part() {
             receipts: Vec::new(),
             released: vec![(part, version.epoch)],
         };
-        assert_eq!(call(&swarm, villain, swarm.voters()[0], &commit).await, Some(vec![part]));
+        assert_eq!(call(&swarm, villain, swarm.voters()[0], &commit).await.unwrap().refused, [part]);
 
         swarm.save_all(20).await;
         assert_eq!(swarm.epochs(), epochs);
@@ -146,7 +146,7 @@ fn an_owner_saves_only_what_two_others_have_signed_for_and_one_has_checked_again
                 receipts,
                 released: Vec::new(),
             };
-            call(&swarm, owner, leader, &commit).await.unwrap()
+            call(&swarm, owner, leader, &commit).await.unwrap().refused
         };
         for (holders, receipts) in lies.map(|lie| ([a, b], lie)).into_iter().chain([(made_up, own_keys)]) {
             assert_eq!(refused(holders, receipts.clone()).await, [part], "{receipts:?}");

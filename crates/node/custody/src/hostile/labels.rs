@@ -63,7 +63,7 @@ fn a_repair_that_is_refused_is_not_called_recorded_though_it_has_the_saved_label
         let signature = save.signed(swarm.config.layout().scope(0, 0), identity).signature;
         let commit =
             Commit { council: 0, life, batch, receipts: Vec::new(), signature, released: Vec::new() };
-        assert_eq!(call(&swarm, owner, leader, &commit).await, Some(vec![part]));
+        assert_eq!(call(&swarm, owner, leader, &commit).await.unwrap().refused, [part]);
 
         // Nor would a follower second a leader that lied about it.
         for (serial, opinion) in [(0, Opinion::Agrees), (u32::MAX, Opinion::Doubts)] {

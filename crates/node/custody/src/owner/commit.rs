@@ -9,10 +9,11 @@ use super::ignored_save::IgnoredSave;
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
 use crate::receipt::{CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Origin, Owner, Save, SaveBatch};
-use crate::wire::{CheckSaves, Commit, SaveToCheck};
+use crate::wire::{CheckSaves, Commit, CommitReply, SaveToCheck};
 
 /// After this many refusals, which take about a minute, the owner gives the part back. An honest refusal ends much
 /// sooner, when the owner has a new certificate or the leader's clock has caught up with the time that it claims.
+/// Refusals on account of holders are not counted, since the owner can find others.
 const REFUSALS_MAX: usize = 24;
 
 pub enum CommitOutcome {
@@ -30,18 +31,18 @@ impl PartOwner {
         council: u16,
         size: SizeClass,
         jobs: &[SaveJob],
-        drafts: &[Draft],
-        mut released: Vec<(PartId, Version)>,
+        drafts: &mut [Draft],
+        released: Vec<(PartId, Version)>,
     ) -> CommitOutcome {
         let (directory, generation) =
             (&self.context.directory, jobs.first().map_or(0, |job| job.epoch_start.generation));
-        for draft in drafts {
+        for draft in &*drafts {
             self.with_part(draft.part(), draft.version(), |owned| owned.submitted = Some(draft.version()));
         }
         // A new leader believes little time at first, and then twice as much as passes.
         let doubted =
             drafts.iter().map(Draft::claimed).max().unwrap_or_default().saturating_sub(CREDIT_MAX) / 2;
-        let mut refusals = 0;
+        let (mut refusals, mut lacks_holders) = (0, false);
         self.council(council).ignored_saves[size as usize].begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
             && directory.generation(council) == generation
@@ -49,7 +50,8 @@ impl PartOwner {
             let (leader, request) =
                 (directory.leader(council), self.request(council, generation, drafts, &released));
             let may_be_doubted = self.led_for(council) < doubted;
-            let polling = leader.filter(|_| self.membership(council).is_led() && !may_be_doubted);
+            let is_excused = may_be_doubted || lacks_holders;
+            let polling = leader.filter(|_| self.membership(council).is_led() && !is_excused);
             let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
                 self.world().now(),
                 council,
@@ -60,7 +62,8 @@ impl PartOwner {
             {
                 return CommitOutcome::Decided { released: Vec::new() };
             }
-            let Some((leader, refused)) = leader.zip(self.context.ask_leader(council, &request).await) else {
+            let reply = self.context.ask_leader(council, &request).await;
+            let Some((leader, CommitReply { refused, strangers })) = leader.zip(reply) else {
                 // `ask_leader` has already paused.
                 continue;
             };
@@ -73,21 +76,31 @@ impl PartOwner {
                 }
                 return CommitOutcome::Decided { released };
             }
-            // Only a new epoch ends the doubt about a save that is never accepted.
-            refusals += usize::from(!refused.is_empty() && !may_be_doubted);
-            if refusals == REFUSALS_MAX {
-                let dropped = drafts
-                    .iter()
-                    .filter(|draft| refused.contains(&draft.part()) && (draft.is_behind || !draft.is_resent));
-                dropped.for_each(|draft| self.note_given_back_unsaved(draft.part()));
-                released.extend(
-                    jobs.iter()
-                        .filter(|job| refused.contains(&job.part))
-                        .map(|job| (job.part, job.epoch_start)),
-                );
+            lacks_holders = false;
+            if !refused.is_empty() && !strangers.is_empty() {
+                // A leader that offers as partners those whom it calls strangers has no excuse.
+                lacks_holders = !self.replace_holders(council, drafts, &strangers).await
+                    && !self.membership(council).partners().iter().any(|peer| strangers.contains(peer));
+            } else if !refused.is_empty() && !may_be_doubted {
+                refusals += 1;
+                if refusals >= REFUSALS_MAX {
+                    self.give_back(council, generation, drafts, &refused).await;
+                }
             }
         }
         CommitOutcome::Deposed
+    }
+
+    /// Only a new epoch ends the doubt about a save that is never accepted.
+    async fn give_back(&self, council: u16, generation: u32, drafts: &[Draft], refused: &[PartId]) {
+        let mut parts = Vec::new();
+        for draft in drafts.iter().filter(|draft| refused.contains(&draft.part())) {
+            parts.push((draft.part(), draft.version()));
+            if draft.is_behind || !draft.is_resent {
+                self.note_given_back_unsaved(draft.part());
+            }
+        }
+        self.context.ask_leader(council, &self.request(council, generation, &[], &parts)).await;
     }
 
     fn request(

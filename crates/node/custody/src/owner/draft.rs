@@ -22,6 +22,7 @@ use crate::{PartHost, PartState, Training};
 const MOVEMENT_SENT_MAX: f32 = 0.9;
 
 /// A checkpoint on its way to being saved.
+#[derive(Clone)]
 pub struct Draft {
     pub copy: PartCopy,
     /// From the last save, if that is smaller than the whole checkpoint.
@@ -321,6 +322,18 @@ impl Draft {
 
     pub fn can_be_committed(&self) -> bool {
         self.holders.len() >= COPIES_MIN && self.checker_receipt().is_some()
+    }
+
+    /// Forgets these holders, and all who were asked in vain, so that others may be asked.
+    pub fn strike_out(&mut self, peers: &[PeerId]) {
+        self.heir.take_if(|heir| peers.contains(heir));
+        self.holders.retain(|holder| !peers.contains(holder));
+        self.vouchers.retain(|voucher| !peers.contains(&voucher.receipt.holder));
+        // The rest relied on the check of a holder that is struck out, so they must be asked to make it themselves.
+        if self.checker_receipt().is_none() {
+            (self.holders, self.vouchers) = Default::default();
+        }
+        self.asked.clone_from(&self.holders);
     }
 
     /// The receipt of a holder that has checked it against its base. The leader refuses a save without one.

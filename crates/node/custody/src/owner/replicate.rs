@@ -41,8 +41,15 @@ type Transfer = (PeerId, Vec<usize>);
 impl PartOwner {
     /// Sends each holder its share in few bundles, and notes in the drafts who has synced what. If so many fail or fall
     /// silent that a checkpoint would be short of three copies, it asks spares. Returns whether it gave way to a repair.
-    pub(super) async fn replicate(&self, council: u16, drafts: &mut [Draft], may_give_way: bool) -> bool {
-        let (context, world, candidates) = (&self.context, self.world(), self.candidate_holders(council));
+    pub(super) async fn replicate(
+        &self,
+        council: u16,
+        drafts: &mut [Draft],
+        may_give_way: bool,
+        passed_over: &[PeerId],
+    ) -> bool {
+        let (context, world, mut candidates) = (&self.context, self.world(), self.candidate_holders(council));
+        candidates.retain(|peer| !passed_over.contains(peer));
         // Where one more copy of each takes long, every part gets its third before any gets a fourth.
         let resent = drafts.iter().filter(|draft| draft.is_resent && draft.is_urgent);
         let resent_bytes: usize = resent.map(|draft| draft.copy.checkpoint.bytes.len()).sum();
@@ -149,6 +156,29 @@ impl PartOwner {
             }
         }
         false
+    }
+
+    /// Strikes out the holders that the leader doesn't know, and sends to others what that leaves short of copies. A
+    /// draft for which too few are found stays as it was, since the leader may yet hear from its holders. Returns
+    /// whether none did.
+    pub(super) async fn replace_holders(
+        &self,
+        council: u16,
+        drafts: &mut [Draft],
+        strangers: &[PeerId],
+    ) -> bool {
+        let mut replaced = drafts.to_vec();
+        replaced.iter_mut().for_each(|draft| draft.strike_out(strangers));
+        let mut short = Vec::from_iter(replaced.extract_if(.., |draft| !draft.can_be_committed()));
+        self.replicate(council, &mut short, false, strangers).await;
+        replaced.extend(short.into_iter().filter(Draft::can_be_committed));
+        let is_complete = replaced.len() == drafts.len();
+        for new in replaced {
+            if let Some(draft) = drafts.iter_mut().find(|draft| draft.part() == new.part()) {
+                *draft = new;
+            }
+        }
+        is_complete
     }
 
     /// This node and then the partners that its leader has named. Those that have been failing come last.

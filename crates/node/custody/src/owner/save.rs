@@ -51,7 +51,7 @@ impl PartOwner {
 
         // 4. Send them to holders (`replicate.rs`). Each checks them, syncs them and signs a receipt (`holder/store.rs`).
         let may_give_way = jobs.iter().all(|job| !job.is_urgent && !job.is_handover);
-        let gave_way = self.replicate(council, &mut drafts, may_give_way).await;
+        let gave_way = self.replicate(council, &mut drafts, may_give_way, &[]).await;
         self.note_sent(council, size);
         for draft in &drafts {
             let is_refused = draft.is_refused && !draft.is_resent && !draft.can_be_committed();
@@ -87,7 +87,7 @@ impl PartOwner {
         let is_handover = !released.is_empty();
         if !(drafts.is_empty() && released.is_empty())
             && let CommitOutcome::Decided { released } =
-                self.commit(council, size, &jobs, &drafts, released).await
+                self.commit(council, size, &jobs, &mut drafts, released).await
         {
             // 6. The next delta starts from this save, and holders drop the one before when they are sent it.
             drafts.iter().for_each(|draft| self.note_saved(draft));
