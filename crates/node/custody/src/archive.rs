@@ -301,6 +301,11 @@ impl Archive {
         while futures::future::select_ok((0..self.councils).map(ask)).await.is_err() {}
     }
 
+    /// The date in Unix seconds, as most of this node's peers have it. `None` if too few of them answer.
+    pub async fn date_s(&self) -> Option<u64> {
+        crate::snapshots::calendar::recent_date_s(&self.directory).await
+    }
+
     /// The highest generation of any council that this reader has heard from.
     pub fn generation(&self) -> u32 {
         (0..self.councils).map(|council| self.directory.generation(council)).max().unwrap_or(0)
