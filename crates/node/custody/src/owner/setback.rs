@@ -126,7 +126,10 @@ impl PartOwner {
                 "it is damaged in this machine's memory; test the memory, and restart the node",
             ),
             (Some(Hindrance::Refused), "other nodes refuse it, as they do when their disks are full"),
-            (Some(Hindrance::Unreached), "it does not reach three nodes; check this machine's connection"),
+            (
+                Some(Hindrance::Unreached),
+                "it does not reach three nodes; too few members are running, or this machine's connection is poor",
+            ),
             (
                 None,
                 "too few nodes have room for copies, its council is slow to answer, or this node's upload can't save so many parts any sooner",
