@@ -1,4 +1,4 @@
-//! Training text: read from files, or cut into chunks that peers share.
+//! Training text: cut into chunks that peers share.
 
 mod availability;
 mod batches;
@@ -19,8 +19,8 @@ mod working_set;
 pub use availability::Machine;
 pub use batches::{Batches, FileBatches};
 pub use manifest::{Attachment, Manifest, Source, TooLarge, VolumeStorage};
-pub use piece::{Digest, Piece};
+pub use piece::{Digest, Piece, is_piece};
 pub use store::{CorpusStatus, CorpusStore, CorpusStoreConfig, Replication};
-pub use text::{Text, TextError, looks_like_text, read_text, refuse_piece};
+pub use text::Text;
 pub use tokens::{Token, Tokens};
 pub use transfer::{Mirror, fetch_piece};

@@ -81,3 +81,8 @@ impl<'de> Deserialize<'de> for Digest {
             .map(Self)
     }
 }
+
+/// Whether a file of this name is a replicated piece of some corpus.
+pub fn is_piece(file_name: &str) -> bool {
+    Digest::from_name(file_name, FILE_PREFIX).is_some()
+}

@@ -1,11 +1,12 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hivemesh_corpus::{TextError, TooLarge};
+use hivemesh_corpus::TooLarge;
 
 use crate::TokenizerError;
+use crate::whole::TEXT_BYTES_MIN;
 
-const KINDS: &str = "give parquet, JSONL or text files, or a folder of them";
+const KINDS: &str = "give parquet, JSONL, CSV or text files, or a folder of them";
 
 #[derive(Debug, thiserror::Error)]
 pub enum DatasetError {
@@ -25,8 +26,12 @@ pub enum DatasetError {
     Unwritable(PathBuf, io::Error),
     #[error("another command is writing {0}; wait for it to end")]
     Busy(PathBuf),
-    #[error(transparent)]
-    Text(#[from] TextError),
+    #[error("{0} holds no text; {KINDS}")]
+    Empty(PathBuf),
+    #[error("{0} holds only {1} bytes of text; give at least {TEXT_BYTES_MIN}")]
+    TooShortToSplit(PathBuf, usize),
+    #[error("{0} holds a run's tokens, not text; give the text that it was made from")]
+    Tokens(PathBuf),
     #[error(transparent)]
     TooLarge(#[from] TooLarge),
     #[error(transparent)]
@@ -42,8 +47,22 @@ pub enum Problem {
     NoColumn { wanted: String, found: Vec<String> },
     #[error("the column {0:?} doesn't hold text; name another with --column")]
     ColumnNotText(String),
-    #[error("this is not text; {KINDS}")]
+    #[error("several columns are named {0:?}; rename all but one")]
+    SameColumns(String),
+    #[error("this is not text, or is UTF-16 with no byte order mark; {KINDS}")]
     NotText,
+    #[error("this is a {0} file, not text; unpack or convert it, and {KINDS}")]
+    OtherKind(&'static str),
+    #[error(
+        "this is not UTF-8; save it as UTF-8 (in a spreadsheet, \"CSV UTF-8\"), or convert it, as `iconv -f WINDOWS-1252 -t UTF-8` does from that encoding"
+    )]
+    NotUtf8,
+    #[error(
+        "the header has {expected} columns and this row has {found}; put quotes around a cell that holds the separator or a line break"
+    )]
+    Ragged { expected: usize, found: usize },
+    #[error("a cell begins with a quote and doesn't end with one; inside quotes, a quote is written twice")]
+    OpenQuote,
     #[error("this is not a JSON object ({0}); JSONL has one on each line")]
     NotJson(String),
     #[error("the line is longer than {0} MiB; cut that document into several")]

@@ -12,8 +12,11 @@ mod read;
 mod staging;
 mod stream;
 mod tokenizer;
+mod whole;
 
 pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build};
 pub use error::DatasetError;
+pub use read::TEXT_COLUMN;
 pub use staging::{discard, has_news, publish};
 pub use tokenizer::{END_OF_TEXT, TOKENIZER_FILE, Tokenized, Tokenizer, TokenizerError};
+pub use whole::{load_text, read_text};

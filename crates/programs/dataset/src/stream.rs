@@ -48,7 +48,7 @@ impl TextStream {
         cursor: Cursor,
         held_out_bytes_max: usize,
     ) -> Self {
-        // Text files keep their order, so that the end of a folder is its end to the lab and to `eval` too.
+        // Text files keep their order, so that what is held out is the end of the last one.
         let count = if files.iter().all(|file| file.table().is_some()) { LANES } else { 1 };
         let start_lane = |lane: usize| {
             let ((sender, receiver), start) = (sync_channel(2), cursor.lanes[lane]);

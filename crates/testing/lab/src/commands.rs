@@ -3,8 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use hivemesh_corpus::Text;
-use hivemesh_dataset::{TOKENIZER_FILE, Tokenized, Tokenizer};
+use hivemesh_dataset::{TEXT_COLUMN, TOKENIZER_FILE, Tokenized, Tokenizer, load_text};
 use hivemesh_scenario::{Overrides, Scenario};
 
 use crate::conductor::{self, Experiment};
@@ -46,12 +45,15 @@ enum Command {
 struct Inputs {
     /// A scenario file; see docs/lab.md
     scenario: PathBuf,
-    /// A text file, gzipped or not, or a folder of them
+    /// A file or a folder, as for `init --data`
     #[arg(long, value_name = "PATH")]
     data: PathBuf,
     /// Text to score the model on [default: the last 2% of the data]
     #[arg(long, value_name = "PATH")]
     held_out: Option<PathBuf>,
+    /// The column of a table that holds the text
+    #[arg(long, default_value = TEXT_COLUMN)]
+    column: String,
     /// A Hugging Face tokenizer.json, which also sets model.vocab [default: one token a byte]
     #[arg(long, value_name = "FILE")]
     tokenizer: Option<PathBuf>,
@@ -162,7 +164,7 @@ impl Inputs {
                 "this build has no attacks; run a `hostile` fault with that of `cargo build --release`";
             return Err(LabError::Usage(problem.into()));
         }
-        let text = tokenizer.tokenize(&Text::load(&self.data, self.held_out.as_deref())?)?;
+        let text = tokenizer.tokenize(&load_text(&self.data, self.held_out.as_deref(), &self.column)?)?;
         let context = scenario.model_spec().context;
         if text.train.count() <= context || text.held_out.len() < 2 {
             let problem = format!("the text is too short for a model that sees {context} tokens; give more");

@@ -2,8 +2,7 @@ use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use hivemesh_corpus::TextError;
-use hivemesh_dataset::TokenizerError;
+use hivemesh_dataset::{DatasetError, TokenizerError};
 use hivemesh_history::RecordError;
 use hivemesh_model::files::FileError;
 use hivemesh_scenario::ScenarioError;
@@ -13,7 +12,7 @@ pub enum LabError {
     #[error(transparent)]
     Scenario(#[from] ScenarioError),
     #[error(transparent)]
-    Text(#[from] TextError),
+    Text(#[from] DatasetError),
     #[error(transparent)]
     Tokenizer(#[from] TokenizerError),
     #[error(transparent)]

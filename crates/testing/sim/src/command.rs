@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
 use hivemesh_corpus::Text;
+use hivemesh_dataset::{TEXT_COLUMN, load_text};
 use hivemesh_scenario::{Overrides, Scenario};
 use parking_lot::Mutex;
 
@@ -23,9 +24,12 @@ pub struct Args {
     /// From A up to but not including B, or one seed.
     #[arg(long, value_name = "A..B", value_parser = parse_seeds)]
     seeds: Range<u64>,
-    /// Text to train on, gzipped or not. Without it, a little made-up text.
+    /// A file or a folder, as for `init --data`. Without it, a little made-up text.
     #[arg(long, value_name = "PATH")]
     data: Option<PathBuf>,
+    /// The column of a table that holds the text.
+    #[arg(long, default_value = TEXT_COLUMN)]
+    column: String,
     /// Overrides a key of the scenario.
     #[arg(long = "set", value_name = "KEY=VALUE")]
     sets: Vec<String>,
@@ -74,7 +78,7 @@ pub fn main(args: Args) -> ExitCode {
 
 impl Args {
     fn first_simulation(&self) -> Result<Simulation, Box<dyn Error>> {
-        let text = self.data.as_deref().map(|path| Text::load(path, None)).transpose()?;
+        let text = self.data.as_deref().map(|path| load_text(path, None, &self.column)).transpose()?;
         self.simulation(self.seeds.start, &text.unwrap_or_else(crate::small_text))
     }
 

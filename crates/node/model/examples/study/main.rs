@@ -11,7 +11,7 @@ mod swarm;
 use std::path::PathBuf;
 
 use clap::Parser;
-use hivemesh_corpus::{Text, Token};
+use hivemesh_corpus::Token;
 use hivemesh_dataset::Tokenizer;
 use hivemesh_model::{ModelSpec, RowPrecision, Skew, SkewLayout};
 
@@ -126,7 +126,8 @@ fn held_out_bpb(model: &hivemesh_model::Model, text: &[Token], windows: usize) -
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let args = Args::parse();
     let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?;
-    let text = tokenizer.tokenize(&Text::load(&args.data, None)?)?;
+    let text =
+        tokenizer.tokenize(&hivemesh_dataset::load_text(&args.data, None, hivemesh_dataset::TEXT_COLUMN)?)?;
     let mut swarm = Swarm::new(args.spec(tokenizer.vocab())?, args.timing.clone(), &text.train);
     let score = |model: &_| held_out_bpb(model, &text.held_out, args.held_out_windows);
 

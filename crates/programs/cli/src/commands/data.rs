@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use hivemesh_dataset::{BuildJob, BuildProgress, Built, END_OF_TEXT};
+use hivemesh_dataset::{BuildJob, BuildProgress, Built, END_OF_TEXT, TEXT_COLUMN};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
 
@@ -13,8 +13,8 @@ const PREVIEW_CHARS: usize = 200;
 
 #[derive(clap::Args)]
 pub struct Flags {
-    /// The column of parquet, Arrow or JSONL that holds the text
-    #[arg(long, default_value = "text")]
+    /// The column of parquet, Arrow, JSONL or CSV that holds the text
+    #[arg(long, default_value = TEXT_COLUMN)]
     pub column: String,
     /// If the run has a mirror: how many megabytes of tokens the swarm also keeps copies of
     #[arg(long, value_name = "N", default_value_t = 1000)]

@@ -27,7 +27,7 @@ const KEY_DRAFT: &str = "organiser.key.unfinished";
 pub struct Args {
     /// A new or empty folder for the run file, the key and the corpus
     dir: PathBuf,
-    /// Parquet, JSONL or text (plain, gzip or zstd), or a folder of them such as a Hugging Face dataset's.
+    /// Parquet, JSONL, CSV or text (plain, gzip or zstd), or a folder of them such as a Hugging Face dataset's.
     /// Repeat it to mix sources, by their weights or else their sizes. Without it nodes only host, for PyTorch
     #[arg(long, value_name = "PATH[:WEIGHT]")]
     data: Vec<Input>,

@@ -4,8 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use hivemesh_corpus::{Text, read_text};
-use hivemesh_dataset::{END_OF_TEXT, TOKENIZER_FILE, Tokenizer};
+use hivemesh_dataset::{END_OF_TEXT, TEXT_COLUMN, TOKENIZER_FILE, Tokenizer, load_text, read_text};
 use hivemesh_model::files::{Export, locate};
 use hivemesh_world::Rng;
 use rand::SeedableRng;
@@ -17,12 +16,15 @@ pub struct EvalArgs {
     /// A folder that `export` wrote
     #[arg(default_value = "model")]
     model: PathBuf,
-    /// A text corpus, of which the last 2% is scored [default: the text that the run held out]
+    /// Data as for `init`, of which the last 2% is scored [default: the text that the run held out]
     #[arg(long)]
     data: Option<PathBuf>,
     /// Other text, all of which is scored
     #[arg(long)]
     held_out: Option<PathBuf>,
+    /// The column of a table that holds the text
+    #[arg(long, default_value = TEXT_COLUMN)]
+    column: String,
     /// Score only the first so many bytes
     #[arg(long)]
     bytes: Option<usize>,
@@ -67,16 +69,17 @@ fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
 fn text_to_score(args: &EvalArgs) -> Result<(Bytes, bool)> {
     let held_out = std::fs::read(locate(&args.model, HELD_OUT_FILE)).ok().map(Bytes::from);
     if let Some(path) = &args.held_out {
-        let text = read_text(path)?;
-        return Ok((text.clone(), held_out.is_some_and(|held_out| without_ends(&held_out) == text)));
+        let text = read_text(path, &args.column)?;
+        let is_held_out = held_out.is_some_and(|held_out| without_ends(&held_out) == without_ends(&text));
+        return Ok((text.into(), is_held_out));
     }
     let Some(data) = &args.data else {
         return Ok((held_out.context("this export has no held-out text; give some with --held-out")?, true));
     };
-    let end = Text::load(data, None)?.held_out;
+    let end = load_text(data, None, &args.column)?.held_out;
     let Some(held_out) = held_out else { return Ok((end, false)) };
     ensure!(
-        end.ends_with(&without_ends(&held_out)),
+        without_ends(&end).ends_with(&without_ends(&held_out)),
         "the end of {} is not the text that this run held out, and may have been trained on; leave out --data",
         data.display()
     );

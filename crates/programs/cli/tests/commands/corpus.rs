@@ -119,6 +119,24 @@ fn eval_calls_held_out_only_what_the_run_held_out() {
     workspace.refuses("eval model --held-out run/corpus", "holds a run's tokens");
 }
 
+#[test]
+fn eval_reads_a_table_as_init_does() {
+    let workspace = Workspace::new();
+    write_jsonl(&workspace, "yak.jsonl", "yak");
+    fs::write(workspace.path("rows.jsonl"), "{\"body\": \"a \\\"yak\\\"\"}\n{\"body\": \"an elk\"}\n")
+        .unwrap();
+    fs::write(workspace.path("rows.csv"), "n,body\r\n1,\"a \"\"yak\"\"\"\r\n2,an elk\r\n").unwrap();
+    workspace.init("--data yak.jsonl --column body");
+    let _founder = workspace.join("founder", "--key run --found --host-only");
+    until("it is exported", || workspace.output("export model --dir founder").status.success());
+
+    assert_eq!(workspace.json("eval model --data yak.jsonl --column body"), workspace.json("eval model"));
+    let score = workspace.json("eval model --held-out rows.jsonl --column body");
+    assert_eq!(score["bytes"], "a \"yak\"\x03an elk\x03".len());
+    assert_eq!(workspace.json("eval model --held-out rows.csv --column body"), score);
+    workspace.refuses("eval model --held-out rows.jsonl", "there is no column \"text\"");
+}
+
 fn write_jsonl(workspace: &Workspace, name: &str, animal: &str) {
     let row =
         |n: usize| format!("{}\n", json!({ "id": n, "body": format!("the {animal} saw {n} {animal}s") }));

@@ -10,10 +10,11 @@ use hivemesh_corpus::{Attachment, Digest, Manifest, Source, Token};
 use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{self, DataFile};
+use crate::files::{self, FileList};
 use crate::read::read;
 use crate::staging::Staging;
 use crate::stream::Cursor;
+use crate::whole::{TEXT_BYTES_MIN, read_documents};
 use crate::{DatasetError, Tokenizer, discard};
 
 const FORMAT: Format<BuildState> = Format::new("corpus-progress", 1);
@@ -21,7 +22,6 @@ const FORMAT: Format<BuildState> = Format::new("corpus-progress", 1);
 const HELD_OUT_BYTES: usize = 1 << 20;
 /// For text that the organiser chose.
 const HELD_OUT_BYTES_MAX: usize = 16 << 20;
-const TEXT_BYTES_MIN: u64 = 10_000;
 
 /// A file or folder, written `PATH` or `PATH:WEIGHT`.
 #[derive(Clone, Debug)]
@@ -112,20 +112,14 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
     if job.inputs.iter().any(|input| input.weight.is_some() != job.inputs[0].weight.is_some()) {
         return Err(DatasetError::Weights);
     }
-    let mut file_lists =
-        job.inputs.iter().map(|input| files::list(&input.path)).collect::<Result<Vec<_>, _>>()?;
-    let held_out_files = job.held_out.map(files::list).transpose()?.unwrap_or_default().0;
-    let held_out_paths: Vec<_> = held_out_files.iter().flat_map(|file| file.path.canonicalize()).collect();
-    for (files, left_out) in file_lists.iter_mut().filter(|_| !held_out_paths.is_empty()) {
-        let is_held_out =
-            |file: &mut DataFile| file.path.canonicalize().is_ok_and(|path| held_out_paths.contains(&path));
-        left_out.extend(files.extract_if(.., is_held_out));
-    }
+    let list = |input: &Input| files::list_without(&input.path, job.held_out, job.column);
+    let file_lists = job.inputs.iter().map(list).collect::<Result<Vec<_>, _>>()?;
     // So that a missing column or a truncated download is found now, and not after hours.
     for table in file_lists.iter().flat_map(|(files, _)| files).filter(|file| file.table().is_some()) {
         read(table, job.column, &mut |_| false)?;
     }
-    let held_out = job.held_out.map(|path| read_whole(path, job.column)).transpose()?.unwrap_or_default();
+    let held_out = job.held_out.map(|path| read_documents(path, job.column, HELD_OUT_BYTES_MAX));
+    let held_out = held_out.transpose()?.unwrap_or_default();
 
     let staging = Staging::open(job.staging)?;
     let built = job
@@ -134,9 +128,6 @@ pub fn build(job: &BuildJob, progress: &(dyn Fn(BuildProgress) + Sync)) -> Resul
     drop(staging);
     built.inspect_err(|_| discard(job.staging))
 }
-
-/// The files to read, and those left out.
-type FileList = (Vec<DataFile>, Vec<DataFile>);
 
 impl BuildJob<'_> {
     fn resume(
@@ -151,8 +142,8 @@ impl BuildJob<'_> {
             .flat_map(|(files, _)| files)
             .map(|file| (&file.path, file.bytes, file.modified))
             .collect();
-        // An earlier release left held-out passages in, so its work is not gone on with.
-        let words = format!("sifted finely {inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
+        // Earlier releases read some files otherwise, so their work is not gone on with.
+        let words = format!("by columns {inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {
@@ -236,18 +227,4 @@ impl BuildJob<'_> {
         let volumes = |bytes: u64| bytes.div_ceil((VOLUME_BYTES * self.inputs.len()) as u64) as usize;
         self.replicated_bytes.map_or(usize::MAX, volumes)
     }
-}
-
-fn read_whole(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
-    let mut text = Vec::new();
-    for file in files::list(path)?.0 {
-        read(&file, column, &mut |chunk| {
-            text.extend(chunk.text);
-            text.len() <= HELD_OUT_BYTES_MAX
-        })?;
-        if text.len() > HELD_OUT_BYTES_MAX {
-            return Err(DatasetError::HeldOutTooLong(path.into(), HELD_OUT_BYTES_MAX >> 20));
-        }
-    }
-    Ok(text)
 }

@@ -1,48 +1,25 @@
-//! JSONL and plain text, either of which may be compressed with gzip or zstd.
+//! JSONL and plain text.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader, Read, Seek};
+use std::io::{BufRead, Read, Seek};
 
-use flate2::read::MultiGzDecoder;
-use hivemesh_corpus::looks_like_text;
 use serde_json::{Map, Value};
 
-use super::{CHUNK_BYTES, Chunker};
+use super::{CHUNK_BYTES, Chunker, ROW_BYTES_MAX};
 use crate::cut::cut_before;
 use crate::error::Problem;
 
-/// Far longer than any book. It keeps a file without line breaks from filling the memory.
-const LINE_BYTES_MAX: u64 = 32 << 20;
-/// Some Windows programs begin a UTF-8 file with it.
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+/// A text may have one NUL, or one byte that is not UTF-8, in so many. Old collections have a few: GCIDE has
+/// three in 40 MB. Text in another encoding has one for every accent and curly quote.
+const BYTES_PER_STRAY: usize = 100_000;
 
-pub(super) fn read(
-    file: &File,
-    head: &[u8],
-    is_jsonl: bool,
-    column: &str,
-    chunker: &mut Chunker,
-) -> Result<(), Problem> {
-    let unpacked: Box<dyn Read> = match head {
-        [0x1f, 0x8b, ..] => Box::new(MultiGzDecoder::new(file)),
-        // A frame of data, or the skippable one with which `pzstd` begins.
-        [0x28, 0xb5, 0x2f, 0xfd, ..] | [0x50..=0x5f, 0x2a, 0x4d, 0x18, ..] => {
-            Box::new(zstd::Decoder::new(file).map_err(Problem::damaged)?)
-        }
-        _ => Box::new(file),
-    };
-    let mut reader = BufReader::with_capacity(CHUNK_BYTES, unpacked);
-    if reader.fill_buf().map_err(Problem::damaged)?.starts_with(BYTE_ORDER_MARK) {
-        reader.consume(BYTE_ORDER_MARK.len());
-    }
-    if is_jsonl || reader.fill_buf().map_err(Problem::damaged)?.starts_with(b"{\"") {
-        jsonl(file, reader, column, chunker)
-    } else {
-        text(file, reader, chunker)
-    }
+pub(super) fn begins_as_jsonl(start: &[u8]) -> bool {
+    let first_line = start.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
+    start.starts_with(b"{\"")
+        || serde_json::from_slice::<Map<_, _>>(first_line).is_ok_and(|row| !row.is_empty())
 }
 
-fn jsonl(
+pub(super) fn jsonl(
     mut file: &File,
     mut reader: impl BufRead,
     column: &str,
@@ -51,11 +28,11 @@ fn jsonl(
     let mut line = Vec::new();
     loop {
         line.clear();
-        if reader.by_ref().take(LINE_BYTES_MAX).read_until(b'\n', &mut line).map_err(Problem::damaged)? == 0 {
+        if reader.by_ref().take(ROW_BYTES_MAX).read_until(b'\n', &mut line).map_err(Problem::damaged)? == 0 {
             return Ok(());
         }
-        if line.len() as u64 == LINE_BYTES_MAX {
-            return Err(Problem::LineTooLong(LINE_BYTES_MAX >> 20));
+        if line.len() as u64 == ROW_BYTES_MAX {
+            return Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20));
         }
         if chunker.chunk.text.is_empty() {
             chunker.position = file.stream_position().map_err(Problem::damaged)?;
@@ -64,7 +41,8 @@ fn jsonl(
             chunker.row(None)?;
             continue;
         }
-        let row: Map<_, _> = serde_json::from_slice(&line).map_err(|error| {
+        let line = str::from_utf8(&line).map_err(|_| Problem::NotUtf8)?;
+        let row: Map<_, _> = serde_json::from_str(line).map_err(|error| {
             // Its own count of lines is always 1, and would mislead.
             Problem::NotJson(error.to_string().replace("line 1 column", "byte"))
         })?;
@@ -83,23 +61,30 @@ fn jsonl(
 }
 
 /// The whole file is one document.
-fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker) -> Result<(), Problem> {
-    let (mut text, mut is_empty) = (Vec::new(), true);
+pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker) -> Result<(), Problem> {
+    let (mut text, mut bytes, mut strays_seen) = (Vec::new(), 0, 0);
     let count_lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count() as u64;
     loop {
         let outcome = reader.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut text);
         let is_last =
             outcome.inspect_err(|_| chunker.rows += count_lines(&text)).map_err(Problem::damaged)?
                 < CHUNK_BYTES;
-        if !looks_like_text(&text) {
+        let rest = text.split_off(if is_last { text.len() } else { cut_before(&text, text.len() - 1) });
+        bytes += text.len();
+        for at in strays(&text) {
+            strays_seen += 1;
+            if strays_seen > bytes / BYTES_PER_STRAY {
+                chunker.rows += count_lines(&text[..at]);
+                return Err(if text.contains(&0) { Problem::NotText } else { Problem::NotUtf8 });
+            }
+        }
+        if has_many_controls(&text) {
             return Err(Problem::NotText);
         }
-        let rest = text.split_off(if is_last { text.len() } else { cut_before(&text, text.len() - 1) });
         chunker.append(&text);
         chunker.rows += count_lines(&text);
-        is_empty &= text.is_empty();
         if is_last {
-            if !is_empty {
+            if bytes > 0 {
                 chunker.end_document();
             }
             return Ok(());
@@ -108,4 +93,20 @@ fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker) -> Result
         chunker.send()?;
         text = rest;
     }
+}
+
+/// The places of NULs, and of bytes that are not UTF-8.
+fn strays(text: &[u8]) -> impl Iterator<Item = usize> {
+    let mut end = 0;
+    text.utf8_chunks().flat_map(move |chunk| {
+        let (start, valid) = (end, chunk.valid().as_bytes());
+        end += valid.len() + chunk.invalid().len();
+        memchr::memchr_iter(0, valid).map(move |at| start + at).chain(start + valid.len()..end)
+    })
+}
+
+/// Real text has the odd form feed or escape, but not a tenth.
+fn has_many_controls(text: &[u8]) -> bool {
+    text.iter().filter(|byte| byte.is_ascii_control() && !byte.is_ascii_whitespace()).count()
+        > text.len() / 10
 }

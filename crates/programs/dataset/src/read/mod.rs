@@ -1,15 +1,21 @@
 //! One file, of any kind, as chunks of text in which each document ends with [`END_OF_TEXT`].
 
+mod delimited;
 mod lines;
 mod tables;
+mod unpack;
 
 use std::fs::File;
-use std::io::{Read, Seek};
+use std::io::{BufReader, Read, Seek};
 
 use crate::error::Problem;
 use crate::files::{DataFile, TableFormat};
 use crate::{DatasetError, END_OF_TEXT};
 
+/// The column of a table that is read unless another is named.
+pub const TEXT_COLUMN: &str = "text";
+/// Far longer than any book. It keeps a file without line breaks from filling the memory.
+const ROW_BYTES_MAX: u64 = 32 << 20;
 /// Large enough that handing it to a thread costs nothing, and small enough to queue two for every core.
 pub(crate) const CHUNK_BYTES: usize = 256 << 10;
 
@@ -51,12 +57,33 @@ pub(crate) fn read(
         _ if head.starts_with(b"PAR1") => tables::parquet(file, column, &mut chunker),
         Some(TableFormat::Parquet) => tables::parquet(file, column, &mut chunker),
         Some(TableFormat::Arrow) => tables::arrow(file, column, &mut chunker),
-        table => lines::read(&file, &head, table.is_some(), column, &mut chunker),
+        table => read_textual(&file, &head, table, column, &mut chunker),
     };
     chunker.position = data.bytes;
     match outcome.and_then(|()| chunker.send()) {
         Ok(()) | Err(Problem::Stopped) => Ok(()),
         Err(problem) => Err(DatasetError::Row { path: data.path.clone(), row: chunker.rows + 1, problem }),
+    }
+}
+
+/// A table needn't be named as one, if it begins as one.
+fn read_textual(
+    file: &File,
+    head: &[u8],
+    named: Option<TableFormat>,
+    column: &str,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    let (start, rest) = unpack::open(file, head)?;
+    let reader = BufReader::with_capacity(CHUNK_BYTES, start.as_slice().chain(rest));
+    let begun = || match lines::begins_as_jsonl(&start) {
+        true => Some(TableFormat::Jsonl),
+        false => delimited::begins_as_table(&start, column).then_some(TableFormat::Delimited),
+    };
+    match named.or_else(begun) {
+        Some(TableFormat::Delimited) => delimited::read(file, &start, reader, column, chunker),
+        Some(_) => lines::jsonl(file, reader, column, chunker),
+        None => lines::text(file, reader, chunker),
     }
 }
 

@@ -1,0 +1,164 @@
+//! One column of CSV or TSV, as spreadsheets save them: with any usual separator, and perhaps a title on top.
+
+use std::fs::File;
+use std::io::{BufRead, Seek};
+
+use csv_core::{ReadFieldResult, ReaderBuilder};
+
+use super::{Chunker, ROW_BYTES_MAX};
+use crate::error::Problem;
+
+/// Where the decimal sign is a comma, spreadsheets part cells with semicolons.
+const SEPARATORS: [u8; 4] = *b",\t;|";
+/// For a table of one column, whose commas are text even without quotes. UTF-8 never has this byte.
+const NO_SEPARATOR: u8 = 0xff;
+/// The header is among the first so many rows.
+const TOP_ROWS: usize = 30;
+/// A table without a header has whole documents in its first row, and an error shows only their starts.
+const NAME_CHARS_MAX: usize = 40;
+
+type Row = Vec<Vec<u8>>;
+
+struct Header {
+    separator: u8,
+    /// How many rows are above it.
+    place: usize,
+    names: Row,
+}
+
+pub(super) fn read(
+    mut file: &File,
+    start: &[u8],
+    reader: impl BufRead,
+    column: &str,
+    chunker: &mut Chunker,
+) -> Result<(), Problem> {
+    if start.trim_ascii().is_empty() {
+        return Ok(());
+    }
+    let header = Header::find(start, column).ok_or_else(|| no_column(start, column))?;
+    let (index, width) = (header.index_of(column)?, header.names.len());
+    let mut rows = Rows::new(reader, header.separator);
+    while let Some(row) = rows.next()? {
+        if chunker.chunk.text.is_empty() {
+            chunker.position = file.stream_position().map_err(Problem::damaged)?;
+        }
+        // Tables that were joined end to end repeat their header.
+        if chunker.rows <= header.place as u64 || filled(&row) == 0 || row == header.names {
+            chunker.row(None)?;
+        } else if row.len() <= index || row.get(width..).is_some_and(|beyond| filled(beyond) > 0) {
+            return Err(Problem::Ragged { expected: width, found: row.len() });
+        } else {
+            chunker.row(Some(str::from_utf8(&row[index]).map_err(|_| Problem::NotUtf8)?))?;
+        }
+    }
+    Ok(())
+}
+
+/// Spreadsheets also save tables as `.txt`. Prose doesn't begin with exactly this name in a list, and then as long a list.
+pub(super) fn begins_as_table(start: &[u8], column: &str) -> bool {
+    SEPARATORS.into_iter().any(|separator| match &top_rows(start, separator)[..] {
+        [names, row, ..] => {
+            names.len() > 1 && row.len() == names.len() && names.iter().any(|name| name == column.as_bytes())
+        }
+        _ => false,
+    })
+}
+
+impl Header {
+    /// The separator is the one with which the column's name is a cell of its own.
+    fn find(start: &[u8], column: &str) -> Option<Self> {
+        SEPARATORS.into_iter().chain([NO_SEPARATOR]).find_map(|separator| {
+            let mut rows = top_rows(start, separator);
+            let place = rows.iter().position(|row| row.iter().any(|name| is_named(name, column)))?;
+            // A title is narrower than its table. Otherwise this is a row of data that happens to hold that word.
+            let is_header = rows[..place].iter().all(|above| filled(above) < filled(&rows[place]))
+                && (rows[place].len() > 1 || separator == NO_SEPARATOR);
+            is_header.then(|| Self { separator, place, names: rows.swap_remove(place) })
+        })
+    }
+
+    /// Of `Text` and `text`, the one that is spelled as it was asked for.
+    fn index_of(&self, column: &str) -> Result<usize, Problem> {
+        let mut indices =
+            Vec::from_iter((0..self.names.len()).filter(|&at| is_named(&self.names[at], column)));
+        if indices.len() > 1 {
+            indices.retain(|&at| self.names[at].trim_ascii() == column.as_bytes());
+        }
+        if let [index] = indices[..] { Ok(index) } else { Err(Problem::SameColumns(column.into())) }
+    }
+}
+
+fn is_named(name: &[u8], column: &str) -> bool {
+    String::from_utf8_lossy(name).trim().eq_ignore_ascii_case(column)
+}
+
+/// It lists the first row that has several cells, which is the likeliest header.
+fn no_column(start: &[u8], column: &str) -> Problem {
+    let candidates =
+        SEPARATORS.into_iter().flat_map(|separator| top_rows(start, separator).into_iter().enumerate());
+    let names = candidates.min_by_key(|(place, row)| (filled(row) < 2, *place)).unwrap_or_default().1;
+    let shorten = |name: Vec<u8>| String::from_utf8_lossy(&name).chars().take(NAME_CHARS_MAX).collect();
+    Problem::NoColumn { wanted: column.into(), found: names.into_iter().map(shorten).collect() }
+}
+
+fn filled(cells: &[Vec<u8>]) -> usize {
+    cells.iter().filter(|cell| !cell.trim_ascii().is_empty()).count()
+}
+
+fn top_rows(start: &[u8], separator: u8) -> Vec<Row> {
+    let mut rows = Rows::new(start, separator);
+    std::iter::from_fn(|| rows.next().ok()?).take(TOP_ROWS).collect()
+}
+
+/// The parser accepts anything, so that one stray quote would swallow rows. Its cells are checked against their input.
+struct Rows<R> {
+    input: R,
+    parser: csv_core::Reader,
+    separator: u8,
+}
+
+impl<R: BufRead> Rows<R> {
+    fn new(input: R, separator: u8) -> Self {
+        Self { input, parser: ReaderBuilder::new().delimiter(separator).build(), separator }
+    }
+
+    fn next(&mut self) -> Result<Option<Row>, Problem> {
+        let (mut row, mut cell, mut written, mut row_bytes) = (Row::new(), Vec::new(), Vec::new(), 0);
+        let mut output = [0; 1024];
+        loop {
+            let input = self.input.fill_buf().map_err(Problem::damaged)?;
+            let (result, taken, given) = self.parser.read_field(input, &mut output);
+            cell.extend(&output[..given]);
+            written.extend(&input[..taken]);
+            self.input.consume(taken);
+            row_bytes += taken as u64;
+            match result {
+                _ if row_bytes > ROW_BYTES_MAX => return Err(Problem::LineTooLong(ROW_BYTES_MAX >> 20)),
+                ReadFieldResult::InputEmpty | ReadFieldResult::OutputFull => {}
+                ReadFieldResult::End => return Ok(None),
+                ReadFieldResult::Field { record_end } => {
+                    // All but the file's last cell end with a separator or a line break.
+                    written.truncate(written.len() - usize::from(taken > 0));
+                    row.push(self.checked(std::mem::take(&mut cell), &written)?);
+                    written.clear();
+                    if record_end {
+                        return Ok(Some(row));
+                    }
+                }
+            }
+        }
+    }
+
+    fn checked(&self, cell: Vec<u8>, written: &[u8]) -> Result<Vec<u8>, Problem> {
+        let line_breaks = written.iter().take_while(|byte| b"\r\n".contains(byte)).count();
+        let written = &written[line_breaks..];
+        let quoted_bytes = || cell.len() + memchr::memchr_iter(b'"', &cell).count() + 2;
+        if !written.starts_with(b"\"") || written.len() == quoted_bytes() && written.ends_with(b"\"") {
+            return Ok(cell);
+        }
+        // Much TSV has no quoting at all, and a cell of it may begin with speech.
+        let is_unquoted = self.separator == b'\t' && !written.iter().any(|byte| b"\t\r\n".contains(byte));
+        if is_unquoted { Ok(written.into()) } else { Err(Problem::OpenQuote) }
+    }
+}
