@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{CHUNK_BYTES_MIN, PASSAGE_TOKENS, PIECE_BYTES_MAX, PIECES_MAX, VOLUME_BYTES};
 use crate::{Digest, Piece};
 
-const FORMAT: Format<Manifest> = Format::new("manifest", 1);
+const FORMAT: Format<Manifest> = Format::new("manifest", 3).reading_older(from_version_1);
 pub(crate) const INDEX: Format<Vec<Digest>> = Format::new("index", 1);
 /// Each source costs a trainer a working set.
 const SOURCES_MAX: usize = 16;
@@ -28,8 +28,17 @@ pub struct Manifest {
     /// The replicated pieces.
     pub(crate) pieces: Vec<Digest>,
     /// The pieces that make up each [`Attachment`], end to end.
-    attachments: [Range<usize>; 3],
+    attachments: [Range<usize>; 4],
     pub sources: Vec<Source>,
+    /// The token that ends each document. Manifests of version 1 didn't say.
+    pub end_of_text: Option<u32>,
+}
+
+fn from_version_1(_: u16, body: &[u8]) -> Option<Manifest> {
+    let (token_bytes, piece_bytes, pieces, [tokenizer, text, tokens], sources): (_, _, _, [_; 3], _) =
+        postcard::from_bytes(body).ok()?;
+    let attachments = [tokenizer, text, tokens, 0..0];
+    Some(Manifest { token_bytes, piece_bytes, pieces, attachments, sources, end_of_text: None })
 }
 
 /// Who keeps a volume.
@@ -49,6 +58,8 @@ pub enum Attachment {
     HeldOutText,
     /// The same text as [`Token`](crate::Token)s, for nodes that score it and have no tokenizer.
     HeldOutTokens,
+    /// The `contributors.json` of the export that the run started from.
+    EarlierContributors,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,7 +95,14 @@ pub enum TooLarge {
 impl Manifest {
     pub fn new(token_bytes: usize) -> Self {
         let (pieces, attachments, sources) = Default::default();
-        Self { token_bytes: token_bytes as u8, piece_bytes: 1, pieces, attachments, sources }
+        Self {
+            token_bytes: token_bytes as u8,
+            piece_bytes: 1,
+            pieces,
+            attachments,
+            sources,
+            end_of_text: None,
+        }
     }
 
     /// Deals up to [`VOLUME_BYTES`] of tokens into chunks, and returns the pieces that are to be stored.

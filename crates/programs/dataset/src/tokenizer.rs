@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use hivemesh_corpus::{Text, Token, Tokens};
+use hivemesh_corpus::{Manifest, Text, Token, Tokens};
 use serde_json::{Value, json};
 use tokenizers::{DecodeOptions, EncodeOptions};
 
@@ -65,11 +65,31 @@ impl Tokenizer {
         }
         let inner = tokenizers::from_bytes(&json)?;
         Ok(Self::Learned(Box::new(Learned {
-            end_of_text: END_OF_TEXT_NAMES.iter().find_map(|name| inner.token_to_id(name)),
+            end_of_text: choose_end_of_text(&file, &inner),
             vocab: inner.get_vocab(true).map(|(_, id)| id).max().unwrap_or(0) as usize + 1,
             inner,
             json,
         })))
+    }
+
+    /// That of a corpus, which goes on ending documents as it began to.
+    pub fn of_corpus(json: Vec<u8>, manifest: &Manifest) -> tokenizers::Result<Self> {
+        if json.is_empty() {
+            return Ok(Self::Bytes);
+        }
+        let tokenizer = Self::from_json(json)?;
+        let Self::Learned(learned) = &tokenizer else { return Ok(tokenizer) };
+        // The builds whose manifests don't say took the first name in the vocabulary, special or not.
+        let id = manifest.end_of_text.or_else(|| first_name_in(&learned.inner));
+        Ok(tokenizer.ending_with(id))
+    }
+
+    /// Ends documents with the token that a model was trained with, if that is known.
+    pub fn ending_with(mut self, id: Option<u32>) -> Self {
+        if let Self::Learned(learned) = &mut self {
+            learned.end_of_text = id.filter(|&id| (id as usize) < learned.vocab).or(learned.end_of_text);
+        }
+        self
     }
 
     /// Adds a token to end documents with, if there is none.
@@ -81,8 +101,11 @@ impl Tokenizer {
         // The file is edited here, so that it stays in the format that the organiser's other tools read.
         let mut file: Value = serde_json::from_slice(&learned.json).map_err(tokenizers::Error::from)?;
         let mut added = file["added_tokens"].as_array().cloned().unwrap_or_default();
+        let name = END_OF_TEXT_NAMES[0];
+        let id = learned.inner.token_to_id(name).map_or(learned.inner.get_vocab_size(true), |id| id as usize);
+        added.retain(|token| token["content"] != name);
         added.push(json!({
-            "id": learned.inner.get_vocab_size(true), "content": END_OF_TEXT_NAMES[0], "special": true,
+            "id": id, "content": name, "special": true,
             "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
         }));
         file["added_tokens"] = added.into();
@@ -111,9 +134,10 @@ impl Tokenizer {
     }
 
     /// The token that ends each document, and its name in the tokenizer's file.
-    pub fn end_of_text(&self) -> Option<(u32, &'static str)> {
-        let Self::Learned(learned) = self else { return Some((END_OF_TEXT.into(), "\x03")) };
-        END_OF_TEXT_NAMES.iter().find_map(|&name| Some((learned.inner.token_to_id(name)?, name)))
+    pub fn end_of_text(&self) -> Option<(u32, String)> {
+        let Self::Learned(learned) = self else { return Some((END_OF_TEXT.into(), "\x03".into())) };
+        let (name, id) = learned.inner.get_vocab(true).find(|&(_, id)| Some(id) == learned.end_of_text)?;
+        Some((id, name.to_string()))
     }
 
     /// Every token is below this.
@@ -179,9 +203,74 @@ impl Tokenizer {
     }
 }
 
+/// A token of a known name that the file marks as special. A plain one is a word: Gemma's `</s>` is an HTML tag.
+fn choose_end_of_text(file: &Value, tokenizer: &tokenizers::Tokenizer) -> Option<u32> {
+    let added = file["added_tokens"].as_array().into_iter().flatten();
+    let special =
+        Vec::from_iter(added.filter(|token| token["special"] == true).map(|token| &token["content"]));
+    if special.is_empty() {
+        return first_name_in(tokenizer);
+    }
+    let known = END_OF_TEXT_NAMES.into_iter().filter(|&name| special.iter().any(|content| *content == name));
+    // Of several, the one that the file itself puts around a text.
+    let post_processor = file["post_processor"].to_string();
+    tokenizer.token_to_id(known.min_by_key(|name| !post_processor.contains(name))?)
+}
+
+fn first_name_in(tokenizer: &tokenizers::Tokenizer) -> Option<u32> {
+    END_OF_TEXT_NAMES.iter().find_map(|name| tokenizer.token_to_id(name))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Its words are numbered in order, after `?`.
+    fn file_of(words: &[&str], special: &[&str]) -> Value {
+        let ids = || ["?"].iter().chain(words).zip(0..);
+        let added = ids().filter(|(word, _)| special.contains(word)).map(|(word, id)| {
+            json!({
+                "id": id, "content": word, "special": true,
+                "single_word": false, "lstrip": false, "rstrip": false, "normalized": false,
+            })
+        });
+        let model = json!({ "type": "WordLevel", "unk_token": "?", "vocab": Value::from_iter(ids().map(|(&word, id)| (word, id))) });
+        json!({ "model": model, "added_tokens": Value::from_iter(added), "pre_tokenizer": { "type": "Whitespace" } })
+    }
+
+    #[test]
+    fn documents_end_with_a_special_token_and_not_with_a_word_of_such_a_name() {
+        let mut both = file_of(&["<|endoftext|>", "[CLS]", "[SEP]"], &["<|endoftext|>", "[CLS]", "[SEP]"]);
+        both["post_processor"] =
+            json!({ "type": "BertProcessing", "cls": ["[CLS]", 2], "sep": ["[SEP]", 3] });
+        let cases = [
+            (file_of(&["</s>", "<eos>"], &["<eos>"]), 2, "<eos>"),
+            (file_of(&["<|endoftext|>", "</s>"], &["</s>"]), 2, "</s>"),
+            (file_of(&["</s>", "<pad>"], &["<pad>"]), 3, "<|endoftext|>"),
+            (file_of(&["<|endoftext|>", "<pad>"], &["<pad>"]), 1, "<|endoftext|>"),
+            (file_of(&["owl", "</s>"], &[]), 2, "</s>"),
+            (both, 3, "[SEP]"),
+        ];
+        for (file, id, name) in cases {
+            let tokenizer =
+                Tokenizer::from_json(file.to_string().into()).unwrap().with_end_of_text().unwrap();
+            assert_eq!(tokenizer.encode(b"yak\x03").unwrap(), [0, id], "{file}");
+            assert_eq!(tokenizer.end_of_text(), Some((id, name.into())));
+        }
+    }
+
+    #[test]
+    fn a_corpus_keeps_the_end_that_it_was_made_with() {
+        let json = file_of(&["</s>", "<eos>"], &["<eos>"]).to_string();
+        for (recorded, id) in [(None, 1), (Some(2), 2)] {
+            let mut manifest = Manifest::new(1);
+            manifest.end_of_text = recorded;
+            assert_eq!(
+                Tokenizer::of_corpus(json.clone().into(), &manifest).unwrap().encode(b"\x03").unwrap(),
+                [id]
+            );
+        }
+    }
 
     #[test]
     fn an_enormous_id_is_refused_before_room_is_made_for_it() {

@@ -87,6 +87,7 @@ impl Fixture {
             held_out: None,
             base: None,
             base_held_out: &[],
+            earlier_contributors: &[],
             replicated_bytes: None,
             staging: &self.staging(),
         };
@@ -197,6 +198,7 @@ fn held_out_text_is_left_out_of_every_source_that_repeats_it() {
         held_out: Some(&held_out),
         base: None,
         base_held_out: &[],
+        earlier_contributors: &[],
         replicated_bytes: None,
         staging: &fixture.staging(),
     };
@@ -235,6 +237,7 @@ fn a_short_passage_of_the_held_out_text_is_left_out_too() {
         held_out: Some(&fixture.put("valid.txt", valid.as_bytes())),
         base: None,
         base_held_out: &[],
+        earlier_contributors: &[],
         replicated_bytes: None,
         staging: &fixture.staging(),
     };
@@ -264,6 +267,7 @@ fn a_sources_held_out_end_is_left_out_of_an_earlier_source() {
         held_out: None,
         base: None,
         base_held_out: &[],
+        earlier_contributors: &[],
         replicated_bytes: None,
         staging: &fixture.staging(),
     };

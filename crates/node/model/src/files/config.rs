@@ -67,6 +67,12 @@ pub fn read_spec(dir: &Path) -> Result<ModelSpec, FileError> {
     })
 }
 
+pub fn read_end_of_text(dir: &Path) -> Result<Option<u32>, FileError> {
+    read(dir, CONFIG, |bytes| {
+        Ok(serde_json::from_slice::<Value>(bytes)?["eos_token_id"].as_u64().and_then(|id| id.try_into().ok()))
+    })
+}
+
 pub fn versions_json(spec: &ModelSpec, versions: &PartVersions) -> Value {
     let named = |(&part, version): (_, &Version)| {
         (spec.part_name(part), (version.generation, version.epoch, version.step))

@@ -28,6 +28,7 @@ pub struct Export {
     dir: PathBuf,
     spec: ModelSpec,
     versions: PartVersions,
+    end_of_text: Option<u32>,
     /// Kept open, so that a new export into the same folder can't change the model halfway through.
     files: Vec<(PathBuf, Mutex<File>)>,
     locations: BTreeMap<String, Location>,
@@ -72,13 +73,20 @@ impl Export {
             _ => Err(damaged(dir, format!("it has no {name} of {shape:?} floats"))),
         };
         let locations = tensors::tensors(&spec).map(place).collect::<Result<_, _>>()?;
-        let mut export = Self { dir: dir.into(), spec, versions, files, locations, biases: Vec::new() };
+        let end_of_text = config::read_end_of_text(dir)?;
+        let mut export =
+            Self { dir: dir.into(), spec, versions, end_of_text, files, locations, biases: Vec::new() };
         export.biases = export.numbers(&[(export.locations[BIAS], export.spec.experts() as usize)])?;
         Ok(export)
     }
 
     pub fn spec(&self) -> &ModelSpec {
         &self.spec
+    }
+
+    /// The token that ended each document in training, if the export says.
+    pub fn end_of_text(&self) -> Option<u32> {
+        self.end_of_text
     }
 
     pub fn versions(&self) -> &PartVersions {

@@ -46,6 +46,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         held_out: None,
         base: Some(&current.manifest),
         base_held_out: &current.held_out,
+        earlier_contributors: &[],
         replicated_bytes: args.flags.replicated_bytes(urls),
         staging: &staging,
     })?;
@@ -111,11 +112,8 @@ impl Current {
         };
         let manifest = Manifest::decode(&manifest).context("can't read the run's manifest")?;
         let json = manifest.attachment(Attachment::Tokenizer, piece).await;
-        let tokenizer = match json.context(lacking)? {
-            json if json.is_empty() => Tokenizer::Bytes,
-            json => Tokenizer::from_json(json)
-                .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?,
-        };
+        let tokenizer = Tokenizer::of_corpus(json.context(lacking)?, &manifest)
+            .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?;
         let held_out = manifest.attachment(Attachment::HeldOutText, piece).await.context(lacking)?;
         Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer, held_out })
     }

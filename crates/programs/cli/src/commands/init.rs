@@ -12,6 +12,7 @@ use hivemesh_model::files::{Export, locate};
 use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
 
+use super::export::contributors;
 use super::{data, import, run_template};
 use crate::limits::MEMORY_DEFAULT_BYTES;
 use crate::organiser_folder::{
@@ -107,7 +108,8 @@ pub fn main(mut args: Args) -> Result<()> {
         run.model = export.spec().clone();
     }
     // `remove_dir` removes only an empty folder, so an earlier attempt's work stays.
-    let corpus = build_corpus(&args, &dir, &mut run).inspect_err(|_| _ = fs::remove_dir(&dir))?;
+    let corpus =
+        build_corpus(&args, &dir, export.as_ref(), &mut run).inspect_err(|_| _ = fs::remove_dir(&dir))?;
     let import = export.map(|export| import::write(&export, &dir.join(WEIGHTS)));
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
 
@@ -171,15 +173,28 @@ fn draft_run_file(args: &Args, dir: &Path) -> Result<RunFile> {
 }
 
 /// Also sets the run's vocabulary and data, and validates the run before the long work begins.
-fn build_corpus(args: &Args, dir: &Path, run: &mut RunFile) -> Result<Option<Built>> {
+fn build_corpus(
+    args: &Args,
+    dir: &Path,
+    export: Option<&Export>,
+    run: &mut RunFile,
+) -> Result<Option<Built>> {
+    let contributors = args.from.as_deref().map(contributors::of_export).transpose()?.unwrap_or_default();
     if args.data.is_empty() {
+        if !contributors.is_empty() {
+            eprintln!(
+                "Warning: without --data the run can't carry that model's contributors on, so keep their list."
+            );
+        }
         return Ok(run.validate().map(|()| None)?);
     }
     ensure!(
         args.preset != "loom" || args.tokenizer.is_some() || args.bytes,
         "`loom` is made for a tokenizer, and on bytes would read a quarter as much text; give --tokenizer, or --bytes"
     );
-    let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?.with_end_of_text()?;
+    let tokenizer = Tokenizer::read(args.tokenizer.as_deref())?
+        .ending_with(export.and_then(Export::end_of_text))
+        .with_end_of_text()?;
     let vocab = tokenizer.vocab();
     ensure!(
         tokenizer.json().is_empty() || vocab != Tokenizer::Bytes.vocab(),
@@ -200,6 +215,7 @@ fn build_corpus(args: &Args, dir: &Path, run: &mut RunFile) -> Result<Option<Bui
         held_out: args.held_out.as_deref(),
         base: None,
         base_held_out: &[],
+        earlier_contributors: &contributors,
         replicated_bytes: args.data_flags.replicated_bytes(&args.url),
         staging: &dir.join(STAGING),
     })?;

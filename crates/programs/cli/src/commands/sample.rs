@@ -56,7 +56,8 @@ pub struct GenerateArgs {
 
 fn load(dir: &Path) -> Result<(Export, Tokenizer)> {
     let (model, tokenizer) = (Export::open(dir)?, locate(dir, TOKENIZER_FILE));
-    let tokenizer = Tokenizer::read(Some(&*tokenizer).filter(|path| path.exists()))?;
+    let tokenizer =
+        Tokenizer::read(Some(&*tokenizer).filter(|path| path.exists()))?.ending_with(model.end_of_text());
     ensure!(
         tokenizer.vocab() <= model.spec().vocab,
         "{} has the wrong tokenizer; export it again",

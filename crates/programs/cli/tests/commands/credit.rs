@@ -44,3 +44,31 @@ fn credit_is_what_others_saw_and_outlasts_its_owner_and_the_swarm() {
     let list = exported("--partial --from-folders founder v0 v1");
     assert!(is_true(tokens_of(&list, "Ada", "tokens_trained")), "{list}");
 }
+
+#[test]
+fn a_run_that_starts_from_an_export_carries_its_contributors_on() {
+    let workspace = Workspace::new();
+    workspace.init("");
+    drop(workspace.join("first", "--key run --found"));
+    workspace.run("export earlier --from-folders first");
+    let list = workspace.path("earlier/contributors.json");
+    fs::write(&list, "[{").unwrap();
+    workspace.refuses("init again --from earlier --data text", "contributors.json");
+    let ada =
+        serde_json::json!([{ "id": "ab", "name": "Ada", "tokens_trained": 70_000, "rows_answered": 5 }]);
+    fs::write(&list, ada.to_string()).unwrap();
+    let line = format!("init again --from earlier --data text --address 127.0.0.1:{}", free_port());
+    let invite = workspace.json(&line)["invite"].as_str().unwrap().to_owned();
+    fs::remove_dir_all(workspace.path("earlier")).unwrap();
+
+    let _founder = workspace.join("founder", "--key again --found");
+    let _others = ["Bo", "Cy"].map(|name| workspace.join(name, &format!("{invite} --port 0 --name {name}")));
+    until("an export lists the contributors of both runs", || {
+        workspace.output("export model --dir Bo");
+        let list = fs::read(workspace.path("model/contributors.json")).unwrap_or("[]".into());
+        let list = serde_json::from_slice(&list).unwrap();
+        let has_this_run = tokens_of(&list, "Bo", "tokens_trained") > 0;
+        assert!(!has_this_run || tokens_of(&list, "Ada", "tokens_trained") == 70_000, "{list}");
+        has_this_run
+    });
+}

@@ -17,7 +17,7 @@ use crate::stream::Cursor;
 use crate::whole::{TEXT_BYTES_MIN, read_documents};
 use crate::{DatasetError, Tokenizer, discard};
 
-const FORMAT: Format<BuildState> = Format::new("corpus-progress", 1);
+const FORMAT: Format<BuildState> = Format::new("corpus-progress", 3);
 /// Taken from the ends of the sources. A quarter of a million words measure a loss to a fraction of a percent.
 const HELD_OUT_BYTES: usize = 1 << 20;
 /// For text that the organiser chose.
@@ -44,6 +44,8 @@ pub struct BuildJob<'a> {
     pub base: Option<&'a Manifest>,
     /// That text, which is left out of the inputs.
     pub base_held_out: &'a [u8],
+    /// The list of the export that the run starts from, which travels with a new corpus.
+    pub earlier_contributors: &'a [u8],
     /// How much the swarm is to keep, if there is a mirror for the rest.
     pub replicated_bytes: Option<u64>,
     pub staging: &'a Path,
@@ -143,7 +145,8 @@ impl BuildJob<'_> {
             .map(|file| (&file.path, file.bytes, file.modified))
             .collect();
         // Earlier releases read some files otherwise, so their work is not gone on with.
-        let words = format!("by columns {inputs:?} {column} {base:?} {replicated_bytes:?} {files:?}");
+        let end = self.tokenizer.end_of_text();
+        let words = format!("by columns {inputs:?} {column} {end:?} {base:?} {replicated_bytes:?} {files:?}");
         let fingerprint = Digest::of(&[words.as_bytes(), self.tokenizer.json(), &held_out].concat());
         let saved = staging.progress().and_then(|progress| FORMAT.decode(&progress).ok());
         if let Some(state) = saved.filter(|state| state.fingerprint == fingerprint) {
@@ -203,7 +206,9 @@ impl BuildJob<'_> {
             staging.store(&manifest.attach(Attachment::Tokenizer, self.tokenizer.json()))?;
             staging.store(&manifest.attach(Attachment::HeldOutText, &held_out))?;
             staging.store(&manifest.attach(Attachment::HeldOutTokens, &tokens))?;
+            staging.store(&manifest.attach(Attachment::EarlierContributors, self.earlier_contributors))?;
         }
+        manifest.end_of_text = self.tokenizer.end_of_text().map(|(id, _)| id);
         let piece = manifest.encode()?;
         let digest = piece.digest;
         staging.store(&[piece])?;

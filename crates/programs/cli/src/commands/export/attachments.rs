@@ -1,4 +1,4 @@
-//! What goes into an export beside the model: the files that travel with its corpus, and its contributors.
+//! What goes into an export beside the model: the files that travel with its corpus.
 
 use std::path::Path;
 
@@ -6,15 +6,13 @@ use anyhow::{Result, ensure};
 use futures::future::select_ok;
 use hivemesh_corpus::{Attachment, Digest, Manifest};
 use hivemesh_dataset::{TOKENIZER_FILE, Tokenizer};
-use hivemesh_ids::PeerId;
 use hivemesh_model::files::{Export, locate};
-use hivemesh_node::Account;
 
+use super::contributors::CONTRIBUTORS_FILE;
 use super::source::ExportSource;
 
 pub const HELD_OUT_FILE: &str = "held-out.txt";
 const TOKENIZER_CONFIG_FILE: &str = "tokenizer_config.json";
-pub const CONTRIBUTORS_FILE: &str = "contributors.json";
 
 /// Each is empty if the run has none, or if it can't be had.
 #[derive(Default)]
@@ -24,6 +22,9 @@ pub struct Attachments {
     tokenizer_config: String,
     held_out: Vec<u8>,
     pub end_of_text: Option<u32>,
+    /// The list of the export that the run started from.
+    pub earlier_contributors: Vec<u8>,
+    pub lacks_earlier_contributors: bool,
     /// A model of words is of no use without its tokenizer. Any model is of use without its held-out text.
     pub lacks_tokenizer: bool,
     lacks_held_out: bool,
@@ -41,7 +42,9 @@ impl Attachments {
         let lacks_tokenizer = tokenizer.is_empty() && data.vocab != Tokenizer::Bytes.vocab();
         let parsed = match tokenizer.is_empty() {
             true => (!lacks_tokenizer).then_some(Tokenizer::Bytes),
-            false => Tokenizer::from_json(tokenizer.clone()).ok(),
+            false => {
+                manifest.as_ref().and_then(|manifest| Tokenizer::of_corpus(tokenizer.clone(), manifest).ok())
+            }
         };
         let tokenizer = parsed.as_ref().map_or(tokenizer, Tokenizer::json_as_applied);
         let (end_of_text, name) = parsed.and_then(|parsed| parsed.end_of_text()).unzip();
@@ -53,11 +56,14 @@ impl Attachments {
             "padding_side": "left",
         });
         let held_out = gather(Attachment::HeldOutText).await;
+        let earlier_contributors = gather(Attachment::EarlierContributors).await;
         Self {
+            lacks_earlier_contributors: earlier_contributors.is_none() && source.run().import.is_some(),
+            earlier_contributors: earlier_contributors.unwrap_or_default(),
             lacks_held_out: held_out.is_none(),
             lacks_tokenizer,
             vocab: data.vocab,
-            end_of_text,
+            end_of_text: end_of_text.or(manifest.as_ref().and_then(|manifest| manifest.end_of_text)),
             tokenizer_config: if tokenizer.is_empty() { String::new() } else { config.to_string() },
             tokenizer,
             held_out: held_out.unwrap_or_default(),
@@ -82,6 +88,7 @@ impl Attachments {
             (TOKENIZER_FILE, self.lacks_tokenizer),
             (TOKENIZER_CONFIG_FILE, self.lacks_tokenizer),
             (HELD_OUT_FILE, self.lacks_held_out),
+            (CONTRIBUTORS_FILE, self.lacks_earlier_contributors),
         ];
         let mut kept = Vec::new();
         for (name, _) in lacking.into_iter().filter(|&(name, lacks)| lacks && out.join(name).exists()) {
@@ -120,19 +127,6 @@ async fn any_manifest(source: &impl ExportSource, first: Digest) -> Option<Manif
     let fetch = async |digest| Manifest::decode(&source.piece(digest).await.ok_or(())?).map_err(drop);
     let named = [first].into_iter().chain(source.later_manifests().await);
     Some(select_ok(named.map(|digest| Box::pin(fetch(digest)))).await.ok()?.0)
-}
-
-/// Empty if there are none.
-pub fn contributors_json(ranked: Vec<(PeerId, Account)>) -> String {
-    let entry = |(id, Account { name, tokens_trained, rows_answered }): (PeerId, Account)| {
-        serde_json::json!({
-            "id": id.to_string(), "name": name, "tokens_trained": tokens_trained, "rows_answered": rows_answered
-        })
-    };
-    match ranked.is_empty() {
-        true => String::new(),
-        false => format!("{:#}\n", serde_json::Value::from_iter(ranked.into_iter().map(entry))),
-    }
 }
 
 #[cfg(test)]

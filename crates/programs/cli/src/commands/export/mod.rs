@@ -1,6 +1,7 @@
 //! `hivemesh export`: gathers each part's last save into one folder.
 
 mod attachments;
+pub mod contributors;
 mod folders;
 #[cfg(feature = "demo")]
 pub mod for_lab;
@@ -26,6 +27,7 @@ use crate::guest::{self, Target};
 use crate::words;
 use attachments::Attachments;
 pub use attachments::HELD_OUT_FILE;
+use contributors::CONTRIBUTORS_FILE;
 use folders::FolderSource;
 use source::{ExportSource, Fetched, SnapshotSource, SwarmSource};
 
@@ -158,17 +160,23 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     }
     let mut kept = attachments.to_keep(&args.out, args.partial)?;
     writer.end_of_text = attachments.end_of_text;
-    let contributors = source.credit().await.ranked();
-    outcome.contributors = contributors.len();
-    let list = attachments::contributors_json(contributors);
+    let ranked = source.credit().await.ranked();
     // Once the swarm is gone, nothing else may say who they were.
-    if list.is_empty() && args.out.join(attachments::CONTRIBUTORS_FILE).exists() {
+    if ranked.is_empty() && args.out.join(CONTRIBUTORS_FILE).exists() {
         eprintln!(
             "Warning: the folder's list of contributors is an earlier export's; check that it is this run's."
         );
-        kept.push(attachments::CONTRIBUTORS_FILE);
+        kept.push(CONTRIBUTORS_FILE);
     }
-    let mut files = [&attachments.files()[..], &[(attachments::CONTRIBUTORS_FILE, list.as_bytes())]].concat();
+    if attachments.lacks_earlier_contributors {
+        eprintln!("Warning: the contributors to the model that this run started from can't be had now.");
+    }
+    let has_list = args.snapshot.is_none() && !kept.contains(&CONTRIBUTORS_FILE);
+    let all =
+        if has_list { contributors::merge(&attachments.earlier_contributors, ranked)? } else { Vec::new() };
+    outcome.contributors = all.len();
+    let list = contributors::to_json(&all);
+    let mut files = [&attachments.files()[..], &[(CONTRIBUTORS_FILE, list.as_bytes())]].concat();
     files.retain(|(name, _)| !kept.contains(name));
     outcome.saved = writer.finish(&files)?.len() - outcome.older.len();
     Ok(outcome)
