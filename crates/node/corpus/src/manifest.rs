@@ -17,7 +17,7 @@ use crate::{Digest, Piece};
 const FORMAT: Format<Manifest> = Format::new("manifest", 3).reading_older(from_version_1);
 pub(crate) const INDEX: Format<Vec<Digest>> = Format::new("index", 1);
 /// Each source costs a trainer a working set.
-const SOURCES_MAX: usize = 16;
+pub(crate) const SOURCES_MAX: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest {
@@ -65,7 +65,7 @@ pub enum Attachment {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Source {
     pub name: String,
-    /// How often a training sequence comes from here, relative to the other sources.
+    /// How often a training sequence comes from here, relative to the other sources, before any [`Mix`](crate::Mix).
     pub weight: f64,
     pub(crate) volumes: Vec<Volume>,
 }
@@ -195,11 +195,6 @@ impl Manifest {
             Chunks::Mirrored(index) => *index,
         };
         one.volumes.iter().map(index).eq(other.volumes.iter().map(index))
-    }
-
-    /// The share of training sequences that come from a source.
-    pub fn share(&self, source: usize) -> f64 {
-        self.sources[source].weight / self.sources.iter().map(|source| source.weight).sum::<f64>()
     }
 
     pub fn tokens(&self) -> u64 {

@@ -10,6 +10,7 @@ mod credit;
 mod guest;
 mod import;
 mod issuers;
+mod mixing;
 mod node;
 mod order_gossip;
 mod ordering;

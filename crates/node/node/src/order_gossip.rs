@@ -40,10 +40,10 @@ const CATCH_UP_TIME: Duration = Duration::from_millis(2500);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
 pub(crate) const ORDER_SET_BYTES_MAX: usize = hivemesh_run::ORDERS_MAX * 120;
 
-/// Version 1 has the same layout, and lacks only two kinds of order.
+/// Earlier versions have the same layout, and only lack some kinds of order.
 const FILE: StateFile<Vec<SignedOrder>> = StateFile {
     name: "orders",
-    format: Format::new("orders", 2).reading_older(|_, body| postcard::from_bytes(body).ok()),
+    format: Format::new("orders", 3).reading_older(|_, body| postcard::from_bytes(body).ok()),
 };
 
 /// The manifests that a stopped node's orders name. Their signatures are not checked again.

@@ -106,9 +106,10 @@ impl Guest {
                 return Err(if is_organiser { OrderError::NoRoom } else { OrderError::NotOrganiser });
             }
             match self.witnesses(Some(&signed)).await {
-                // An earlier order has a later stamp, since a clock was wrong. Those two kinds build on the last of
+                // An earlier order has a later stamp, since a clock was wrong. These kinds build on the last of
                 // their kind, so they would undo it.
-                Err(OrderError::Overridden) if !matches!(order, Order::AddData(_) | Order::Extend(_)) => {}
+                Err(OrderError::Overridden)
+                    if !matches!(order, Order::AddData(_) | Order::Extend(_) | Order::Mix(_)) => {}
                 outcome => return outcome,
             }
         }
@@ -229,7 +230,7 @@ impl Guest {
         self.dht.find_peer(self.net.id(), self.net.world().now() + SEARCH_TIME).await;
     }
 
-    fn unix_ms(&self) -> u64 {
+    pub(crate) fn unix_ms(&self) -> u64 {
         self.net.world().wall().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
     }
 }

@@ -12,7 +12,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
-use crate::{RATE_SCALE_MAX, RunFile, Schedule};
+use crate::{MixChange, MixHistory, RATE_SCALE_MAX, RunFile, Schedule};
 
 /// Each ban is an order, and so is each batch of invites once the key has been replaced. This is room for 4,000 who
 /// were invited one at a time, and as many bans. At about 105 bytes each, a full set crosses a slow link in a second.
@@ -55,6 +55,8 @@ pub enum Order {
     KeepData(Digest),
     /// Has a snapshot taken, by each council that has had no review or recovery since the one that is named.
     SnapshotAfter(SnapshotId, ReviewDates),
+    /// Sets how often each source is trained on. Earlier ones are kept, for rollbacks.
+    Mix(MixChange),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -81,6 +83,7 @@ enum Subject {
     Start,
     Peer(PeerId),
     EarlierData,
+    Mix(u32),
 }
 
 impl Order {
@@ -96,6 +99,7 @@ impl Order {
             Self::KeepData(_) => Subject::EarlierData,
             Self::Extend(_) => Subject::Length,
             Self::Start => Subject::Start,
+            Self::Mix(change) => Subject::Mix(change.slot()),
         }
     }
 }
@@ -351,6 +355,21 @@ impl OrderSet {
             Order::AddData(manifest) => Some(manifest),
             _ => None,
         }
+    }
+
+    /// When text was last added, by the organiser's calendar.
+    pub fn added_data_unix_s(&self) -> Option<u64> {
+        Some(self.newest.get(&Subject::Data)?.stamp % (1 << TIME_BITS) / 1000)
+    }
+
+    pub fn mixes(&self) -> MixHistory {
+        let mut orders = Vec::from_iter(
+            self.newest.range(Subject::Mix(0)..=Subject::Mix(u32::MAX)).map(|(_, signed)| signed),
+        );
+        orders.sort_by_key(|signed| signed.stamp);
+        let change =
+            |signed: &SignedOrder| if let Order::Mix(change) = signed.order { Some(change) } else { None };
+        MixHistory(orders.into_iter().filter_map(change).collect())
     }
 
     /// The manifest to use while the newest can't be had, if that is not the run file's.

@@ -375,6 +375,9 @@ impl fmt::Display for Status {
             )?;
             if let Some(corpus) = &node.corpus {
                 writeln!(f, "corpus    {}", corpus_in_words(corpus, node.custody.imports_held > 0))?;
+                if corpus.sources.len() > 1 {
+                    writeln!(f, "mix       {}", words::mix(&corpus.sources))?;
+                }
             }
             if node.rate_scale != 1.0 {
                 writeln!(f, "orders    the learning rate is scaled by {}", node.rate_scale)?;

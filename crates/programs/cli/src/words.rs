@@ -1,5 +1,7 @@
 //! Numbers as people say them.
 
+use hivemesh_corpus::SourceShare;
+
 const COUNT_UNITS: [(f64, &str); 4] = [(1e12, "T"), (1e9, "B"), (1e6, "M"), (1e3, "k")];
 
 /// `1234` is `1.2k`.
@@ -50,4 +52,12 @@ pub fn list(names: &[String]) -> String {
         Some((shown, rest)) => format!("{} and {} more", shown.join(", "), rest.len()),
         None => names.join(", "),
     }
+}
+
+/// Each source has its number, since names may repeat.
+pub fn mix(sources: &[SourceShare]) -> String {
+    let describe = |(source, number): (&SourceShare, usize)| {
+        format!("#{number} {} {:.1}%", source.name, 100.0 * source.share)
+    };
+    Vec::from_iter(sources.iter().zip(1..).map(describe)).join(", ")
 }

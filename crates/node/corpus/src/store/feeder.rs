@@ -9,12 +9,13 @@ use rand::seq::IteratorRandom;
 use super::{Corpus, StoreInner};
 use crate::limits::RETRY_EVERY;
 use crate::working_set::WorkingSet;
-use crate::{Digest, Manifest, Tokens};
+use crate::{Digest, Manifest, Mix, Tokens};
 
 /// A working set for each source.
 #[derive(Default)]
 pub(super) struct Mixture {
     sets: Vec<WorkingSet>,
+    pub mix: Mix,
     /// It counts from when the node started.
     pub tokens_drawn: u64,
 }
@@ -37,8 +38,8 @@ impl Mixture {
         sequences: usize,
         length: usize,
     ) -> Option<Vec<u32>> {
-        let sets = self.sets.iter().zip(&manifest.sources);
-        let weights = sets.map(|(set, source)| if set.len() > 0 { source.weight } else { 0.0 });
+        let sets = self.sets.iter().zip(self.mix.shares(manifest));
+        let weights = sets.map(|(set, share)| if set.len() > 0 { share } else { 0.0 });
         let sources = WeightedIndex::new(weights).ok()?;
         let mut tokens = Vec::with_capacity(sequences * length);
         for _ in 0..sequences {

@@ -42,7 +42,7 @@ use crate::transfer::{
     self, AskBitfield, AskExcerpt, AskFirstCopy, AskMirroredChunk, AskPiece, AskProof, AskToKeep,
     AskToTakeOver,
 };
-use crate::{Attachment, Batches, Digest, Manifest, Mirror, Token};
+use crate::{Attachment, Batches, Digest, Manifest, Mirror, Mix, SourceShare, Token};
 use feeder::Mixture;
 use neighbours::FirstCopies;
 use proofs::Proofs;
@@ -61,7 +61,7 @@ pub struct CorpusStoreConfig {
     pub disk_bytes_max: u64,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CorpusStatus {
     /// The replicated pieces. It is zero until the manifest has arrived.
     pub pieces: usize,
@@ -78,6 +78,9 @@ pub struct CorpusStatus {
     #[serde(default)]
     pub is_seeding: bool,
     pub tokens: u64,
+    /// What this node trains on.
+    #[serde(default)]
+    pub sources: Vec<SourceShare>,
     /// Those of `tokens` that are not replicated.
     pub mirrored_tokens: u64,
     /// How long this node could train on the mirrored text that it has read ahead.
@@ -228,6 +231,11 @@ impl CorpusStore {
         *self.inner.earlier.lock() = manifest;
     }
 
+    /// It holds from the next sequence that is drawn.
+    pub fn set_mix(&self, mix: Mix) {
+        self.inner.mixture.lock().mix = mix;
+    }
+
     /// Call it as soon as the store has started. A node that doesn't is taken to have a machine to itself.
     pub fn set_machine(&self, machine: Machine) {
         *self.inner.machine.lock() = Some(machine);
@@ -267,7 +275,9 @@ impl CorpusStore {
         };
         let Corpus { manifest, availability, losses, .. } = &*corpus;
         let in_memory = inner.mixture.lock().chunks();
+        let sources = inner.mixture.lock().mix.describe(manifest);
         CorpusStatus {
+            sources,
             pieces: manifest.pieces.len(),
             held: inner.held(manifest).count(),
             only_here: inner.held(manifest).filter(|&piece| !availability.lock().is_seen(piece)).count(),

@@ -167,9 +167,10 @@ impl StoreInner {
         // The first hour counts as a whole one, so that the first batch doesn't look like a great rate.
         let elapsed_s = self.net.world().since(self.began).as_secs_f64().max(3600.0);
         let tokens_per_s = (self.mixture.lock().tokens_drawn as f64 / elapsed_s).max(TOKENS_PER_S_MIN);
+        let shares = self.mixture.lock().mix.shares(manifest);
         let supplies = manifest.sources.iter().enumerate().filter_map(|(source, listed)| {
             let mirrored = Some(listed.mirrored_tokens()).filter(|&tokens| tokens > 0)?;
-            let share = manifest.share(source) * mirrored as f64 / listed.tokens() as f64;
+            let share = shares[source] * mirrored as f64 / listed.tokens() as f64;
             let unused: u64 = self.read_ahead.unused(source).iter().map(|stored| stored.tokens).sum();
             let lasts =
                 Duration::try_from_secs_f64((unused / FRESH_PER_DRAWN) as f64 / (tokens_per_s * share));

@@ -1,16 +1,19 @@
 //! `hivemesh order add-data`: more sources for a running swarm.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use hivemesh_corpus::{Attachment, Digest, Manifest, Source};
 use hivemesh_dataset::{BuildJob, Input, Tokenizer};
 use hivemesh_node::Guest;
 use hivemesh_run::{Order, RunFile};
 
-use super::data;
 use super::order::{send_order, visit};
+use super::{data, mix};
 use crate::guest::{self, Target};
 use crate::organiser_folder::{CORPUS, OrganiserFolder, STAGING};
 
+const NO_CORPUS: &str = "this run has no corpus; its trainers bring their own";
+const LACKING: &str = "no member in touch has the run's corpus; start your node with `hivemesh join --key`";
 const KEEP_RUNNING: &str =
     "Keep `hivemesh join --key` running until `hivemesh status` says that it is safe for you to leave.";
 
@@ -71,14 +74,17 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
             return Ok(());
         }
         hivemesh_dataset::discard(&staging);
-        return Err(anyhow!("the run already trains on {}", repeat.name));
+        return Err(anyhow!("the run already trains on {}, or did; `order mix` sets how often", repeat.name));
     }
     // That may have taken hours. If the swarm can't be reached now, the work waits for the next attempt.
     visit(folder, target, async |guest| {
         guest.catch_up().await?;
         ensure!(guest.manifest() == Some(current.ordered), "other text was added meanwhile; run this again");
         hivemesh_dataset::publish(&staging, &corpus)?;
-        data::explain(&built, &corpus, urls);
+        let mix = mix::with_added(&built.manifest, guest.mix(), &args.data);
+        data::explain(&built, mix, &corpus, urls);
+        // The mix goes first, since a node ignores its weights for sources that it doesn't have yet.
+        mix::change(guest, folder, mix, Some(old.len() as u8)).await?;
         guest.give(folder.organiser()?, Order::KeepData(current.digest)).await;
         send_order(guest, folder, Order::AddData(built.digest)).await
     })?;
@@ -89,32 +95,43 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
 impl Current {
     async fn fetch(guest: &Guest, folder: &OrganiserFolder) -> Result<Self> {
         guest.catch_up().await?;
-        let no_corpus = "this run has no corpus to add to; its trainers bring their own";
-        let (ordered, first) = guest.manifest().zip(guest.run.data.as_ref()).context(no_corpus)?;
-        let earlier = guest.orders(|orders| orders.earlier_manifest()).unwrap_or(first.manifest);
-        let piece =
-            async |digest: Digest| match std::fs::read(folder.dir.join(CORPUS).join(digest.file_name())) {
-                Ok(file) if Digest::of(&file) == digest => Some(file.into()),
-                _ => guest::piece(guest, digest).await,
-            };
-        let lacking = "no member in touch has the run's corpus; start your node with `hivemesh join --key`";
-        let (digest, manifest) = match piece(ordered).await {
-            Some(manifest) => (ordered, manifest),
-            None if earlier == ordered => bail!(lacking),
-            None => {
-                let manifest = piece(earlier).await.context(lacking)?;
-                eprintln!(
-                    "Warning: the text that was last added has reached no member in touch, and is not in this \
-                     folder. This adds to the text before it, so add that again if you want it."
-                );
-                (earlier, manifest)
-            }
-        };
-        let manifest = Manifest::decode(&manifest).context("can't read the run's manifest")?;
-        let json = manifest.attachment(Attachment::Tokenizer, piece).await;
-        let tokenizer = Tokenizer::of_corpus(json.context(lacking)?, &manifest)
-            .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?;
-        let held_out = manifest.attachment(Attachment::HeldOutText, piece).await.context(lacking)?;
+        let ((digest, manifest), ordered) =
+            (current_manifest(guest, folder).await?, guest.manifest().context(NO_CORPUS)?);
+        let attachment = |attachment| manifest.attachment(attachment, |digest| piece(guest, folder, digest));
+        let tokenizer =
+            Tokenizer::of_corpus(attachment(Attachment::Tokenizer).await.context(LACKING)?, &manifest)
+                .map_err(|error| anyhow!("can't read the run's tokenizer: {error}"))?;
+        let held_out = attachment(Attachment::HeldOutText).await.context(LACKING)?;
         Ok(Self { run: guest.run.clone(), ordered, digest, manifest, tokenizer, held_out })
+    }
+}
+
+/// The last manifest that was ordered, or the one before if that order's text never went out.
+pub(super) async fn current_manifest(guest: &Guest, folder: &OrganiserFolder) -> Result<(Digest, Manifest)> {
+    let (ordered, first) = guest.manifest().zip(guest.run.data.as_ref()).context(NO_CORPUS)?;
+    let earlier = guest.orders(|orders| orders.earlier_manifest()).unwrap_or(first.manifest);
+    let (digest, file) = match piece(guest, folder, ordered).await {
+        Some(file) => (ordered, file),
+        None if earlier == ordered => bail!(LACKING),
+        None => {
+            let file = piece(guest, folder, earlier).await.context(LACKING)?;
+            eprintln!(
+                "Warning: the text that was last added has reached no member in touch, and is not in this \
+                 folder. This goes on from the text before it, so add that again if you want it."
+            );
+            (earlier, file)
+        }
+    };
+    Ok((digest, Manifest::decode(&file).context("can't read the run's manifest")?))
+}
+
+pub(super) async fn manifest_of(guest: &Guest, folder: &OrganiserFolder, digest: Digest) -> Option<Manifest> {
+    Manifest::decode(&piece(guest, folder, digest).await?).ok()
+}
+
+async fn piece(guest: &Guest, folder: &OrganiserFolder, digest: Digest) -> Option<Bytes> {
+    match std::fs::read(folder.dir.join(CORPUS).join(digest.file_name())) {
+        Ok(file) if Digest::of(&file) == digest => Some(file.into()),
+        _ => guest::piece(guest, digest).await,
     }
 }

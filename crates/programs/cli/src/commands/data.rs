@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
+use hivemesh_corpus::Mix;
 use hivemesh_dataset::{BuildJob, BuildProgress, Built, END_OF_TEXT, TEXT_COLUMN};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::{Value, json};
@@ -49,16 +50,13 @@ pub fn build(job: &BuildJob) -> Result<Built> {
 }
 
 pub fn summary(built: &Built) -> Value {
-    let sources = built.manifest.sources.iter().enumerate().map(|(index, source)| {
-        json!({ "name": source.name, "tokens": source.tokens(), "share": built.manifest.share(index) })
-    });
     json!({
-        "manifest": built.digest, "tokens": built.manifest.tokens(), "sources": Vec::from_iter(sources),
+        "manifest": built.digest, "tokens": built.manifest.tokens(), "sources": Mix::default().describe(&built.manifest),
         "resumed_tokens": built.resumed_tokens, "read": built.reports,
     })
 }
 
-pub fn explain(built: &Built, corpus: &Path, urls: &[String]) {
+pub fn explain(built: &Built, mix: Mix, corpus: &Path, urls: &[String]) {
     let Built { manifest, reports, .. } = built;
     if built.resumed_tokens > 0 {
         println!(
@@ -67,8 +65,8 @@ pub fn explain(built: &Built, corpus: &Path, urls: &[String]) {
         );
     }
     println!("The corpus has {} tokens.", count(manifest.tokens() as f64));
-    for (index, source) in manifest.sources.iter().enumerate() {
-        let (tokens, percent) = (count(source.tokens() as f64), 100.0 * manifest.share(index));
+    for (index, source) in mix.describe(manifest).iter().enumerate() {
+        let (tokens, percent) = (count(source.tokens as f64), 100.0 * source.share);
         println!("  {}: {tokens} tokens, {percent:.1}% of training", source.name);
         let Some(report) = (index + reports.len()).checked_sub(manifest.sources.len()).map(|at| &reports[at])
         else {

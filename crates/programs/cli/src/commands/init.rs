@@ -6,7 +6,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
-use hivemesh_corpus::Digest;
+use hivemesh_corpus::{Digest, Mix};
 use hivemesh_dataset::{BuildJob, Built, Input, TOKENIZER_FILE, Tokenizer};
 use hivemesh_model::files::{Export, locate};
 use hivemesh_node::{Allowance, Capacity};
@@ -122,7 +122,9 @@ pub fn main(mut args: Args) -> Result<()> {
             serde_json::json!({ "invite": invite.to_string(), "invite_only": run.invite_only, "run": organiser.id().to_string(), "volunteers": room(&run, MEMORY_DEFAULT_BYTES).members_needed(&run), "corpus": corpus.as_ref().map(data::summary) })
         );
     } else {
-        corpus.iter().for_each(|corpus| data::explain(corpus, &args.dir.join(CORPUS), &args.url));
+        corpus
+            .iter()
+            .for_each(|corpus| data::explain(corpus, Mix::default(), &args.dir.join(CORPUS), &args.url));
         explain(&args.dir, &run, &invite);
     }
     Ok(())

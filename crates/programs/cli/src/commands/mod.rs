@@ -11,6 +11,7 @@ pub mod invite;
 pub mod join;
 pub mod key;
 pub mod local;
+mod mix;
 pub mod monitor;
 pub mod open;
 pub mod order;

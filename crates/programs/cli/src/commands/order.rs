@@ -12,7 +12,7 @@ use hivemesh_run::RATE_SCALE_MAX;
 use hivemesh_run::{Invite, Order, Organiser};
 use hivemesh_trust::FoundingKey;
 
-use super::{add_data, give_up, key, snapshots};
+use super::{add_data, give_up, key, mix, snapshots};
 use crate::control::Control;
 use crate::guest::{self, Target};
 use crate::organiser_folder::OrganiserFolder;
@@ -61,7 +61,7 @@ enum OrderCommand {
     ReplaceKey(key::ReplaceArgs),
     /// Keep the model as it is now, to export or roll back to. Prints the snapshot's id
     Snapshot,
-    /// Take the weights, the rate and the schedule back to a snapshot. `hivemesh snapshots` lists them
+    /// Take the weights, the rate, the mix and the schedule back to a snapshot. `hivemesh snapshots` lists them
     Rollback {
         snapshot: u64,
         /// Accept an incomplete snapshot. The parts that it lacks stay as they are
@@ -89,6 +89,8 @@ enum OrderCommand {
     },
     /// Add text to train on
     AddData(add_data::Args),
+    /// Change how often each source is trained on, down to never
+    Mix(mix::Args),
     /// Re-found, on the local node, a council that has lost its majority for good
     Recover { council: u16 },
 }
@@ -128,7 +130,7 @@ pub fn main(args: Args) -> Result<()> {
         }
         OrderCommand::Rollback { snapshot, partial } => {
             return visit(&folder, &args.target, async |guest| {
-                snapshots::roll_back(guest, folder.organiser()?, SnapshotId(snapshot), partial).await
+                snapshots::roll_back(guest, &folder, SnapshotId(snapshot), partial).await
             });
         }
         OrderCommand::GiveUp { ref parts, all } => {
@@ -142,6 +144,9 @@ pub fn main(args: Args) -> Result<()> {
             });
         }
         OrderCommand::AddData(ref data) => return add_data::main(&folder, &args.target, data),
+        OrderCommand::Mix(ref weights) => {
+            return visit(&folder, &args.target, async |guest| mix::main(guest, &folder, weights).await);
+        }
         OrderCommand::Recover { council } => return recover(&folder, &args.target, council),
     };
     visit(&folder, &args.target, async |guest| {

@@ -6,7 +6,9 @@ use hivemesh_node::Guest;
 use hivemesh_run::Organiser;
 use serde_json::json;
 
+use super::mix;
 use crate::guest::{self, Target};
+use crate::organiser_folder::OrganiserFolder;
 use crate::words;
 
 #[derive(clap::Args)]
@@ -65,12 +67,16 @@ pub async fn take(guest: &Guest, organiser: &Organiser) -> Result<()> {
     Ok(())
 }
 
-pub async fn roll_back(guest: &Guest, organiser: &Organiser, id: SnapshotId, partial: bool) -> Result<()> {
-    let SnapshotInfo { rate_scale, missing, .. } = guest.roll_back(organiser, id, partial).await?;
+pub async fn roll_back(guest: &Guest, folder: &OrganiserFolder, id: SnapshotId, partial: bool) -> Result<()> {
+    guest.repeat_orders().await;
+    mix::date_last_addition(guest, folder).await?;
+    let mix_before = guest.mix();
+    let SnapshotInfo { rate_scale, missing, .. } = guest.roll_back(folder.organiser()?, id, partial).await?;
     println!("The swarm goes on from snapshot {id}, at a rate of {rate_scale}.");
     if missing > 0 {
         println!("It lacked {}, left unchanged.", words::plural(missing as usize, "part"));
     }
+    mix::explain_rollback(guest, folder, id.0, mix_before).await;
     Ok(())
 }
 

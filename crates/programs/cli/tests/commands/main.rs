@@ -10,6 +10,7 @@ mod desktop;
 mod formats;
 mod keys;
 mod mistakes;
+mod mix;
 mod organiser;
 mod page;
 mod progress;

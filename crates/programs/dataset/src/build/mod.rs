@@ -94,6 +94,13 @@ struct BuildState {
     position: Option<(Cursor, usize)>,
 }
 
+impl Input {
+    /// What the source that is made from this path is called.
+    pub fn name_of(path: &Path) -> String {
+        path.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect()
+    }
+}
+
 impl FromStr for Input {
     type Err = &'static str;
 
@@ -182,9 +189,7 @@ impl BuildJob<'_> {
             self.inputs.iter().zip(file_lists).enumerate().skip(finished)
         {
             if state.position.is_none() {
-                let name =
-                    input.path.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
-                state.manifest.sources.push(Source::new(name, 0.0));
+                state.manifest.sources.push(Source::new(Input::name_of(&input.path), 0.0));
                 let left_out = left_out.iter().map(|file| file.path.display().to_string()).collect();
                 state.reports.push(SourceReport { files: files.len(), left_out, ..SourceReport::default() });
             }

@@ -1,0 +1,49 @@
+use super::*;
+
+#[track_caller]
+fn until_percents(nodes: &[Node], expected: &[i64]) {
+    let percent = |source: &Value| (100.0 * source["share"].as_f64().unwrap()).round() as i64;
+    for node in nodes {
+        node.until(&format!("the mix is {expected:?}"), |status| {
+            status["node"]["corpus"]["sources"]
+                .as_array()
+                .is_some_and(|all| all.iter().map(percent).eq(expected.iter().copied()))
+        });
+    }
+}
+
+#[test]
+fn the_mix_can_be_ordered_and_a_rollback_restores_that_of_its_snapshot() {
+    let workspace = Workspace::new();
+    for name in ["books", "bad", "more"] {
+        fs::write(workspace.path(name), format!("the owl saw {name}\n").repeat(3000)).unwrap();
+    }
+    let invite = workspace.init("--data text:3 --data books:1");
+    let mut nodes = vec![workspace.join("founder", "--key run --found")];
+    nodes.extend(["a", "b"].map(|name| workspace.join(name, &format!("{invite} --port 0 --host-only"))));
+    let order = |words: &str| workspace.run(&format!("order --key run {words}"));
+    let snapshot = || order("snapshot").split([' ', ',']).nth(1).unwrap().to_owned();
+
+    let first = snapshot();
+    order("add-data bad:4");
+    until_percents(&nodes, &[15, 5, 80]);
+    order("mix books:0");
+    until_percents(&nodes, &[16, 0, 84]);
+    let second = snapshot();
+
+    let said = order(&format!("rollback {first}"));
+    assert!(said.contains("#1 text 75.0%, #2 books 25.0%, #3 bad 0.0%"), "{said}");
+    until_percents(&nodes, &[75, 25, 0]);
+    order("add-data more:0.25");
+    until_percents(&nodes, &[60, 20, 0, 20]);
+    order(&format!("rollback {second}"));
+    until_percents(&nodes, &[16, 0, 84, 0]);
+
+    workspace.refuses("order --key run mix text:0 bad:0", "nothing to train on");
+    workspace.refuses("order --key run mix news:1", "no source news; it has: #1 text");
+    order("mix text:1 2:3 ./bad:0");
+    nodes.pop();
+    nodes.push(workspace.join("b", "--host-only"));
+    until_percents(&nodes, &[25, 75, 0, 0]);
+    assert!(workspace.run("status --dir b").contains("#1 text 25.0%, #2 books 75.0%, #3 bad 0.0%"));
+}
