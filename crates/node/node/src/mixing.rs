@@ -8,7 +8,7 @@ use hivemesh_run::{Order, OrderSet};
 
 use crate::Guest;
 
-/// If no council gives the date in this time, the organiser's own calendar does.
+/// If no council gives the date in this time, the members do, or else the organiser's own calendar.
 const DATE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Guest {
@@ -26,7 +26,7 @@ impl Guest {
                     .filter(|&after_s| after_s <= list.now_s.saturating_add(DATE_SLACK_S))
                     .fold(list.now_s, u64::max)
             }
-            _ => self.unix_ms() / 1000,
+            _ => self.archive.date_s().await.unwrap_or_else(|| self.unix_ms() / 1000),
         };
         Order::Mix(self.orders.read(OrderSet::mixes).next(mix, since_s, first_added))
     }

@@ -49,8 +49,12 @@ pub enum Problem {
     ColumnNotText(String),
     #[error("several columns are named {0:?}; rename all but one")]
     SameColumns(String),
-    #[error("this is not text, or is UTF-16 with no byte order mark; {KINDS}")]
+    #[error("this is not text; {KINDS}")]
     NotText,
+    #[error(
+        "this is not text: it has NUL bytes, as binary files and UTF-16 with no byte order mark do; {KINDS}"
+    )]
+    Nul,
     #[error("this is a {0} file, not text; unpack or convert it, and {KINDS}")]
     OtherKind(&'static str),
     #[error(

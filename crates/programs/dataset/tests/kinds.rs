@@ -76,7 +76,8 @@ fn prose_is_read_as_it_is_though_it_begins_like_something_else() {
 fn what_would_be_misread_is_refused_by_name() {
     let mut tar = [b"rows.jsonl".as_slice(), &[0; 502], &b"{\"text\": \"owl\"}\n".repeat(9000)].concat();
     tar[257..263].copy_from_slice(b"ustar\0");
-    let cases: [(&str, Vec<u8>, &str); 17] = [
+    let cases: [(&str, Vec<u8>, &str); 18] = [
+        ("a.txt", "one\ntwo and more\0\n".into(), "row 2: this is not text: it has NUL"),
         ("shard.tar", tar.clone(), "this is a tar file"),
         ("shard.tgz", gzip(&tar), "this is a tar file"),
         ("a.csv", b"PK\x03\x04\x0a\0\0\0 stored text".into(), "this is a zip file"),
@@ -104,7 +105,7 @@ fn what_would_be_misread_is_refused_by_name() {
 #[test]
 fn a_long_text_keeps_its_few_stray_bytes_and_its_last_2_percent_is_held_out() {
     let mut text = b"the stock market ".repeat(50_000);
-    text[400_000] = 0x92;
+    (text[900], text[400_000]) = (0, 0x92);
     let folder = folder_of(&[("old.dict.dz", &gzip(&text))]);
     let loaded = load_text(&folder.path().join("old.dict.dz"), None, "text").unwrap();
     assert!(loaded.train == text[..833_000] && loaded.held_out == text[833_000..]);

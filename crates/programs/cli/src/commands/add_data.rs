@@ -84,7 +84,7 @@ pub fn main(folder: &OrganiserFolder, target: &Target, args: &Args) -> Result<()
         let mix = mix::with_added(&built.manifest, guest.mix(), &args.data);
         data::explain(&built, mix, &corpus, urls);
         // The mix goes first, since a node ignores its weights for sources that it doesn't have yet.
-        mix::change(guest, folder, mix, Some(old.len() as u8)).await?;
+        mix::prepare_addition(guest, folder, mix, old.len()).await?;
         guest.give(folder.organiser()?, Order::KeepData(current.digest)).await;
         send_order(guest, folder, Order::AddData(built.digest)).await
     })?;

@@ -40,25 +40,24 @@ pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Resul
     guest.catch_up().await?;
     let (_, manifest) = current_manifest(guest, folder).await?;
     let mix = reweighted(&manifest, guest.mix(), &args.weights)?;
-    change(guest, folder, mix, None).await?;
+    date_last_addition(guest, folder).await?;
+    send_order(guest, folder, guest.mix_order(mix, None).await).await?;
     explain(&manifest, mix);
     Ok(())
 }
 
-/// `first_added` is the place of the first source that comes with this mix.
-pub async fn change(
+/// Orders the mix with which the sources from `first_added` on are to come. The order that names them must follow.
+pub async fn prepare_addition(
     guest: &Guest,
     folder: &OrganiserFolder,
     mix: Mix,
-    first_added: Option<u8>,
+    first_added: usize,
 ) -> Result<()> {
     date_last_addition(guest, folder).await?;
-    let order = guest.mix_order(mix, first_added).await;
-    if first_added.is_some() {
-        // The order that names the text follows, and reports for both.
-        return Ok(guest.try_give(folder.organiser()?, order).await.map(drop)?);
-    }
-    send_order(guest, folder, order).await
+    let order = guest.mix_order(mix, Some(first_added as u8)).await;
+    let is_taken = guest.give(folder.organiser()?, order).await > 0;
+    ensure!(is_taken, "too few members confirmed the new mix, so the text is not added yet; run this again");
+    Ok(())
 }
 
 /// Earlier releases added text without a change of the mix. The orders still tell when the last of it came.

@@ -75,7 +75,7 @@ pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker
             strays_seen += 1;
             if strays_seen > bytes / BYTES_PER_STRAY {
                 chunker.rows += count_lines(&text[..at]);
-                return Err(if text.contains(&0) { Problem::NotText } else { Problem::NotUtf8 });
+                return Err(if text.contains(&0) { Problem::Nul } else { Problem::NotUtf8 });
             }
         }
         if has_many_controls(&text) {

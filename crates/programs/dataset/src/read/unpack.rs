@@ -25,9 +25,13 @@ pub(super) fn open<'a>(file: &'a File, head: &[u8]) -> Result<(Vec<u8>, impl Rea
     let mut start = Vec::new();
     decoded.by_ref().take(START_BYTES).read_to_end(&mut start).map_err(Problem::damaged)?;
     // Prose may begin with the letters that mark a kind, such as "BM", but has no NUL. A PDF may have none either.
-    if start.contains(&0) || start.starts_with(b"%PDF-") {
-        let kind = infer::get(&start).filter(|kind| kind.matcher_type() != infer::MatcherType::Text);
-        return Err(kind.map_or(Problem::NotText, |kind| Problem::OtherKind(kind.extension())));
+    let nuls = memchr::memchr_iter(0, &start).count();
+    match infer::get(&start).filter(|kind| kind.matcher_type() != infer::MatcherType::Text) {
+        Some(kind) if nuls > 0 || start.starts_with(b"%PDF-") => {
+            return Err(Problem::OtherKind(kind.extension()));
+        }
+        _ if nuls > start.len() / 10 => return Err(Problem::Nul),
+        _ => {}
     }
     Ok((start, decoded))
 }
