@@ -1,0 +1,33 @@
+# The exported model ignored its arguments
+
+**How it showed.** One `Trainer` step on eight sequences gave a loss of 6.469 and a gradient norm of 1.633 as one batch,
+and 51.75 and 13.07 as eight accumulated ones. The second of two packed examples had logits up to 7.98 away from its
+own. Hidden states were `None`.
+
+**Cause.** `forward` took `**options` and read none of them. `Trainer` takes that signature as a promise that the model
+divides by `num_items_in_batch` itself.
+
+**Fix.** Every argument acts or raises. The loss is `transformers`' own, and its `find_packed_sequence_indices` finds
+the examples.
+
+| option | why not |
+| --- | --- |
+| Drop `**options`, so that `Trainer` divides | It then takes a mean of means, which is wrong when sequences have unequal numbers of labels. |
+| Take the whole mask from `create_causal_mask` | It finds packing only when there is no padding mask and no cache, and otherwise ignores it silently. And a mask is not enough: the lagged embedding takes channels from the three tokens before, so an example's first tokens would still see the last one's end. |
+
+Both were judged by reading the library, and not built.
+
+**Found on the way.**
+
+- Padding in the middle of a row, as a batch of several turns has, stretched ALiBi's distances and blanked the lagged
+  channels. Distances now count tokens, and the embedding follows a pointer to each token's predecessor. Packing only
+  has to cut that pointer: within an example, distances don't depend on where it begins.
+- A one-element tensor as `logits_to_keep` was taken for a count, and `return_dict=False` did nothing.
+- With no `use_cache`, no cache came back, so a hand-written loop passed `None` and lost its context. Outside training
+  one is now returned, as other models do.
+
+**Checked.** All 25 cases of `python/tests/test_transformers.py` failed before. On unpadded rows, logits and gradients
+are bit for bit those of the earlier code, and so are greedy, beam and assisted generation.
+
+**Still refused:** attention weights, router logits, 4D masks and the static cache. An export carries its own code, so an
+older one is mended by exporting again, or by copying in the two Python files.
