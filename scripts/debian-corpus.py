@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 """Gathers Debian's documentation and dictionaries into a corpus, and trains tokenizers on it.
 
-usage: debian-corpus.py OUT [VOCAB]...
+usage: debian-corpus.py [--code] OUT [VOCAB]...
+
+`--code` adds the source of some Python libraries, for more text.
 
 It needs apt-get, but not root, and `pip install "tokenizers<0.23"`. It writes these into OUT:
 
@@ -33,6 +35,9 @@ PACKAGES = {
     "python3-doc": "*.rst.txt",
     "perl-doc": "*.pod",
     "git-doc": "*.txt",
+}
+CODE_PACKAGES = {
+    f"python3-{name}": "*.py" for name in ("django", "matplotlib", "pandas", "scipy", "sklearn", "sympy")
 }
 END_OF_TEXT = "<|endoftext|>"
 # A long file is cut into documents of about this size, or one dictionary would fill the held-out text.
@@ -91,10 +96,12 @@ def write_tokens(tokenizer, text, path):
     return len(tokens)
 
 
-def main(out, *vocabs):
+def main(*arguments):
+    packages = PACKAGES | CODE_PACKAGES if "--code" in arguments else PACKAGES
+    out, *vocabs = (argument for argument in arguments if argument != "--code")
     out = Path(out)
     out.mkdir(parents=True, exist_ok=True)
-    documents = [document for package in PACKAGES.items() for document in documents_of(*package)]
+    documents = [document for package in packages.items() for document in documents_of(*package)]
     random.Random(0).shuffle(documents)
     corpus = "".join(documents).encode()
     (out / "corpus.txt").write_bytes(corpus)

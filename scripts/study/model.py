@@ -1,166 +1,169 @@
-"""The model of docs/model.md. Weights have a leading axis of trainers, so each gets its own gradient."""
+"""The exported model's computation, batched for training, and the variants on it.
 
-import itertools
-import math
+`python/tests/test_study.py` holds the default to `hivemesh.torch.exported`, and the stock form to
+`transformers`. In the shapes, `B` is sequences, `T` their length, `H` heads and `D` their width. A trunk
+matrix comes as `[B, outputs, inputs]`, a view of one matrix, so that each sequence's gradient is kept apart,
+as a trainer's is.
+"""
 
 import torch
+from torch import Tensor
 from torch.nn import functional
 
-from wire import quantize_rows
+from .device import DEVICE, HALF, compiled
+from .experts import call_experts
+from .layout import CONVOLUTION_TAPS, kinds
+from .settings import Settings
+
+NORM_EPSILON = 1e-6
+# The fused attention kernels take no bias, so ALiBi rides in extra channels of the queries and keys.
+ALIBI_CHANNELS = 8
 
 
-class Quantize(torch.autograd.Function):
-    """Quantizes rows on their way out, and their gradients on the way back."""
+def norm(h: Tensor) -> Tensor:
+    wide = h.float()
+    return (wide * (wide.square().mean(-1, keepdim=True) + NORM_EPSILON).rsqrt()).to(HALF)
 
-    @staticmethod
-    def forward(context, rows, out, back):
-        context.back = back
-        return out(rows).view_as(rows)
 
-    @staticmethod
-    def backward(context, gradient):
-        return context.back(gradient), None, None
+def position_tables(s: Settings) -> tuple[Tensor, Tensor]:
+    """RoPE's cosines and sines, or channels whose product is ALiBi's bias plus a constant for each query."""
+    at = torch.arange(s.context, device=DEVICE)[:, None, None]
+    if s.positions == "rope":
+        angles = at * 10_000 ** (-torch.arange(0, s.head_width, 2, device=DEVICE) / s.head_width)
+        return angles.cos(), angles.sin()
+    slopes = torch.exp2(-6 * torch.arange(s.heads, device=DEVICE) / s.heads)[:, None] * s.head_width**0.5
+    slopes *= s.positions == "alibi"
+    # A position is split in two, since bfloat16 is exact only up to 256.
+    pair = torch.cat([32 * slopes, slopes], 1), torch.cat([at // 32, at % 32], 2)
+    for_queries, for_keys = (functional.pad(table, (0, ALIBI_CHANNELS - 2)).to(HALF) for table in pair)
+    return for_queries, for_keys
+
+
+def rotated(x: Tensor, cos: Tensor, sin: Tensor) -> Tensor:
+    a, b = norm(x).chunk(2, -1)
+    return torch.cat([a * cos - b * sin, b * cos + a * sin], -1).to(HALF)
+
+
+@compiled
+def attend(
+    h: Tensor, matrices: list[Tensor], tables: tuple[Tensor, Tensor], heads: int, rope: bool
+) -> Tensor:
+    x = norm(h)
+    query, key, value = ((x @ matrix.mT).unflatten(2, (heads, -1)) for matrix in matrices[:3])  # [B, T, H, D]
+    head_width = query.shape[3]
+    if rope:
+        query, key = rotated(query, *tables), rotated(key, *tables)
+    else:
+        query = torch.cat([query, tables[0].expand(*query.shape[:3], -1)], 3)
+        key = torch.cat([key, tables[1].expand(*key.shape[:3], -1)], 3)
+        value = functional.pad(value, (0, ALIBI_CHANNELS))
+    attended = functional.scaled_dot_product_attention(
+        query.transpose(1, 2),
+        key.transpose(1, 2),
+        value.transpose(1, 2),
+        is_causal=True,
+        scale=head_width**-0.5,
+    )
+    return h + attended.transpose(1, 2)[..., :head_width].flatten(2) @ matrices[3].mT
+
+
+@compiled
+def convolve(h: Tensor, first: Tensor, taps: Tensor, second: Tensor) -> Tensor:
+    """A Mamba-2 block whose state is unused: its `B` and `C` are 0 and its `D` is 1."""
+    gate, x = (norm(h) @ first.mT).float().chunk(2, 2)
+    padded = functional.pad(x, (0, 0, CONVOLUTION_TAPS - 1, 0))
+    taps = taps.view(len(h), CONVOLUTION_TAPS, 1, -1)
+    mixed = padded[:, : h.shape[1]] * taps[:, 0]
+    for tap in range(1, CONVOLUTION_TAPS):
+        mixed = mixed + padded[:, tap : tap + h.shape[1]] * taps[:, tap]
+    return h + norm(functional.silu(mixed) * functional.silu(gate)) @ second.mT
+
+
+@compiled
+def feed_forward(h: Tensor, first: Tensor, second: Tensor) -> Tensor:
+    return h + (norm(h) @ first.mT).float().relu().square().to(HALF) @ second.mT
+
+
+@compiled
+def ask(h: Tensor, down: Tensor, gate: Tensor) -> tuple[Tensor, Tensor]:
+    x = norm(h)
+    return (x @ down.mT).flatten(0, 1), (x @ gate.mT).flatten(0, 1)
+
+
+@compiled
+def join(h: Tensor, replies: Tensor, ups: list[Tensor]) -> Tensor:
+    for reply, up in zip(replies.unbind(), ups, strict=True):
+        h = h + reply.view(*h.shape[:2], -1) @ up.mT
+    return h
+
+
+@compiled
+def predict(h: Tensor, head: Tensor, bias: Tensor | None, targets: Tensor) -> Tensor:
+    logits = (norm(h) @ head.mT).float()
+    logits = logits if bias is None else logits + bias.mT
+    return functional.cross_entropy(logits.flatten(0, 1), targets.flatten(), reduction="none").view_as(
+        targets
+    )
 
 
 class Model:
-    def __init__(self, settings, device):
-        self.settings, self.device = settings, device
-        self.dtype = torch.bfloat16
-        sides = [int(side) for side in str(settings.grid).split("x")]
-        self.experts = math.prod(sides)
-        # Which of the gate's scores add up to each expert's. The sides are those of one layer.
-        places = torch.cartesian_prod(*map(torch.arange, [1, *sides])).T[1:]
-        self.members = torch.cat([functional.one_hot(place) for place in places], 1).float().to(device)
-        self.bias = torch.zeros(settings.layers, self.experts, device=device)
+    """The served weights, and the passes through them."""
 
-        positions = torch.arange(settings.context, device=device)
-        distance = positions[:, None] - positions
-        slopes = 2 ** (-6 * torch.arange(settings.heads, device=device) / settings.heads)
-        alibi = -(slopes[:, None, None] * distance).clamp(max=30)
-        self.alibi = alibi.masked_fill(distance < 0, -math.inf)[None].to(self.dtype)
-        half = settings.head_width // 2
-        angles = positions[:, None] * 10_000 ** (-torch.arange(half, device=device) / half)
-        self.cos = angles.cos().repeat(1, 2).to(self.dtype)
-        self.sin = torch.cat([-angles.sin(), angles.sin()], 1).to(self.dtype)
+    def __init__(self, s: Settings) -> None:
+        self.s, self.kinds, self.tables = s, kinds(s), position_tables(s)
+        self.served: dict[str, Tensor] = {}
+        self.leaves: dict[str, list[Tensor]] = {}
+        for kind in self.kinds:
+            uniform = (torch.rand(kind.count, kind.rows, kind.columns, device=DEVICE) - 0.5) * 12**0.5
+            served = self.served[kind.name] = (uniform * kind.spread * kind.columns**-0.5).to(HALF)
+            views = (
+                served.chunk(s.rounds) if kind.is_expert else [one.expand(s.tick, -1, -1) for one in served]
+            )
+            self.leaves[kind.name] = [view.detach().requires_grad_() for view in views]
+        # These two are `[sites, experts]`. The loads are the rows that each expert got in the last pass.
+        self.routing_bias = torch.zeros(s.sites, s.experts, device=DEVICE)
+        self.loads = torch.zeros_like(self.routing_bias)
 
-    def shapes(self) -> dict[str, tuple[int, int, int]]:
-        s = self.settings
-        inner, experts = s.heads * s.head_width, s.layers * self.experts
-        projections = {"down": (s.layers, s.expert_width, s.width), "up": (s.layers, s.width, s.expert_width)}
-        return {
-            "embedding": (1, s.vocab, s.width),
-            "query_key": (s.layers, 2 * inner, s.width),
-            "value": (s.layers, inner, s.width),
-            "output": (s.layers, s.width, inner),
-            "gate": (s.layers, self.members.shape[1], s.width),
-            **(projections if s.expert_width != s.width else {}),
-            "head": (1, s.vocab, s.width),
-            "head_bias": (1, s.vocab, 1),
-            "expert_input": (experts, s.hidden, s.expert_width),
-            "expert_output": (experts, s.expert_width, s.hidden),
+    def losses(self, tokens: Tensor, s: Settings) -> Tensor:
+        """Each token's loss, `[B, T]`, for `[B, T + 1]` tokens, with calls as lossy as `s` says."""
+        w = self.leaves
+        h = w["embedding"][0][torch.arange(s.tick, device=DEVICE)[:, None], tokens[:, :-1]].float()
+        asked: list[tuple[Tensor, Tensor]] = []
+        for layer in range(s.layers):
+            if s.convolutions and layer % (s.layers // s.convolutions) == 0:
+                number = layer // (s.layers // s.convolutions)
+                h = convolve(h, *(w[f"convolution_{name}"][number] for name in ("input", "taps", "output")))
+            matrices = [w[name][layer] for name in ("query", "key", "value", "output")]
+            h = attend(h, matrices, self.tables, s.heads, s.positions == "rope")
+            if (layer + 1) % (s.layers // s.sites):
+                continue
+            site = layer // (s.layers // s.sites)
+            if s.experts:
+                asked.append(ask(h, w["down"][site], w["gate"][site]))
+            if s.local_hidden:
+                h = feed_forward(h, w["local_input"][site], w["local_output"][site])
+            if len(asked) == s.sites // s.rounds:
+                h, asked = self.finish_round(h, asked, site // len(asked), s), []
+        return predict(
+            h, w["head"][0], w["head_bias"][0] if s.head_bias else None, tokens[:, 1:].contiguous()
+        )
+
+    def finish_round(self, h: Tensor, asked: list[tuple[Tensor, Tensor]], number: int, s: Settings) -> Tensor:
+        sites = slice(number * len(asked), (number + 1) * len(asked))
+        rows, gate = (torch.stack(each) for each in zip(*asked, strict=True))
+        first, second = self.leaves["expert_input"][number], self.leaves["expert_output"][number]
+        replies, loads = call_experts(s, rows, gate, self.routing_bias[sites].clone(), first, second)
+        self.loads[sites] = loads.view(len(asked), -1)
+        return join(h, replies, self.leaves["up"][sites])
+
+    def gradients(self, tokens: Tensor) -> tuple[Tensor, dict[str, Tensor]]:
+        """The mean loss, and the summed loss's gradients. The trunk's are `[count, B, rows, columns]`."""
+        losses = self.losses(tokens, self.s)
+        leaves = [leaf for kind in self.kinds for leaf in self.leaves[kind.name]]
+        found = iter(torch.autograd.grad(losses.sum(), leaves))
+        return losses.detach().mean(), {
+            kind.name: (torch.cat if kind.is_expert else torch.stack)(
+                [next(found) for _ in self.leaves[kind.name]]
+            )
+            for kind in self.kinds
         }
-
-    def loss(self, trunk, experts, tokens, calls=None):
-        """The mean loss in nats. In training, `calls` gets what each layer's experts were sent."""
-        s = self.settings
-        layers = {name: weights.unbind(1) for name, weights in trunk.items()}
-
-        def apply(name, layer, x):
-            return x @ layers[name][layer].mT if name in layers else x
-
-        h = self._embed(layers["embedding"][0], tokens[:, :-1])  # [trainers, tokens, width]
-        for round_ in range(s.rounds):
-            replies = 0
-            for layer in range(round_ * s.layers // s.rounds, (round_ + 1) * s.layers // s.rounds):
-                x = _norm(h)
-                h = h + apply(
-                    "output", layer, self._attend(apply("query_key", layer, x), apply("value", layer, x))
-                )
-                x = _norm(h)
-                own = [weights[layer * self.experts : (layer + 1) * self.experts] for weights in experts]
-                mixed = self._mix(layer, apply("down", layer, x), apply("gate", layer, x), own, calls)
-                replies = replies + apply("up", layer, mixed)
-            h = h + replies
-        logits = torch.baddbmm(layers["head_bias"][0].mT, _norm(h), layers["head"][0].mT).flatten(0, 1)
-        # A large vocabulary's logits are too many to copy at 32 bits.
-        logits = logits if s.vocab > 256 else logits.float()
-        return functional.cross_entropy(logits, tokens[:, 1:].flatten(), reduction="none").float().mean()
-
-    def _embed(self, table, tokens):
-        s, trainers = self.settings, len(table)
-        offsets = torch.arange(len(tokens), device=self.device) * trainers // len(tokens) * s.vocab
-        h = functional.embedding(tokens + offsets[:, None], table.flatten(0, 1))
-        if s.lags:
-            edges = {1: (0, 6, 11, 14, 16), 2: (0, 12, 16)}[s.lags]
-            runs = h.split([(end - start) * s.width // 16 for start, end in itertools.pairwise(edges)], 2)
-            h = torch.cat([functional.pad(run, (0, 0, lag, -lag)) for lag, run in enumerate(runs)], 2)
-        return h.view(trainers, -1, s.width)
-
-    def _attend(self, query_key, value):
-        s = self.settings
-        query_key = query_key.view(-1, s.context, 2 * s.heads, s.head_width)
-        if s.qk_norm:
-            query_key = _norm(query_key) * s.qk_norm
-        if s.positions != "alibi":
-            query_key = (
-                query_key * self.cos[:, None] + query_key.roll(s.head_width // 2, -1) * self.sin[:, None]
-            )
-        query, key = query_key.transpose(1, 2).chunk(2, 1)
-        mask = {"is_causal": True} if s.positions == "rotary" else {"attn_mask": self.alibi}
-        heads = value.view(-1, s.context, s.heads, s.head_width).transpose(1, 2)
-        return (
-            functional.scaled_dot_product_attention(query, key, heads, **mask)
-            .transpose(1, 2)
-            .reshape_as(value)
-        )
-
-    def _mix(self, layer, x, scores, weights, calls):
-        """Each expert gets a block of `capacity` times its fair share of rows, and refuses any more."""
-        s, training = self.settings, calls is not None
-        rows = x.flatten(0, 1)
-        scores = scores.flatten(0, 1).float() @ self.members.T
-        chosen = (scores + self.bias[layer]).topk(2).indices  # [tokens, 2]
-        sorted_, order = chosen.flatten().sort(stable=True)
-        starts = torch.searchsorted(sorted_, torch.arange(self.experts + 1, device=self.device))
-        place = torch.empty_like(order).scatter_(
-            0, order, torch.arange(len(order), device=self.device) - starts[sorted_]
-        )
-        place, counts = place.view_as(chosen), starts.diff()
-        block = int(s.capacity * len(order) / self.experts)
-        if not training or self.device == "cpu":
-            block = min(block if training else len(order), -(-int(counts.max()) // 64) * 64)
-        answered = place < block
-        if training:
-            answered &= torch.rand(chosen.shape, device=self.device) > s.lost / 2
-        # Rows that get no answer all go to one spare slot.
-        slots = torch.where(answered, chosen * block + place, self.experts * block).flatten()
-        sent = rows.new_zeros(self.experts * block + 1, s.expert_width).index_copy(
-            0, slots, rows.repeat_interleave(2, 0)
-        )
-        sent = sent[:-1].view(self.experts, block, -1)
-        if training:
-            sent = Quantize.apply(
-                sent,
-                lambda x: quantize_rows(x, s.x, s, False),
-                lambda dx: quantize_rows(dx, s.dx, s, True),
-            )
-        replies = functional.relu(sent @ weights[0].mT).square() @ weights[1].mT
-        if training:
-            call = {"x": sent.detach(), "counts": counts, "answered": answered.float().mean()}
-            calls.append(call)
-
-            def back(dy):
-                kept = torch.rand(*dy.shape[:2], 1, device=self.device) > s.lost / 2
-                call["dy"] = quantize_rows(dy * kept, s.dy, s, True)
-                return call["dy"]
-
-            replies = Quantize.apply(replies, lambda y: quantize_rows(y, s.y, s, False), back)
-        replies = (
-            functional.pad(replies.flatten(0, 1), (0, 0, 0, 1)).index_select(0, slots).view(len(rows), 2, -1)
-        )
-        shares = scores.gather(1, chosen).masked_fill(~answered, -1e4).softmax(1)
-        return (replies * shares.to(self.dtype)[..., None]).sum(1).view_as(x)
-
-
-def _norm(x):
-    return functional.rms_norm(x, x.shape[-1:], eps=1e-6)

@@ -1,109 +1,87 @@
-#!/usr/bin/env python3
-"""Runs a plan of experiments on a PyTorch twin of the swarm, and prints a line for each.
-
-    scripts/study/run.py PLAN --data FOLDER
-
-Each line of the plan is one run's settings (see settings.py). `NAME: words` defines `$NAME` for later lines,
-and `{a,b}` makes a run of each. A corpus `data=NAME` is FOLDER/NAME.dz (gzipped text, read as bytes) or
-FOLDER/NAME.xz (16-bit tokens). Its last 2% are held out. Losses are in bits a token, at equal intervals.
-It uses a CUDA card if there is one. The plans behind the journal's tables are in plans/.
-"""
+"""Trains runs of the plan, several at once, and appends a line to a file of results as each ends."""
 
 import argparse
-import functools
-import gzip
-import lzma
+import json
+import math
 import multiprocessing
-import re
 import time
+import traceback
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import torch
+from torch import Tensor
 
-from settings import Settings
-from swarm import Swarm
+from .device import DEVICE
+from .model import Model
+from .settings import PLAN, Settings, read_plan
+from .train import score, train
 
-DEVICE = "cuda" if torch.cuda.device_count() else "cpu"
-
-
-@functools.cache
-def corpus(folder: Path, name: str) -> tuple[torch.Tensor, torch.Tensor]:
-    if (folder / f"{name}.dz").exists():
-        data, kind = gzip.decompress((folder / f"{name}.dz").read_bytes()), torch.uint8
-    else:
-        data, kind = lzma.decompress((folder / f"{name}.xz").read_bytes()), torch.int16
-    tokens = torch.frombuffer(bytearray(data), dtype=kind).to(DEVICE)
-    return tokens[: len(tokens) * 98 // 100], tokens[len(tokens) * 98 // 100 :]
+HELD_OUT_WINDOWS = 1024
 
 
-def experiment(words: str, folder: Path, deadline: float) -> str:
-    settings, began = Settings(words), time.time()
-    train, held_out = corpus(folder, settings.data)
-    starts = torch.linspace(
-        0, len(held_out) - settings.context - 2, settings.held_out // settings.context
-    ).long()
-    windows = held_out[(starts[:, None] + torch.arange(settings.context + 1)).to(DEVICE)].long()
-    swarm, live, saved = Swarm(settings, train), [], []
-    for score in range(1, settings.scores + 1):
-        while (swarm.ticks + 0.5) * settings.tick_s < settings.stop_s * score / settings.scores:
-            if time.time() > deadline:
-                return f"live {' '.join(live)} | saved {' '.join(saved)} | out of time"
-            swarm.tick()
-        live.append(f"{swarm.score('served', windows):.3f}")
-        saved.append(f"{swarm.score('saved', windows):.3f}")
-    answered = float(swarm.answered) / swarm.ticks
-    return f"live {' '.join(live)} | saved {' '.join(saved)} | {answered:.0%} {time.time() - began:.0f}s"
+def windows(corpus: Path, name: str, s: Settings) -> Tensor:
+    tokens = np.fromfile(corpus / f"{name}-{s.vocab}.u16", "<u2").astype(np.int32)
+    return torch.from_numpy(tokens).to(DEVICE).unfold(0, s.context + 1, s.context)
 
 
-def attempt(run: tuple[str, str], folder: Path, deadline: float, threads: int) -> str:
-    if time.time() > deadline:
-        return ""
-    torch.set_num_threads(threads)
-    torch.backends.cuda.matmul.allow_tf32 = True
+def measure(s: Settings, corpus: Path) -> dict[str, object]:
+    """Losses are in nats a token. Runs with the same seed read the same text in the same order."""
+    training, held_out = windows(corpus, "train", s), windows(corpus, "held-out", s)
+    held_out = held_out[: min(HELD_OUT_WINDOWS, len(held_out)) // s.tick * s.tick]
+    if s.turnarounds * s.batch > len(training):
+        raise ValueError(
+            f"the run needs {s.turnarounds * s.batch} windows, and the corpus has {len(training)}"
+        )
+    torch.manual_seed(s.seed)
+    order = torch.randperm(len(training))[: s.turnarounds * s.batch]
+    model = Model(s)
+    curve = train(model, training[order.to(DEVICE)])
+    losses = score(model, held_out)
+    found = {"loss": losses.mean(), "first_eighth": losses[:, : s.context // 8].mean()}
+    if s.experts:
+        found["load_spread"] = model.loads.std() / model.loads.mean()
+    return {key: round(value.item(), 4) for key, value in found.items()} | {"curve": curve}
+
+
+def run(name: str, s: Settings, corpus: Path, results: Path, last_start: float) -> bool:
+    """Whether the run gave a result. A failure is printed at once, and the other runs go on."""
+    if time.time() > last_start:
+        print(f"{name}: not started in time", flush=True)
+        return False
+    began = time.time()
     try:
-        return f"{experiment(run[1], folder, deadline)} | {run[0]}\n"
-    except RuntimeError as error:  # A run that diverges makes a solver fail, and the others should go on.
-        return f"failed: {str(error)[:150]!r} | {run[0]}\n"
+        line = json.dumps({"name": name, **measure(s, corpus), "seconds": round(time.time() - began)})
+    except (OSError, RuntimeError, ValueError):
+        print(f"{name}: failed\n{traceback.format_exc()}", flush=True)
+        return False
+    finally:
+        torch.cuda.empty_cache()
+    with results.open("a") as file:
+        print(line, file=file)
+    print(line, flush=True)
+    return True
 
 
-def choices(line: str) -> list[str]:
-    braces = re.search(r"{(.*?)}", line)
-    if not braces:
-        return [line]
-    return [run for each in braces[1].split(",") for run in choices(line.replace(braces[0], each, 1))]
-
-
-def read_plan(path: Path) -> list[tuple[str, str]]:
-    """Each run as it was written, and with its names replaced."""
-    names, runs = {}, []
-
-    def replaced(line):
-        return re.sub(r"\$(\w+)", lambda name: names[name[1]], line)
-
-    for line in filter(None, (line.split("#")[0].strip() for line in path.read_text().splitlines())):
-        if definition := re.match(r"(\w+):(.*)", line):
-            names[definition[1]] = replaced(definition[2])
-        else:
-            runs += [(run, replaced(run)) for run in choices(line)]
-    for _, words in runs:
-        Settings(words)
-    return runs
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("plan", type=Path)
-    parser.add_argument("--data", type=Path, required=True)
-    parser.add_argument("--workers", type=int, default=1, help="runs side by side")
-    parser.add_argument("--threads", type=int, default=1, help="for each run")
-    parser.add_argument("--limit-s", type=float, default=1e9, help="stop after this long")
-    args = parser.parse_args()
-    work = functools.partial(
-        attempt, folder=args.data, deadline=time.time() + args.limit_s, threads=args.threads
-    )
-    with multiprocessing.get_context("fork").Pool(args.workers) as pool:
-        for line in pool.imap_unordered(work, read_plan(args.plan)):
-            print(line, end="", flush=True)
+def main() -> None:
+    parser = argparse.ArgumentParser(prog="python -m study.run", description=__doc__)
+    parser.add_argument("corpus", type=Path, help="a folder that debian-corpus.py wrote")
+    parser.add_argument("results", type=Path)
+    parser.add_argument("names", nargs="+", help="the runs, in the order in which to start them")
+    parser.add_argument("--plan", type=Path, default=PLAN)
+    parser.add_argument("--at-once", type=int, default=1, help="one process can't keep a large card busy")
+    parser.add_argument("--start-within", type=float, default=math.inf, metavar="SECONDS")
+    given = parser.parse_args()
+    plan, last_start = read_plan(given.plan), time.time() + given.start_within
+    if unknown := [name for name in given.names if name not in plan]:
+        parser.error(f"{given.plan} has no run called {', '.join(unknown)}")
+    with ProcessPoolExecutor(given.at_once, multiprocessing.get_context("spawn")) as pool:
+        runs = [
+            pool.submit(run, name, plan[name], given.corpus, given.results, last_start)
+            for name in given.names
+        ]
+    raise SystemExit(not all(each.result() for each in runs))
 
 
 if __name__ == "__main__":
