@@ -29,7 +29,9 @@ def windows(corpus: Path, name: str, s: Settings) -> Tensor:
 def measure(s: Settings, corpus: Path) -> dict[str, object]:
     """Losses are in nats a token. Runs with the same seed read the same text in the same order."""
     training, held_out = windows(corpus, "train", s), windows(corpus, "held-out", s)
-    held_out = held_out[: min(HELD_OUT_WINDOWS, len(held_out)) // s.tick * s.tick]
+    # Neighbouring windows are of one document, so these are spread over all of the text.
+    count = min(HELD_OUT_WINDOWS, len(held_out)) // s.tick * s.tick
+    held_out = held_out[torch.arange(count, device=DEVICE) * len(held_out) // count]
     if s.turnarounds * s.batch > len(training):
         raise ValueError(
             f"the run needs {s.turnarounds * s.batch} windows, and the corpus has {len(training)}"
