@@ -59,6 +59,12 @@ class LocalNode:
     def hosts(self):
         return bool(self.inner("host", "parts"))
 
+    def hosts_once_confirmed(self):
+        """For a founder that has restarted alone, with its own folder."""
+        if self.inner("custody", "awaits_confirmation"):
+            self.ask("order", "recover")
+        return self.hosts()
+
 
 class Bench:
     def __init__(self, options):

@@ -33,14 +33,14 @@ def digests(folder):
 
 
 def lone_founder(bench):
-    """A founder that is still alone is killed at a spread of moments, and given the same command again."""
+    """A founder that is still alone is killed at a spread of moments, given the same command again, and confirmed."""
     for index, delay_s in enumerate((0.02, 0.1, 0.3, 0.7, 1.5, 3, 10)):
         key = bench.out / f"run{index}"
         founder = bench.init(key=key).start("--key", key, "--found", "--host-only")
         time.sleep(delay_s)
         founder.kill()
         founder.start("--key", key, "--found")
-        bench.need("P55", wait(founder.hosts, 70), f"a lone founder hosts after a kill at {delay_s} s")
+        bench.need("P55", wait(founder.hosts_once_confirmed, 70), f"a lone founder hosts after a kill at {delay_s} s")
         founder.kill()
 
 
@@ -63,7 +63,7 @@ def full_disk(bench):
             told = founder.ask("status").stdout + founder.log.read_text()
             bench.need("P11", "full" in told, "it says that the disk is full", told[-300:])
             (founder.folder.parent / "filler").unlink()
-            bench.need("P11", wait(founder.hosts, 90), "it hosts once there is room")
+            bench.need("P11", wait(founder.hosts_once_confirmed, 90), "it hosts once there is room")
     finally:
         bench.close()
         subprocess.run(["umount", "-l", founder.folder.parent], check=False)

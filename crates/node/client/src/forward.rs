@@ -252,8 +252,7 @@ impl Client {
         })?;
         let mut refused = Vec::new();
         for (part, version, certificate) in notice.certificates.iter().take(certificates_wanted) {
-            let grants = || certificate.grants(&mut self.shared.trust.lock(), *part, host, *version);
-            if grants() || (self.may_have_given_way(host, &certificate.chain) && grants()) {
+            if certificate.grants(&mut self.shared.trust.lock(), *part, host, *version) {
                 self.shared.owners.lock().prove(*part, host, *version);
             } else {
                 refused.push(*part);

@@ -17,14 +17,12 @@ mod owner_cache;
 mod pacer;
 mod pull;
 mod replies;
-mod rivals;
 mod rows;
 mod sampler;
 mod throttle;
 mod ticket;
 mod token_count;
 
-use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -73,8 +71,6 @@ struct CallBits {
 struct Shared {
     id: ClientId,
     trust: Mutex<TrustStore>,
-    /// The councils whose rivals are being questioned.
-    questioning: Mutex<BTreeSet<u16>>,
     net: Net,
     dht: Dht,
     spec: Arc<ModelSpec>,
@@ -94,7 +90,6 @@ impl Client {
         let shared = Shared {
             id: ClientId(net.world().rng().random()),
             owners: Mutex::new(OwnerCache::new(spec.parts())),
-            questioning: Default::default(),
             throttle: Default::default(),
             sampler: Default::default(),
             next_number: AtomicU64::new(0),

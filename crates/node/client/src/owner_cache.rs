@@ -311,13 +311,6 @@ impl OwnerCache {
         self.parts[part.0 as usize].blocked.mark(host, now, time);
     }
 
-    /// The hosts that seemed impostors may have been the true owners.
-    pub fn forgive_all(&mut self) {
-        for entry in &mut self.parts {
-            (entry.blocked, entry.unresponsive) = Default::default();
-        }
-    }
-
     /// Notes what came of calling a claim that a lookup gave.
     pub fn note_attempt(&mut self, part: PartId, claim: OwnershipClaim, replied: bool, now: Instant) {
         let is_good = replied && self.is_proven(part, claim.host, claim.epoch);

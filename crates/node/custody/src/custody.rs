@@ -7,7 +7,6 @@ use hivemesh_dht::Dht;
 use hivemesh_ids::PeerId;
 use hivemesh_net::Net;
 use hivemesh_trust::FoundingKey;
-use hivemesh_world::Disk;
 
 use crate::checkpoint_store::CheckpointStore;
 use crate::context::Context;
@@ -15,6 +14,7 @@ use crate::directory::Directory;
 use crate::limits::{CHECKPOINT_BYTES_MAX, COPIES_MIN, LEASE, MEMBER_TICK, MEMBERS_MAX};
 use crate::member::{LeftBehind, Member};
 use crate::membership::CouncilMembership;
+use crate::replica::Replica;
 use crate::scheduler::Notices;
 use crate::snapshots::SnapshotStore;
 use crate::{AbandonedCopy, CustodyConfig, CustodyStatus, Gathering, Outage, PartHost, SnapshotOrders};
@@ -106,12 +106,6 @@ impl Custody {
         Ok(Self(member))
     }
 
-    /// Has this node note on `disk` that its councils have grown. Should its own disk go back to before that, it then waits
-    /// for them, and starts no second council. Without it, a founder that restarts before they have grown waits too.
-    pub fn keep_growth_note(&self, disk: Arc<dyn Disk>) {
-        self.0.keep_growth_note(disk);
-    }
-
     /// Saves this node's parts and hands them over, with its copies and its replicas. It takes about a minute at most,
     /// unless it [is holding back](Self::is_holding_back). Going with something left behind is no worse than a crash, so long as the folder is kept.
     pub async fn hand_over(&self) -> LeftBehind {
@@ -183,7 +177,26 @@ impl Custody {
 
     /// Whether some members follow another leader of the council, and the two will never hear each other.
     pub fn is_split(&self, council: u16) -> bool {
-        self.0.context.directory.is_split(council)
+        self.0.context.directory.rival(council).is_some()
+    }
+
+    /// Whether this node has restarted as a council's only voter, and waits for [`Self::confirm_alone`].
+    pub fn awaits_confirmation(&self) -> bool {
+        self.replicas().any(|replica| replica.awaits_confirmation())
+    }
+
+    /// The organiser's word that this node's folder is no old copy. It then leads again.
+    pub fn confirm_alone(&self) {
+        self.replicas().for_each(|replica| replica.confirm_alone());
+    }
+
+    /// Whether this node is a council's only voter, and needs no confirmation.
+    pub fn may_lead_alone(&self) -> bool {
+        self.replicas().any(|replica| replica.may_lead_alone())
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = Arc<Replica>> {
+        self.0.memberships.iter().filter_map(|membership| membership.replica())
     }
 
     /// Founds a council anew, on this node. The others learn of it by themselves, and abandon the old one.
@@ -233,6 +246,7 @@ impl Custody {
             unreadable: store.unreadable(),
             imports_held: context.imports().len(),
             unsaved_age_s: unsaved_since.map_or(0.0, |since| world.since(since).as_secs_f64()),
+            awaits_confirmation: self.awaits_confirmation(),
             ..CustodyStatus::default()
         };
         status.owned.sort();
@@ -241,10 +255,12 @@ impl Custody {
             troubles
                 .push("this node can't write to its disk, so it holds no new copies; free some space".into());
         }
-        if self.0.is_stuck_noting() {
+        if status.awaits_confirmation {
             troubles.push(
-                "a write to the organiser's folder fails or has yet to end, and saves and new voters wait for it; \
-                 check that folder's drive, its permissions and its free space".into(),
+                "this node has restarted as the run's only voter, and can't tell whether the run has grown since its folder \
+                 was written; if that is the folder that it last ran with, and not an older copy, go on with \
+                 `hivemesh order recover`, and otherwise start the other members"
+                    .into(),
             );
         }
         troubles.extend(memberships.iter().find_map(|one| owner.save_trouble(one.council)));
@@ -257,7 +273,13 @@ impl Custody {
                     "council {council} has all the {MEMBERS_MAX} members that it can take, so this node hosts none of its \
                      parts until a place is free; it can still train"
                 ));
-            } else if is_unpolled {
+            } else if is_unpolled && membership.replica().is_some_and(|one| one.is_known_to_have_grown()) {
+                troubles.push(format!(
+                    "this node's folder has gone back to before council {council} had other voters, so it waits for \
+                     them; they will call, or give it any member's `hivemesh invite`. If they are gone for good, the \
+                     organiser must recover it with `hivemesh order recover {council}`"
+                ));
+            } else if is_unpolled && !status.awaits_confirmation {
                 let unexplained = || {
                     format!(
                         "council {council} does not answer, so its parts are not being saved: none of its voters can be heard \
@@ -267,26 +289,6 @@ impl Custody {
                 troubles.push(membership.outage().as_ref().map_or_else(unexplained, Outage::to_string));
                 status.outages.extend(membership.outage());
             }
-            if is_unpolled && membership.replica().is_some_and(|replica| replica.is_outgrown()) {
-                troubles.push(format!(
-                    "this node's folder has gone back to before council {council} had other voters, so it waits for \
-                     them; they will call, or give it any member's `hivemesh invite`"
-                ));
-            }
-            if is_unpolled && membership.replica().is_some_and(|replica| replica.lacks_note()) {
-                troubles.push(format!(
-                    "without the organiser's folder, this node can't tell whether its own has gone back to before council \
-                     {council} had other voters, so it waits for them; if there were none, restart it with \
-                     `hivemesh join --key` and that folder"
-                ));
-            }
-            if is_unpolled && membership.replica().is_some_and(|replica| replica.misses_members()) {
-                troubles.push(format!(
-                    "this node has restarted as council {council}'s only voter, and can't tell whether the council has grown \
-                     since its folder was written, so it waits for members that it knew; start them again, or give it \
-                     any member's `hivemesh invite`"
-                ));
-            }
             if membership.replica().is_some_and(|replica| replica.lacks_company()) {
                 troubles.push(format!(
                     "council {council} has been recovered, but has under three members, so it may be this node that is cut \
@@ -294,12 +296,11 @@ impl Custody {
                      good, start more nodes, or stop these and use `hivemesh export --from-folders`"
                 ));
             }
-            if self.is_split(council) {
+            if let Some(rival) = context.directory.rival(council) {
                 troubles.push(format!(
-                    "council {council} has split in two, because a voter that was once its only one came back with an old \
-                     disk; if this lasts for minutes, stop the members of the half that is to be given up, or join the \
-                     halves with `hivemesh order recover {council}`, which takes each part's highest version unless \
-                     one half is plainly the older"
+                    "council {council} has split in two, by the word of {rival:.8}: its founder was confirmed as the only \
+                     voter with an old copy of its folder. Each half keeps its own saves, and they never merge; stop \
+                     the members of the half that is to be given up"
                 ));
             }
             status.replicas.extend(

@@ -1,7 +1,5 @@
 //! Finding a council's leader, and reaching peers by their ids.
 
-mod rivals;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,11 +31,10 @@ const RECORDS_CHECKED_MAX: usize = 16;
 /// Each 750 ms of unread packets adds one to the slowdown. So it begins at 1.5 s, which is more than one freeze of a
 /// node with a low processor cap.
 const BACKLOG_PER_SLOWDOWN: Duration = Duration::from_millis(750);
+/// A leader reads the DHT four times in this while.
+const RIVAL_GONE_AFTER: Duration = Duration::from_secs(60);
 /// The limit that Lifeguard uses.
 const SLOWDOWN_MAX: u32 = 8;
-
-/// The [histories](Chain::history) that a node has followed in a council's present generation and an earlier one, if it knows.
-pub type Histories = [Option<(u32, u64)>; 2];
 
 /// What this node knows of each council's leader and signers. Cheap to clone.
 #[derive(Clone)]
@@ -52,12 +49,9 @@ pub struct Directory {
 struct Known {
     /// The latest for each council. Only genuine ones are kept, so there are no more than there are councils.
     leader_certificates: BTreeMap<u16, LeaderCertificate>,
-    /// For each council, the chain that this node followed until it heard of the present generation, until that is taken.
-    former: BTreeMap<u16, Chain>,
     trust: TrustStore,
-    rivals: BTreeMap<u16, rivals::Rival>,
-    /// The councils whose chains have just given way, each with the number of the last certificate that its rival has too.
-    giving_way: BTreeMap<u16, u64>,
+    /// For each council, who last showed a chain of another history, and when.
+    rivals: BTreeMap<u16, (PeerId, Instant)>,
     looked_up: BTreeMap<PeerId, Instant>,
     answered: Option<Instant>,
     rng: Rng,
@@ -68,10 +62,8 @@ impl Directory {
         let organiser = OrganiserKeys::new(organiser, &net);
         let known = Known {
             leader_certificates: BTreeMap::new(),
-            former: BTreeMap::new(),
             trust: TrustStore::new(organiser.clone()),
             rivals: BTreeMap::new(),
-            giving_way: BTreeMap::new(),
             looked_up: BTreeMap::new(),
             answered: None,
             rng: net.world().rng(),
@@ -143,19 +135,13 @@ impl Directory {
 
     /// Keeps a leader certificate if it is genuine and newer than the known one. Returns whether it was.
     pub fn learn(&self, leader_certificate: LeaderCertificate) -> bool {
-        let Known { leader_certificates, former, trust, .. } = &mut *self.known.lock();
+        let Known { leader_certificates, trust, .. } = &mut *self.known.lock();
         let is_news = leader_certificates
             .get(&leader_certificate.council())
             .is_none_or(|known| known.precedence() < leader_certificate.precedence());
         let Some(whole) = is_news.then(|| leader_certificate.check(trust)).flatten() else { return false };
-        let (council, generation) = (whole.council(), whole.generation());
-        let replaced = leader_certificates.insert(council, whole);
-        former.extend(replaced.filter(|old| old.generation() < generation).map(|old| (council, old.chain)));
+        leader_certificates.insert(whole.council(), whole);
         true
-    }
-
-    pub fn take_former_chain(&self, council: u16) -> Option<Chain> {
-        self.known.lock().former.remove(&council)
     }
 
     /// Publishes in the DHT that this node leads. A leader certificate is too long for a record, so the record only
@@ -173,7 +159,7 @@ impl Directory {
         let Ok(records) = self.dht.refetch(key(council), self.world().now() + SEARCH_TIME).await else {
             return false;
         };
-        // One that seems older may lead the council that this node's own has forgotten.
+        // One that seems older may lead another history, which is reported.
         let is_other = |value: &[u8]| decode(value) != self.precedence(council);
         let mut claimants: Vec<PeerId> =
             records.iter().filter(|record| is_other(&record.value)).map(|record| record.writer).collect();
@@ -216,7 +202,29 @@ impl Directory {
         let reply = self.call(peer, &FindLeader { council, enrol, known }, CALL_TIME).await;
         let Ok(Some((leader_certificate, contact))) = reply else { return false };
         self.net.learn(contact);
-        self.learn_from(peer, leader_certificate).await
+        let is_news = self.learn(leader_certificate.clone());
+        let is_known = self.precedence(council) == Some(leader_certificate.precedence());
+        if !is_news && !is_known && !self.is_genuine(leader_certificate) {
+            self.check_for_rival(peer, council).await;
+        }
+        is_news
+    }
+
+    /// A chain that was refused may be of another history. Only the whole of it can show that.
+    async fn check_for_rival(&self, peer: PeerId, council: u16) -> Option<()> {
+        let question = FindLeader { council, enrol: false, known: None };
+        let (shown, _) = self.call(peer, &question, CALL_TIME).await.ok()??;
+        let rival = shown.check(&mut TrustStore::new(self.organiser.clone()))?.chain;
+        if self.with_chain(council, |own| own.is_rival_of(&rival))? {
+            self.known.lock().rivals.insert(council, (peer, self.world().now()));
+        }
+        Some(())
+    }
+
+    /// A peer that has lately shown [another history](Chain::is_rival_of) of the council. That is only reported.
+    pub fn rival(&self, council: u16) -> Option<PeerId> {
+        let (peer, shown) = *self.known.lock().rivals.get(&council)?;
+        (self.world().since(shown) < RIVAL_GONE_AFTER).then_some(peer)
     }
 
     /// Asks who leads: the DHT, one of the `likely` peers and one other peer. Returns as soon as a new leader is

@@ -28,8 +28,10 @@ pub const HOLDERS_MAX: usize = PARTNERS + 2;
 
 /// An order of a snapshot has a place for each.
 pub const COUNCILS_MAX: u32 = 32;
-/// The fewest voters among whom one liar is outvoted. In a smaller council each signs alone.
+/// The fewest voters among whom one liar is outvoted.
 pub const VOTERS_OUTVOTING: usize = 3;
+/// A council never shrinks below this, or one disk could be its quorum. It takes as many to sign for it.
+pub const VOTERS_MIN: usize = hivemesh_trust::SIGNERS;
 pub use hivemesh_trust::REPLICAS_MAX;
 /// A council's members. It is twice what 4,000 volunteers give each of 8 councils.
 pub const MEMBERS_MAX: usize = 1024;

@@ -16,7 +16,7 @@ use crate::checkpoint::{Checkpoint, Label};
 use crate::checkpoint_store::{Bundle, is_checkpoint_file};
 use crate::config::council_of;
 use crate::consensus::PersistentState;
-use crate::membership::{Disowners, Epochs, epoch_of, peek_disowned, peek_fence};
+use crate::membership::peek_fence;
 use crate::replica;
 use crate::snapshots::{is_snapshot_file, read_snapshot_file};
 use crate::state_machine::{CouncilState, PartRecord};
@@ -56,65 +56,34 @@ struct FoundCopy {
 }
 
 /// What the disks have of one council, apart from copies.
-#[derive(Default)]
 struct CouncilFiles {
-    /// None is known to be of a second council.
     logs: Vec<PersistentState<CouncilState>>,
-    /// For each disk.
-    disowned: Vec<Epochs>,
-    /// The disks whose nodes still followed a second council, if others followed the first.
+    /// The disks whose nodes followed another history than most did.
     split_off: BTreeSet<usize>,
 }
 
 impl CouncilFiles {
     async fn read(disks: &[Arc<dyn Disk>], council: u16) -> io::Result<Self> {
-        let (mut files, mut followed, mut logs) = (Self::default(), Vec::<(usize, Chain)>::new(), Vec::new());
+        let (mut logs, mut followed) = (Vec::new(), Vec::<(usize, Chain)>::new());
         for (number, disk) in disks.iter().enumerate() {
             let fence = peek_fence(&**disk, council).await?;
-            if let Some(log) = replica::peek(&**disk, council).await? {
-                let chain = log.clone().replay().map(|(.., state)| state.authority.chain);
-                let is_left = |own: &Chain| fence.as_ref().is_some_and(|fence| own.gives_way_to(fence));
-                followed.extend(chain.clone().filter(|own| !is_left(own)).map(|chain| (number, chain)));
-                logs.push((log, chain));
-            }
-            followed.extend(fence.map(|chain| (number, chain)));
-            files.disowned.push(peek_disowned(&**disk, council).await?);
+            let log = replica::peek(&**disk, council).await?;
+            let logged =
+                log.clone().and_then(PersistentState::replay).map(|(.., state)| state.authority.chain);
+            // A node that has gone over to another history may still have the log of the one that it left.
+            let is_left = fence.as_ref().zip(logged.as_ref()).is_some_and(|(now, own)| own.is_rival_of(now));
+            logs.extend(log.filter(|_| !is_left));
+            followed
+                .extend(fence.into_iter().chain(logged.filter(|_| !is_left)).map(|chain| (number, chain)));
         }
-        let rivals: BTreeMap<_, _> = followed.iter().map(|(_, chain)| (chain.history(), chain)).collect();
-        let is_second = |own: &Chain| rivals.values().any(|rival| own.gives_way_to(rival));
-        logs.retain(|(_, chain)| !chain.as_ref().is_some_and(is_second));
-        files.logs = logs.into_iter().map(|(log, _)| log).collect();
         // A recovery ends a split.
         let generation = followed.iter().map(|(_, chain)| chain.scope.generation).max();
-        let second =
-            followed.iter().filter(|(_, own)| Some(own.scope.generation) == generation && is_second(own));
-        files.split_off = second.map(|&(number, _)| number).collect();
-        Ok(files)
-    }
-
-    /// Leaves out a second council's copies. One that a log has as its save is from before the two parted.
-    fn without_disowned(&self, mut copies: Vec<FoundCopy>) -> Vec<FoundCopy> {
-        let is_disowned = |copy: &FoundCopy| self.disowned[copy.disk].contains(&epoch_of(copy.label.version));
-        if !copies.iter().any(is_disowned) {
-            return copies;
-        }
-        let mut disowners = Disowners::default();
-        for copy in copies.iter().filter(|copy| is_disowned(copy)) {
-            disowners.add(copy.disk, None, copy.part, copy.label.version);
-        }
-        let records = self
-            .logs
-            .iter()
-            .cloned()
-            .filter_map(PersistentState::replay)
-            .flat_map(|(.., state)| state.records);
-        let saves: BTreeSet<_> =
-            records.filter_map(|(part, record)| Some((part, record.saved?.label))).collect();
-        copies.retain(|copy| {
-            !(is_disowned(copy) || disowners.rule_out(copy.part, copy.label.version))
-                || saves.contains(&(copy.part, copy.label))
-        });
-        copies
+        followed.retain(|(_, chain)| Some(chain.scope.generation) == generation);
+        let rivals_of = |own: &Chain| -> BTreeSet<usize> {
+            followed.iter().filter(|(_, other)| own.is_rival_of(other)).map(|&(number, _)| number).collect()
+        };
+        let rivals = followed.iter().map(|(_, own)| rivals_of(own)).filter(|rivals| !rivals.is_empty());
+        Ok(Self { logs, split_off: rivals.min_by_key(BTreeSet::len).unwrap_or_default() })
     }
 }
 
@@ -148,8 +117,7 @@ impl OfflineArchive {
         for council in 0..councils {
             let files = CouncilFiles::read(&archive.disks, council).await?;
             let mut confirmed = BTreeMap::<PartId, Version>::new();
-            for FoundCopy { part, label, last_save, disk, file } in
-                files.without_disowned(found.remove(&council).unwrap_or_default())
+            for FoundCopy { part, label, last_save, disk, file } in found.remove(&council).unwrap_or_default()
             {
                 confirmed.extend(last_save.max(confirmed.get(&part).copied()).map(|save| (part, save)));
                 if is_checkpoint_file(&file) {
@@ -175,7 +143,7 @@ impl OfflineArchive {
         Ok(archive)
     }
 
-    /// If the disks are from both halves of a council that had split: the places of those from the half that began later. Each
+    /// If the disks are from both halves of a council that had split: the places of those from the smaller half. Each
     /// half has saves of its own, so nothing else that is found can be relied on.
     pub fn split_off(&self) -> Vec<usize> {
         self.split_off.iter().copied().collect()

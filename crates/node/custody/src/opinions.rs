@@ -42,7 +42,7 @@ impl Count {
 }
 
 impl Directory {
-    /// Whether the leader's word is enough, as it is in a council of one or two.
+    /// Whether the leader's word is enough, as it is while the founder is the only voter.
     pub fn signs_alone(&self, council: u16, leader: PeerId) -> bool {
         self.with_chain(council, |chain| chain.signers().sole.contains(&leader)) == Some(true)
     }

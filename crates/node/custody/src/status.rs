@@ -35,6 +35,9 @@ pub struct CustodyStatus {
     pub abandoned: Vec<AbandonedCopy>,
     /// Those of its councils that have had no leader for a while, if a voter of theirs can be heard from.
     pub outages: Vec<Outage>,
+    /// This node has restarted as a council's only voter, and leads again only on the organiser's word.
+    #[serde(default)]
+    pub awaits_confirmation: bool,
     /// What a person should know, in plain words. Empty when all is well.
     pub troubles: Vec<String>,
 }

@@ -11,9 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::checkpoint::{Checkpoint, Digest, Label};
 use crate::codec::encode;
 use crate::consensus::{LogId, RaftMessage, ReplicaId, StateDigest};
-use crate::directory::Histories;
 use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_BYTES_MAX};
-use crate::membership::Skip;
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
@@ -86,12 +84,10 @@ calls! {
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
     153: CheckItems [LIST] => Option<Vec<Standing>> [SMALL], Call, Custody;
     154: CheckListing [LIST] => Opinion [SMALL], Call, Custody;
-    182: AskCouldVote [SMALL] => bool [SMALL], Control, Custody;
     215: KeepSpare [8 * SMALL] => bool [SMALL], Call, Custody;
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
     224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
     225: Unseat [SMALL] => bool [SMALL], Control, Custody;
-    228: AskFormerChain [SMALL] => Option<Chain> [LIST], Call, Custody;
 }
 
 /// Replica to replica: one of Raft's messages.
@@ -184,10 +180,6 @@ pub struct CreateReplica {
 pub struct AskConfiguration {
     pub council: u16,
 }
-
-/// A voter that is leaving, to any member: are you staying, with a disk that could keep a council's log?
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AskCouldVote;
 
 /// Anyone to anyone: who leads this council? If the one who is asked does, it may `enrol` the caller.
 #[derive(Debug, Serialize, Deserialize)]
@@ -472,38 +464,6 @@ pub struct DiskInventory {
     /// The parts that the last generation said had gone on without a save.
     pub had_lost: Vec<PartId>,
     pub first_council: FirstCouncil,
-    /// The copies that it holds from a second council, which it has left.
-    pub disowned: Vec<(PartId, Version)>,
-    /// What it went over to then.
-    pub joined: Histories,
-    pub followed: Histories,
-    pub former: Option<FormerChain>,
-    pub skips: Vec<Skip>,
-}
-
-impl DiskInventory {
-    /// Names such copies as disowned, and says nothing else of them.
-    pub fn disown(&mut self, is_disowned: impl Fn(Version) -> bool) {
-        let disowned = self.held.extract_if(.., |(_, label)| is_disowned(label.version));
-        self.disowned.extend(disowned.map(|(part, label)| (part, label.version)));
-        self.in_snapshots.retain(|(_, label)| !is_disowned(label.version));
-        self.remembered.retain(|(_, copies)| !is_disowned(copies.label.version));
-    }
-}
-
-/// Of the chain that a member followed in the generation before.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct FormerChain {
-    /// That of its last certificate.
-    pub number: u64,
-    /// Since when the member followed it, in Unix seconds.
-    pub since_s: Option<u64>,
-}
-
-/// Leader to member, in a census whose members have followed different chains.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AskFormerChain {
-    pub council: u16,
 }
 
 /// What a member knows of its council's first generation.
@@ -536,8 +496,6 @@ pub struct Testimony {
     pub since: Version,
     /// The member's own, and another's if one came with the copy.
     pub vouchers: Vec<Voucher>,
-    /// The member can't have been in a second council, so this is no copy of one.
-    pub is_of_one_history: bool,
 }
 
 /// Anyone to leader: where is this part, or every part?

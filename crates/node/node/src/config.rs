@@ -38,9 +38,6 @@ pub struct NodeConfig {
     pub machine: Option<u64>,
     /// The organiser's folder of the weights that the run starts from. Only founding reads it.
     pub import: Option<Arc<dyn Disk>>,
-    /// A folder that won't go back in time with the node's own, such as the organiser's. A founder without one can't tell
-    /// whether its disk is from before the run grew, so it waits if it restarts while it is the only voter.
-    pub second_disk: Option<Arc<dyn Disk>>,
     /// Makes a mirror of the run file's URLs. The web is outside the node's world, so it is handed in.
     pub mirror: Option<MirrorMaker>,
     pub allowance: Allowance,
@@ -61,7 +58,6 @@ impl NodeConfig {
             corpus_originals: None,
             machine: None,
             import: None,
-            second_disk: None,
             mirror: None,
             allowance: Allowance::default(),
         }

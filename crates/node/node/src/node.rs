@@ -142,9 +142,6 @@ impl Node {
             custody.import = import::open(&run, config.import.as_ref()).await?;
         }
         let custody = Custody::start(net.clone(), dht.clone(), custody, host.clone()).await?;
-        if let Some(disk) = config.second_disk.clone() {
-            custody.keep_growth_note(disk);
-        }
         if founds {
             loaded.store_and_serve(&net, orders.clone()).await?;
         }

@@ -10,13 +10,15 @@ use hivemesh_ids::PeerId;
 use hivemesh_net::OrganiserKeys;
 use serde::{Deserialize, Serialize};
 
-use super::fork::{RESTART_SKIP, SKIPPED_TO_MAX, Witnesses};
 use super::founding_key::RootCertificate;
 use super::{Endorsement, SIGNERS, Scope, Signers, Statement};
 
-/// Two signers never skip numbers, so a certificate of theirs that is this far beyond its parent is of another history. They
-/// may have come from there when a split council merged. It is far less than lies between two dates.
-const PAIRS_GAP_MAX: u64 = 64 * RESTART_SKIP;
+/// Chains on disk may skip multiples of this, as sole signers did after a restart in disk formats 1 and 2.
+const STORED_SKIP: u64 = 1 << 16;
+/// Far beyond any such skip, and far below an overflow.
+const SKIPPED_TO_MAX: u64 = 1 << 62;
+/// Two signers never skip numbers, so a certificate of theirs that is this far beyond its parent is of another history.
+const PAIRS_GAP_MAX: u64 = 64 * STORED_SKIP;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SignersCertificate {
@@ -49,7 +51,6 @@ pub struct TrustStore {
     pub(crate) chains: BTreeMap<u16, Chain>,
     /// The councils of which an abridged chain left out too much. They get no bookmark until a whole one has come.
     pub(crate) wanted_whole: BTreeSet<u16>,
-    pub(crate) witnesses: BTreeMap<u16, Witnesses>,
 }
 
 impl Chain {
@@ -64,6 +65,29 @@ impl Chain {
 
     pub(crate) fn certificates(&self) -> impl Iterator<Item = &SignersCertificate> {
         self.earlier.iter().chain([&self.last])
+    }
+
+    fn made_alone(&self) -> impl Iterator<Item = &SignersCertificate> {
+        self.certificates().filter(|one| one.endorsements.len() < SIGNERS)
+    }
+
+    pub fn has_signed_alone(&self, peer: PeerId) -> bool {
+        self.made_alone().flat_map(|one| &one.endorsements).any(|one| one.signer == peer)
+    }
+
+    /// Whether the founder has been the council's only voter throughout.
+    pub fn has_only_its_founder(&self) -> bool {
+        let founder = self.founder();
+        self.certificates().all(|one| one.signers.sole == founder.as_slice())
+    }
+
+    /// Whether the founder has handed the council over twice, which takes an old disk and the organiser's confirmation, or
+    /// a lie. The certificate by which it hands over is never replaced, so every later chain of one history has it.
+    pub fn is_rival_of(&self, other: &Self) -> bool {
+        let lacks_the_handover = |one: &Self, of: &Self| {
+            of.signers().sole.is_empty() && one.certificates().all(|own| Some(own) != of.made_alone().last())
+        };
+        self.scope == other.scope && lacks_the_handover(self, other) && lacks_the_handover(other, self)
     }
 
     pub fn length(&self) -> usize {
@@ -149,8 +173,7 @@ impl Chain {
         let SignersCertificate { signers, endorsements } = &next;
         let skipped = signers.number.checked_sub(self.signers().number + 1);
         let may_skip = endorsements.len() < SIGNERS && signers.number <= SKIPPED_TO_MAX;
-        let follows = skipped
-            .is_some_and(|skipped| skipped == 0 || (may_skip && skipped % RESTART_SKIP == 0))
+        let follows = skipped.is_some_and(|skipped| skipped == 0 || (may_skip && skipped % STORED_SKIP == 0))
             && signers.is_sound()
             && (replaces || self.signers().are_met_by(endorsements))
             && self.scope.verify_all(Statement::Signers(signers), endorsements);
@@ -164,12 +187,7 @@ impl Chain {
 
 impl TrustStore {
     pub fn new(organiser: impl Into<OrganiserKeys>) -> Self {
-        Self {
-            organiser: organiser.into(),
-            chains: BTreeMap::new(),
-            wanted_whole: BTreeSet::new(),
-            witnesses: BTreeMap::new(),
-        }
+        Self { organiser: organiser.into(), chains: BTreeMap::new(), wanted_whole: BTreeSet::new() }
     }
 
     pub fn newest(&self, council: u16) -> Option<&Chain> {

@@ -7,7 +7,6 @@
 #[cfg(any(test, feature = "hostile"))]
 mod attack;
 mod chain;
-mod fork;
 mod founding_key;
 mod leader_certificate;
 mod ownership_certificate;
@@ -16,7 +15,6 @@ mod signers;
 mod tests;
 
 pub use chain::{Bookmark, Chain, SignersCertificate, TrustStore};
-pub use fork::{AskFollowedSince, RESTART_SKIP, Rivalry};
 pub use founding_key::FoundingKey;
 pub use leader_certificate::{LeaderCertificate, Precedence};
 pub use ownership_certificate::OwnershipCertificate;

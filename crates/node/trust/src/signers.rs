@@ -47,7 +47,8 @@ pub struct Signers {
     pub number: u64,
     /// Sorted.
     pub peers: Vec<PeerId>,
-    /// Those whose signature is enough by itself: the voters, while there are fewer than three.
+    /// Those whose signature is enough by itself: the founder, while it is the only voter. A stored certificate may name
+    /// the one or two voters to which a council had shrunk.
     pub sole: Vec<PeerId>,
 }
 

@@ -60,11 +60,6 @@ impl RunFolder {
         self.0.join(NODES).join(host.0.to_string())
     }
 
-    /// The founder's second disk, which no fault touches.
-    pub fn organiser(&self) -> PathBuf {
-        self.0.join(NODES).join("organiser")
-    }
-
     pub fn disk_copy(&self, host: Host, copy: u32) -> PathBuf {
         self.disk(host).with_extension(format!("copy-{copy}"))
     }

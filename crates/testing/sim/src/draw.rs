@@ -9,7 +9,6 @@ use hivemesh_world::Rng;
 use rand::seq::IndexedRandom;
 use rand::{Rng as _, SeedableRng};
 
-use crate::sequel::OrganiserFolder;
 use crate::{Routine, Sequel};
 
 /// Faults begin within this time. More than a minute, so that a stale disk can hold something.
@@ -98,7 +97,7 @@ pub fn draw(seed: u64) -> Draw {
     if has_liar {
         scenario += &generator.attack(ATTACKS);
     } else if generator.chance(SEQUEL_SHARE) {
-        extras.sequel = Some(generator.sequel(seed, nodes));
+        extras.sequel = Some(generator.sequel(nodes));
     }
     extras.downloads = generator.chance(DOWNLOADS_SHARE);
     // These have numbers of their own, so that they and any draw above can change apart.
@@ -234,7 +233,7 @@ join_probe_every_s = 25
         }
     }
 
-    fn sequel(&mut self, seed: u64, nodes: u32) -> Sequel {
+    fn sequel(&mut self, nodes: u32) -> Sequel {
         let away = self.seconds(1..=FAULT_LENGTH_MAX_S);
         match self.number(0..=7) {
             0..=2 => {
@@ -244,12 +243,7 @@ join_probe_every_s = 25
             3..=5 => {
                 Sequel::OldDisks { count: self.number(3..=nodes) as usize, age: self.seconds(10..=120), away }
             }
-            6 => {
-                // It takes no draw, so that every seed keeps its other faults.
-                let folder = [OrganiserFolder::Kept, OrganiserFolder::Gone, OrganiserFolder::Stale]
-                    [(seed % 3) as usize];
-                Sequel::FirstDisk { age: self.seconds(1..=8), apart: away + self.seconds(0..=45), folder }
-            }
+            6 => Sequel::FirstDisk { age: self.seconds(1..=8), apart: away + self.seconds(0..=45) },
             _ => Sequel::Attrition { rate: self.pick(&[1.0, 4.0, 10.0]), trained: self.seconds(5..=40) },
         }
     }

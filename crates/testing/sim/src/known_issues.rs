@@ -4,8 +4,6 @@
 pub const PATIENT_OWNER: &str = "A patient owner spoils its parts";
 pub const TWO_TRAINERS: &str = "One of only two trainers reverses its gradients";
 pub const FALSE_WEIGHTS: &str = "A lying owner serves other weights than its version names";
-pub const SECOND_COUNCIL: &str =
-    "A founder returns with its first disk and an equally old organiser's folder";
 pub const SOLE_VOTER: &str = "A council's only voter is lost for good";
 pub const SMALL_COUNCIL: &str = "A voter of a council of under seven doesn't return from a blackout";
 pub const RESTARTED_VOTER: &str =

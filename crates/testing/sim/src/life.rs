@@ -11,7 +11,7 @@ use hivemesh_net::Identity;
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
 use hivemesh_run::{Invite, Organiser, RunFile};
 use hivemesh_scenario::{PlannedMember, Role, Scenario, Storm, probe};
-use hivemesh_testbed::{Machine, SimDisk};
+use hivemesh_testbed::Machine;
 use hivemesh_train::TrainConfig;
 use hivemesh_world::{Socket, World};
 use parking_lot::Mutex;
@@ -28,8 +28,6 @@ const TOY_STEP_TOKENS: usize = 16;
 pub struct RunContext {
     pub scenario: Scenario,
     pub organiser: Organiser,
-    /// The founder has it in every life, as `join --key` arranges.
-    pub organiser_folder: SimDisk,
     pub record: RunRecord,
     pub text: Bytes,
     /// Whether trainers train and probes call: from time 0, but not through an idle stretch.
@@ -126,8 +124,6 @@ impl Life {
             [scenario.swarm.disk_mb, scenario.swarm.memory_mb].map(|mb| Some((mb? * 1e6) as u64));
         let config = NodeConfig {
             founding: self.founds.then(|| Founding { organiser: organiser.clone(), run }),
-            second_disk: (self.member.host.0 == 0)
-                .then(|| Arc::new(self.context.organiser_folder.clone()) as _),
             train: trains,
             start_paused: true,
             steps: TrainConfig { step_tokens_max: (spec.width <= TOY_WIDTH).then_some(TOY_STEP_TOKENS) },

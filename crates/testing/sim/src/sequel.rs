@@ -36,19 +36,9 @@ pub enum Sequel {
     /// Up to `count` nodes crash together, and return with the disks that they had `age` before.
     OldDisks { count: usize, age: Duration, away: Duration },
     /// The founder returns with the disk that it had at `age`, and for a while meets nobody but one newcomer.
-    FirstDisk { age: Duration, apart: Duration, folder: OrganiserFolder },
+    FirstDisk { age: Duration, apart: Duration },
     /// The rate is raised and lowered again, and the run is paused. Then disks are destroyed, one at a time.
     Attrition { rate: f32, trained: Duration },
-}
-
-/// What has become of the organiser's folder when the founder returns.
-#[derive(Clone, Copy, Debug)]
-pub enum OrganiserFolder {
-    Kept,
-    /// It can't be read.
-    Gone,
-    /// It is as old as the founder's disk.
-    Stale,
 }
 
 impl Sequel {
@@ -69,7 +59,7 @@ impl Sequel {
         match *self {
             Self::Exodus { stay, gap, away } => exodus(swarm, &running[stay..], gap, away).await?,
             Self::OldDisks { count, age, away } => old_disks(swarm, &running, count, [age, away]).await,
-            Self::FirstDisk { apart, folder, .. } => first_disk(swarm, &running, apart, folder).await,
+            Self::FirstDisk { apart, .. } => first_disk(swarm, &running, apart).await,
             Self::Attrition { rate, trained } => attrition(swarm, &running, rate, trained).await?,
         }
         Ok(())
@@ -125,15 +115,10 @@ async fn old_disks(swarm: &Swarm, running: &[Host], count: usize, [age, away]: [
     restart(swarm, &stale);
 }
 
-async fn first_disk(swarm: &Swarm, running: &[Host], apart: Duration, folder: OrganiserFolder) {
+async fn first_disk(swarm: &Swarm, running: &[Host], apart: Duration) {
     let Some(&newcomer) = running.iter().find(|&&host| host != FOUNDER) else { return };
     swarm.apply(Action::Stop(FOUNDER, Ending::Kill, DiskLeft::Stale(FIRST_DISK)));
     swarm.apply(Action::Stop(newcomer, Ending::Kill, DiskLeft::Empty));
-    match folder {
-        OrganiserFolder::Kept => {}
-        OrganiserFolder::Gone => swarm.organiser_folder().set_failing_reads(true),
-        OrganiserFolder::Stale => swarm.organiser_folder().wipe(),
-    }
     let everyone = swarm.plan().members.iter().map(|member| swarm.machine(member.host));
     let (inside, outside): (Vec<_>, Vec<_>) =
         everyone.partition(|machine| [FOUNDER, newcomer].contains(&machine.host()));

@@ -14,12 +14,10 @@ use hivemesh_world::Attack;
 use crate::draw::{Draw, Extras, draw};
 use crate::export::SCORES_DIFFER;
 use crate::fault_budget::FaultBudget;
-use crate::history::events;
 use crate::known_issues::{self, FALSE_WEIGHTS, PATIENT_OWNER, TWO_TRAINERS};
 use crate::limits::{HEALING_MAX, POLL_EVERY};
 use crate::lone_liar::LoneLiar;
 use crate::rollback::RollbackDrill;
-use crate::sequel::OrganiserFolder;
 use crate::{CouncilGrowth, Sequel, Swarm, downloads, logging};
 
 /// The meters are sampled, and the model is scored, as often as in the lab.
@@ -85,10 +83,6 @@ impl Simulation {
                 .any(|it| self.has_drawn(it))
             {
                 outcome.allow_false_weights();
-            }
-            let sequel = self.drawn.as_ref().and_then(|extras| extras.sequel.as_ref());
-            if matches!(sequel, Some(Sequel::FirstDisk { folder: OrganiserFolder::Stale, .. })) {
-                outcome.allow_second_council();
             }
             outcome
         })
@@ -318,18 +312,6 @@ impl Outcome {
         self.known_violations = self.report.verdict.forks_by_liars;
         if self.known_violations > 0 {
             self.allowances.push(known_issues::met(FALSE_WEIGHTS));
-        }
-    }
-
-    /// Its owners begin from the initial weights. The halves must still merge, and go on from the first one's saves.
-    fn allow_second_council(&mut self) {
-        let (saved, owns) = (&self.report.verdict.promises.saved, events(&self.record, "own"));
-        let Some(first) = saved.examples.first() else { return };
-        let began_again =
-            |own: &&serde_json::Value| own["parent"].is_null() && own["t"].as_f64() >= Some(first.t - 1.0);
-        if saved.examples.iter().all(|one| one.what.contains("from initial weights")) {
-            self.known_violations = saved.violations.min(owns.iter().filter(began_again).count() as u64);
-            self.allowances.push(known_issues::met(known_issues::SECOND_COUNCIL));
         }
     }
 

@@ -13,7 +13,7 @@ use hivemesh_net::{Identity, Net};
 use hivemesh_node::{Guest, Node};
 use hivemesh_run::Organiser;
 use hivemesh_scenario::{Action, Condition, DiskLeft, Ending, Plan, Start};
-use hivemesh_testbed::{DiskSnapshot, Machine, SimDisk, Testbed};
+use hivemesh_testbed::{DiskSnapshot, Machine, Testbed};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::life::{Life, RunContext};
@@ -65,14 +65,7 @@ impl Swarm {
         };
         let (log, view) = (record.log(0).expect(OWN_RECORD), Mutex::new(View::new(&setup)));
         let organiser = Organiser::generate(&mut bed.rng());
-        let context = Arc::new(RunContext {
-            scenario,
-            organiser,
-            organiser_folder: SimDisk::apart(),
-            record,
-            text,
-            working: Default::default(),
-        });
+        let context = Arc::new(RunContext { scenario, organiser, record, text, working: Default::default() });
         let slot =
             |key| Slot { machine: bed.machine(), id: Identity::from_seed(key).id(), state: Mutex::default() };
         let slots = plan.members.iter().map(|member| slot(member.key)).collect();
@@ -291,10 +284,6 @@ impl Swarm {
 
     pub fn record(&self) -> &RunRecord {
         &self.0.context.record
-    }
-
-    pub(crate) fn organiser_folder(&self) -> &SimDisk {
-        &self.0.context.organiser_folder
     }
 
     pub fn organiser(&self) -> &Organiser {

@@ -79,11 +79,6 @@ impl Configuration {
         voters
     }
 
-    /// The voters as `conf_change` would leave them, sorted.
-    pub fn voters_after(&self, conf_change: &ConfChange) -> Vec<PeerId> {
-        self.enter_joint(conf_change).as_ref().map_or(self, |(next, _)| next).next_voters()
-    }
-
     pub fn peer(&self, replica: ReplicaId) -> Option<PeerId> {
         self.replicas.get(&replica).map(|&(peer, _)| peer)
     }

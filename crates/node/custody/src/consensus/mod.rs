@@ -16,7 +16,7 @@
 //! - **Probation** (`probation.rs`). The leader counts a restarted voter's acknowledgements only once it and a quorum
 //!   have an entry that was appended after the restart.
 //! - **A restarted voter of a configuration with under four voters** campaigns only after its caller has asked the
-//!   swarm for a newer configuration.
+//!   swarm for a newer configuration. If it is the only voter, it also waits for the organiser's confirmation.
 //! - **Beyond that bound** (`raft_node/doubt.rs`) a log can go back. A leader that can't rule that out says so in its
 //!   first entry, and the state machine makes up for it.
 //!

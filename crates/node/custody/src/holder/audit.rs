@@ -155,15 +155,9 @@ impl CopyHolder {
                     .filter(|&(part, _)| context.layout.council_of(part) == council)
                     .collect(),
             };
-            let rank = context.directory.rank(council);
             let statuses = context.ask_leader(council, &audit).await?;
             if context.directory.generation(council) != generation {
                 return None;
-            }
-            // Otherwise the answer may be from a council that this node has just left.
-            if context.directory.rank(council) == rank {
-                let saves = statuses.iter().filter_map(|status| Some(status.saved?.version));
-                self.memberships[usize::from(council)].reclaim(saves);
             }
             missing = context.store.missing(&statuses, generation);
             missing.retain(|&(part, digest)| !self.snapshots.has(part, digest));

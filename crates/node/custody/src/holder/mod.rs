@@ -117,21 +117,14 @@ impl CopyHolder {
     pub fn inventory(&self, membership: &CouncilMembership) -> DiskInventory {
         let is_wanted = |part| self.context.layout.council_of(part) == membership.council;
         let items = self.snapshots.holdings(is_wanted).items;
-        let mut inventory = DiskInventory {
+        DiskInventory {
             held: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
             vouchers: self.context.store.vouchers(is_wanted),
             in_snapshots: items.into_iter().map(|item| (item.part, item.label)).collect(),
             remembered: [self.saves_heard_of(membership.council), membership.remembered_saves()].concat(),
             had_lost: membership.remembered_losses(),
             first_council: membership.first_council(),
-            disowned: Vec::new(),
-            joined: membership.joined(),
-            followed: membership.histories(),
-            former: membership.describe_former(),
-            skips: membership.skips(),
-        };
-        inventory.disown(|version| membership.is_disowned(version));
-        inventory
+        }
     }
 
     fn world(&self) -> &World {

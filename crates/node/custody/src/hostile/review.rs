@@ -44,13 +44,7 @@ fn a_review_goes_on_from_no_copy_that_one_member_invents_or_withholds() {
             };
             let (copies, own) =
                 (Copies { label, holders: vec![net.id()] }, Voucher::sign(net, entries(part, label)));
-            Testimony {
-                part,
-                copies,
-                since: Version::default(),
-                vouchers: vec![own, second],
-                is_of_one_history: true,
-            }
+            Testimony { part, copies, since: Version::default(), vouchers: vec![own, second] }
         };
         let lies: Vec<_> = forgeries.iter().map(|(part, one)| testimony((part, one.label))).collect();
         let (asked, was_asked) = std::sync::mpsc::channel();
@@ -137,7 +131,7 @@ async fn review_with_false_memories(bed: Testbed, is_one_away: bool) -> (Swarm, 
         let label = forgery(part, Version { step: 1 << 40, ..swarm.saved(part).unwrap() }).label;
         let (copies, own) =
             (Copies { label, holders: holders.clone() }, Voucher::sign(net, entries(part, label)));
-        Testimony { part, copies, since: Version::default(), vouchers: vec![own], is_of_one_history: true }
+        Testimony { part, copies, since: Version::default(), vouchers: vec![own] }
     };
     let lies: Vec<_> = swarm.parts().map(testimony).collect();
     net.serve(move |_, _: AskLaterSaves| std::future::ready(Some(lies.clone())));

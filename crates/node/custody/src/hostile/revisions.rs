@@ -32,6 +32,7 @@ fn a_signer_that_holds_back_a_restarted_council_does_so_only_until_it_is_banned(
         swarm.life(1).net.serve(|_, _: AskConfiguration| std::future::ready((0, 1 << 50)));
         swarm.kill(&[0]);
         swarm.restart(0).await;
+        swarm.confirm(0);
         swarm.wait(150).await;
         assert!(swarm.leaders().is_empty(), "it may be right, and its word is all that there is");
 

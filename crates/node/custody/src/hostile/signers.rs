@@ -42,15 +42,17 @@ fn a_leader_that_shrinks_a_council_of_four_does_not_come_to_sign_alone() {
     });
 }
 
-/// Those who remain must be able to go on when the next one leaves or dies, and nobody knows which of them lies.
 #[test]
-#[should_panic(expected = "the leader signs alone")]
-fn known_bug_the_leader_of_a_swarm_of_three_does_not_come_to_sign_alone_when_a_member_leaves() {
+fn the_leader_of_a_swarm_of_three_does_not_come_to_sign_alone_when_a_member_leaves() {
     run(441, async |bed| {
         let swarm = Swarm::invited(bed, 3, 12).await;
         let leaver = swarm.voters()[1];
         swarm.machine(leaver).run(swarm.life(leaver).custody.leave()).await;
-        assert!(!council_state(&swarm).authority.has_sole_signer(), "the leader signs alone");
+        swarm.wait(10).await;
+        assert_eq!(swarm.voters().len(), 2);
+        let authority = council_state(&swarm).authority;
+        assert!(!authority.has_sole_signer(), "the leader signs alone");
+        assert!(authority.chain.signers().peers.iter().all(|&only| !authority.admits(&[only])));
     });
 }
 

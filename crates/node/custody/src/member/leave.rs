@@ -14,7 +14,7 @@ use hivemesh_ids::{PartId, PeerId};
 
 use super::Member;
 use super::other_copies::{Confirmed, OtherCopies};
-use crate::limits::{CALL_TIME, COPIES_MIN, MEMBER_TICK, MEMBERS_MAX};
+use crate::limits::{CALL_TIME, COPIES_MIN, LEADER_MISSED, MEMBER_TICK, MEMBERS_MAX};
 use crate::membership::CouncilMembership;
 use crate::snapshots::calendar::own_date_s;
 use crate::wire::{AskRecorded, AskToVouch, HeldCopies, Recorded};
@@ -104,11 +104,16 @@ impl Member {
     /// Returns true once all is confirmed, and false once waiting can't help.
     async fn hand_over(&self, progress: &mut Progress) -> bool {
         let mut released = None;
+        // The very last has no leader to release it.
+        let is_last = |one: &CouncilMembership| one.is_among_last_voters() && one.silence() >= LEADER_MISSED;
         loop {
-            if self.memberships.iter().any(|membership| self.is_needed(membership)) {
+            if self.memberships.iter().any(|membership| self.is_needed(membership) && !is_last(membership)) {
                 (released, *progress) = (None, Progress::default());
                 self.world().sleep(MEMBER_TICK).await;
                 continue;
+            }
+            if self.memberships.iter().any(|membership| membership.is_among_last_voters()) {
+                return false;
             }
             let since = *released.get_or_insert(self.world().now());
             if self.is_all_elsewhere(progress).await {

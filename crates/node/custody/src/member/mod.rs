@@ -4,7 +4,6 @@
 //! Only two things drive them: the calls in [`serve`], of which a leader's [poll](polls) matters most, and
 //! [`Member::tick`].
 
-mod growth_note;
 mod leave;
 mod other_copies;
 mod polls;
@@ -12,11 +11,10 @@ mod review;
 mod room;
 mod serve;
 mod starvation;
-mod successors;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use hivemesh_ids::PeerId;
@@ -46,8 +44,6 @@ pub struct Member {
     /// The named suspects, surest first. A leader relies on them for nothing.
     pub suspects: Mutex<Vec<PeerId>>,
     starvation: Mutex<Starvation>,
-    /// When a write to the organiser's folder began, while it lasts.
-    noting_since: Mutex<Option<Instant>>,
 }
 
 /// What this node is willing to do, as it tells its leaders.
@@ -67,7 +63,6 @@ impl Member {
             .map(|council| CouncilMembership::new(context.clone(), council))
             .collect();
         Arc::new(Self {
-            noting_since: Mutex::default(),
             owner: PartOwner::new(context.clone(), memberships.clone()),
             holder: CopyHolder::new(context.clone(), memberships.clone(), snapshots),
             preferences: Mutex::new(Preferences {
@@ -117,7 +112,6 @@ impl Member {
     fn tick(&self, membership: &Arc<CouncilMembership>) {
         let council = membership.council;
         let Preferences { is_leaving, is_start_ordered, .. } = *self.preferences.lock();
-        self.disown_if_giving_way(membership);
         membership.update_replica();
         membership.replica().inspect(|replica| replica.distrust(&self.suspects.lock().clone()));
         self.owner.tick(council, is_leaving);

@@ -21,8 +21,6 @@ impl Member {
             return Some(objection);
         }
         membership.note_poll();
-        // Once it has reported to this leader, it may be sent copies.
-        membership.note_skip();
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
         if let Some((revision, assignment)) = assignment
             && assignment.life == context.life

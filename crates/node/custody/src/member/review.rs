@@ -175,16 +175,6 @@ impl Member {
             .collect()
     }
 
-    pub(super) fn disown_if_giving_way(&self, membership: &Arc<CouncilMembership>) {
-        let (directory, council) = (&self.context.directory, membership.council);
-        if let Some(shared) = directory.giving_way_since(council) {
-            let known = self.known_checkpoints(membership).into_keys().map(|(_, label)| label.version);
-            // A save that is under way may yet reach this disk.
-            membership.disown(known.chain(self.owner.epochs_begun(council)), shared);
-            directory.note_given_way(council);
-        }
-    }
-
     /// What this node knows of that is later than the `saves`, and its spare copies of those themselves.
     pub(super) fn testify(
         &self,
@@ -192,11 +182,8 @@ impl Member {
         saves: Vec<(PartId, Option<Version>)>,
     ) -> Vec<Testimony> {
         let (context, saves) = (&self.context, saves.into_iter().collect::<BTreeMap<_, _>>());
-        let is_later = |part, label: Label| {
-            saves.get(&part).is_some_and(|&saved| saved < Some(label.version))
-                && !membership.is_disowned(label.version)
-        };
-        self.disown_if_giving_way(membership);
+        let is_later =
+            |part, label: Label| saves.get(&part).is_some_and(|&saved| saved < Some(label.version));
         let mut known = self.known_checkpoints(membership);
         let spares = BTreeSet::from_iter(self.holder.spares());
         let is_spare = |part, label: Label| {
@@ -204,8 +191,6 @@ impl Member {
         };
         known.retain(|&(part, label), _| is_later(part, label) || is_spare(part, label));
 
-        membership.note_skip();
-        let is_of_one_history = membership.has_had_one_history();
         let parts: BTreeSet<PartId> = known.keys().map(|&(part, _)| part).collect();
         let of_part = |part: PartId| {
             let kept = context.store.vouchers(|wanted| wanted == part);
@@ -221,7 +206,6 @@ impl Member {
                     copies: Copies { label, holders: holders.clone() },
                     since: context.store.branch_of(part, label),
                     vouchers: [own].into_iter().chain(other.cloned()).collect(),
-                    is_of_one_history,
                 }
             };
             newest_first.take(TESTIMONIES_PER_PART_MAX).map(testimony).collect::<Vec<_>>()

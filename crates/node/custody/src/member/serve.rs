@@ -4,20 +4,19 @@ use std::sync::Arc;
 
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Contact, Rpc};
-use hivemesh_trust::{AskFollowedSince, LeaderCertificate};
+use hivemesh_trust::LeaderCertificate;
 
 use super::Member;
-use crate::limits::VOTERS_OUTVOTING;
 use crate::membership::{CouncilMembership, ReplicaNews};
 use crate::opinions::Opinion;
 use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
 use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
 use crate::wire::{
-    AskConfiguration, AskCouldVote, AskFormerChain, AskGiven, AskHeld, AskLaterSaves, AskRecorded,
-    AskSaveStatus, Audit, Certify, CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner,
-    Countersign, CreateReplica, Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting,
-    RaftCall, RaftCallReply, Search, Survey, Unseat,
+    AskConfiguration, AskGiven, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify,
+    CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign, CreateReplica,
+    Discard, DiskInventory, Enrol, FindLeader, GiveUp, Held, ListWaiting, RaftCall, RaftCallReply, Search,
+    Survey, Unseat,
 };
 
 impl Member {
@@ -43,10 +42,6 @@ impl Member {
         self.on(|member, from, AskConfiguration { council }| async move {
             member.membership(council).map_or((0, 0), |membership| membership.newest_configuration(from))
         });
-        self.on(|member, _, AskFollowedSince { council, history }| async move {
-            member.membership(council)?.followed_since_s(history)
-        });
-        self.on(|member, _, AskCouldVote| async move { member.could_vote() });
         self.on(|member, _, AskDate| async move { Some(own_date_s(member.world())) });
     }
 
@@ -91,13 +86,7 @@ impl Member {
             member.replica_for(asked.part)?.countersign(from, asked).await
         });
         self.on(|member, from, asked: Certify| async move {
-            let is_leaving =
-                member.wants_to_serve(asked.council % member.context.layout.councils()) == Some(false);
-            let (replica, sole) = (member.replica_in(asked.council, asked.generation)?, &asked.signers.sole);
-            // A leader could otherwise name all who might take the leaver's place.
-            let are_few = (1..VOTERS_OUTVOTING).contains(&sole.len());
-            let leaves_few = is_leaving && are_few && !member.could_others_vote(sole).await;
-            replica.certify(from, asked, leaves_few).await
+            member.replica_in(asked.council, asked.generation)?.certify(from, asked).await
         });
         self.on(|member, _, asked: CompareSnapshot| async move {
             member
@@ -141,9 +130,6 @@ impl Member {
                 .and_then(|replica| replica.hear_unseat(from, leader))
                 .is_some()
         });
-        self.on(
-            |member, _, AskFormerChain { council }| async move { member.membership(council)?.former_chain() },
-        );
         self.on(|member, _, AskContents { council }| async move { member.replica(council)?.contents() });
     }
 
@@ -256,7 +242,6 @@ impl Member {
     /// Once this node has answered a new generation, it stores nothing more for the old one.
     fn answer_search(&self, from: PeerId, Search { leader_certificate }: Search) -> Option<DiskInventory> {
         let membership = self.membership_led_by(from, leader_certificate)?;
-        self.disown_if_giving_way(membership);
         // This stops a replica of the old generation, which makes its saves remembered.
         membership.update_replica();
         Some(self.holder.inventory(membership))

@@ -1,26 +1,20 @@
 //! This node's membership of one council: what the leader last told it, how it finds a leader, and its Raft replica if
 //! it has one. The owner and the holder only read from here.
 
-mod disowned;
 mod find_leader;
-mod followed;
-mod former;
 mod replica_slot;
-mod skips;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_world::World;
 use parking_lot::Mutex;
 
-pub use disowned::{Disowners, Epochs, epoch_of, follows_a_leap, peek_disowned};
 pub use replica_slot::{ReplicaNews, peek_fence};
-pub use skips::{Skip, is_from_before_a_split};
 
 use crate::context::Context;
-use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
+use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED, VOTERS_MIN};
 use crate::scheduler::{Assignment, Notices};
 use crate::{Gathering, Outage};
 use replica_slot::ReplicaSlot;
@@ -36,13 +30,6 @@ pub struct CouncilMembership {
     context: Arc<Context>,
     leader: Mutex<LeaderView>,
     slot: Mutex<ReplicaSlot>,
-    followed: Mutex<Option<followed::Followed>>,
-    former: Mutex<Option<former::Former>>,
-    skips: Mutex<Vec<Skip>>,
-    /// The generation of the known chain and how far it had skipped, when this node last looked.
-    level: Mutex<Option<(u32, u64)>>,
-    /// `None` unless this node has left a second council.
-    disowned: Mutex<Option<disowned::Disowned>>,
     /// It is held by the replica that may write the council's log.
     file_lock: Arc<tokio::sync::Mutex<()>>,
     fence_lock: tokio::sync::Mutex<()>,
@@ -78,11 +65,6 @@ impl CouncilMembership {
             context,
             leader: Mutex::default(),
             slot: Mutex::default(),
-            followed: Mutex::default(),
-            former: Mutex::default(),
-            skips: Mutex::default(),
-            level: Mutex::default(),
-            disowned: Mutex::default(),
             file_lock: Arc::default(),
             fence_lock: Default::default(),
         })
@@ -139,6 +121,13 @@ impl CouncilMembership {
         self.leader.lock().assignment.voters == [self.context.id()]
     }
 
+    /// Such a voter stays on the list when it leaves, and the council can't go on without its log.
+    pub fn is_among_last_voters(&self) -> bool {
+        let replica = self.replica().filter(|_| self.has_replica());
+        let voters = replica.map(|replica| replica.status().voters).unwrap_or_default();
+        voters.len() <= VOTERS_MIN && voters.contains(&self.context.id())
+    }
+
     /// The members on which this node should keep copies of its parts, best first.
     pub fn partners(&self) -> Vec<PeerId> {
         self.leader.lock().assignment.partners.clone()
@@ -171,12 +160,6 @@ impl CouncilMembership {
     pub async fn look_up_gathering(&self) {
         let seen = if self.is_active() { None } else { self.context.directory.gathering(self.council).await };
         self.leader.lock().gathering_seen = seen;
-    }
-
-    fn held_versions(&self) -> impl Iterator<Item = Version> {
-        let held = self.context.store.labels().into_iter();
-        held.filter(|&(part, _)| self.context.layout.council_of(part) == self.council)
-            .map(|(_, one)| one.version)
     }
 
     fn world(&self) -> &World {

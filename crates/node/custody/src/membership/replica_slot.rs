@@ -1,25 +1,23 @@
 //! Starting, restarting and stopping this node's Raft replica of a council, as its leader and its disk direct.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_trust::{Bookmark, Chain, FoundingKey, LeaderCertificate, Signers};
 use hivemesh_world::format::Format;
 use hivemesh_world::{Disk, Task};
-use rand::Rng as _;
 use tokio::sync::OwnedMutexGuard;
 
 use super::CouncilMembership;
 use crate::checkpoint::Label;
 use crate::consensus::{PersistentState, ReplicaId};
-use crate::limits::{CALL_TIME, COPIES_MIN, LEADER_MISSED, SEEK_EVERY_MIN};
+use crate::limits::SEEK_EVERY_MIN;
 use crate::replica::{self, Replica, RunningReplica};
 use crate::state_machine::{Copies, CouncilState};
-use crate::wire::{AskConfiguration, CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
+use crate::wire::{CheckReplica, FirstCouncil, RaftCall, RaftCallReply};
 
 /// A leader's certificate on disk. It fences off older generations, and a founder that signs alone, after a restart too.
 const FENCE: Format<LeaderCertificate> = Format::new("mandate", 1);
@@ -122,10 +120,6 @@ impl CouncilMembership {
         own.max((leader.assignment.voters != [asker]).then_some(told)).unwrap_or_default()
     }
 
-    pub(super) fn has_fence(&self) -> bool {
-        self.slot.lock().fence.is_some()
-    }
-
     pub fn remembered_saves(&self) -> Vec<(PartId, Copies)> {
         self.slot.lock().remembered.clone().into_iter().collect()
     }
@@ -186,10 +180,6 @@ impl CouncilMembership {
             directory.learn(certificate);
             self.slot.lock().fence = directory.with_chain(self.council, summary_of);
         }
-        self.load_skips().await?;
-        self.load_former().await?;
-        self.load_followed().await?;
-        self.load_disowned().await?;
         if let Some(state) = replica::read(disk, self.council).await? {
             self.start_replica(state).await;
         }
@@ -228,32 +218,6 @@ impl CouncilMembership {
                 .then(|| chain.signers().peers.clone())
         };
         self.context.directory.with_chain(self.council, of_chain)?.or_else(|| self.replica()?.predecessors())
-    }
-
-    /// If this node has no log, and the members know of no other voter than itself, it begins again as it would from its
-    /// first disk: it asks the swarm for a later configuration, and then reviews its record. An import would be forgotten.
-    /// `met` are the members that it has noted as the only voter.
-    pub async fn begin_again_if_only_voter(&self, met: &BTreeSet<PeerId>) {
-        let (context, me) = (&self.context, self.context.id());
-        let is_alone = |chain: &Chain| chain.founder() == Some(me) && chain.has_only_its_founder();
-        let is_due = || {
-            self.slot.lock().id.is_none() && !context.config.is_imported && self.silence() >= LEADER_MISSED
-        };
-        let Some(chain) = self.first_chain().filter(|chain| is_due() && is_alone(chain)) else { return };
-        // It may have confirmed saves before its learners came to vote. Each is on two others, and the review needs one.
-        let others: BTreeSet<_> =
-            chain.signers().peers.iter().chain(met).filter(|&&peer| peer != me).collect();
-        let question = AskConfiguration { council: self.council };
-        let ask = |&peer| context.directory.call(peer, &question, CALL_TIME);
-        let answers = join_all(others.into_iter().map(ask)).await;
-        let away = answers.iter().filter(|answer| answer.is_err()).count();
-        if away >= COPIES_MIN - 1 || !is_due() || self.first_chain().as_ref() != Some(&chain) {
-            return;
-        }
-        let salt = self.world().rng().random();
-        let mut state = CouncilState::new(chain, salt, context.layout.parts_of(self.council));
-        state.catalog.require_seconding();
-        self.start_replica(PersistentState::founding(0, me, state)).await;
     }
 
     async fn start_replica(&self, state: PersistentState<CouncilState>) {
@@ -335,25 +299,16 @@ impl CouncilMembership {
         let (now, generation) = (self.world().now(), directory.generation(self.council));
         let was_polled = self.last_poll().is_some();
         self.note_first_council();
-        self.note_former();
-        self.note_skip();
-        if was_polled {
-            self.note_followed();
-        }
         let slot = &mut *self.slot.lock();
         let fence =
             directory.with_leader_certificate(self.council, |certificate| summary_of(&certificate.chain));
-        // What this node has of the council that it has left must be disowned first.
-        if directory.is_giving_way(self.council) {
-            return;
-        }
         // A node that has never served the council has nothing to fence off, unless the council is founded anew.
         if fence != slot.fence && (generation > 0 || was_polled) {
             slot.fence = fence;
             self.write_fence();
         }
-        // The ids of the council that it goes back to have nothing to do with this one's.
-        if slot.running.take_if(|running| running.replica.has_given_way()).is_some() {
+        // The ids of the council that it had forgotten have nothing to do with this one's.
+        if slot.running.take_if(|running| running.replica.is_outgrown()).is_some() {
             (slot.id, slot.removed, slot.is_outlived, slot.stopped_with) = (None, None, true, None);
         }
         let Some(id) = slot.id else { return };
@@ -405,12 +360,8 @@ impl CouncilMembership {
         let Some(certificate) = self.context.directory.leader_certificate(self.council) else { return };
         let (membership, council) = (self.clone(), self.council);
         self.world().spawn(async move {
-            // A node that restarts with the first council's chain must know which copies are the second one's.
             let write = async {
                 let _turn = membership.fence_lock.lock().await;
-                membership.write_disowned().await?;
-                membership.write_skips().await?;
-                membership.write_former().await?;
                 let file = FENCE.encode(&certificate).into();
                 membership.world().disk().replace(&fence_name(council), file).await
             };

@@ -104,10 +104,6 @@ impl PartOwner {
         self.council(council).begun.values().max().copied()
     }
 
-    pub fn epochs_begun(&self, council: u16) -> Vec<Version> {
-        self.council(council).begun.values().copied().collect()
-    }
-
     pub fn first_given(&self, council: u16) -> Option<Instant> {
         self.council(council).first_given
     }

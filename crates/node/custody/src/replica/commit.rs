@@ -71,13 +71,8 @@ impl Replica {
 
     /// Whether the holders have signed for the saves. `None` if this replica can't tell yet.
     fn check_receipts(&self, by: Owner, batch: &SaveBatch, receipts: &[StorageReceipt]) -> Option<bool> {
-        let ReplicaState { raft, leader_state, first_members, .. } = &mut *self.state.lock();
-        let (leader, (configuration, state)) = (leader_state.as_mut()?, raft.state()?);
-        // Those that are no longer running never will be noted.
-        let running = batch.holders.iter().copied().filter(|&peer| leader.scheduler.stays(peer));
-        if first_members.lacks((configuration, state), running) {
-            return None;
-        }
+        let ReplicaState { raft, leader_state, .. } = &mut *self.state.lock();
+        let (leader, (_, state)) = (leader_state.as_mut()?, raft.state()?);
         Some(leader.receipts.admit(state, by, batch, receipts, self.world().now()))
     }
 }

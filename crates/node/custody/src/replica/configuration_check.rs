@@ -1,19 +1,18 @@
 //! Asks the swarm whether a restarted voter's small configuration is out of date. No quorum of that configuration
 //! could say.
 //!
-//! A founder whose disk goes back to the run's first seconds finds itself the only voter, and would elect itself at
-//! once.
+//! A founder whose disk goes back to the run's first seconds finds itself the only voter, and the organiser may
+//! confirm that by mistake.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use hivemesh_ids::PeerId;
 
-use super::{FirstMembers, Replica, ReplicaState};
-use crate::limits::{CALL_TIME, COPIES_MIN};
+use super::Replica;
+use crate::limits::CALL_TIME;
 use crate::state_machine::CouncilState;
 use crate::wire::AskConfiguration;
 
@@ -45,52 +44,8 @@ impl Replica {
             .is_some_and(|(configuration, _)| configuration.voters().all(|(_, one)| one == peer))
     }
 
-    /// The generation and the revision of its configuration, if that has another voter.
-    pub fn shared_configuration(&self) -> Option<(u32, u64)> {
-        let (state, me) = (self.state.lock(), self.directory.net.id());
-        let (configuration, _) = state.raft.state()?;
-        configuration.voters().any(|(_, one)| one != me).then(|| (self.generation, configuration.revision()))
-    }
-
-    /// The running members, if it leads as the only voter so far and they are enough to make a save.
-    pub fn possible_holders(&self) -> Vec<PeerId> {
-        let state = self.state.lock();
-        let is_first = state.raft.state().is_some_and(|(_, one)| one.authority.chain.has_only_its_founder());
-        let led = state.leader_state.as_ref().filter(|_| is_first && self.generation == 0);
-        let members = led.map(|led| led.scheduler.live_members());
-        members.filter(|members| members.len() >= COPIES_MIN).unwrap_or_default()
-    }
-
-    /// Takes the newest [`Self::shared_configuration`] that this node has had in any life, if it has had one.
-    pub fn compare_with_note(&self, noted: Option<(u32, u64)>, met: FirstMembers) {
-        let is_alone = self.has_no_voter_but(self.directory.net.id());
-        let ReplicaState { raft, first_members, .. } = &mut *self.state.lock();
-        *first_members = met;
-        let is_outgrown =
-            is_alone && !raft.is_sure() && noted > Some((self.generation, raft.revision_at_end()));
-        self.outgrown.store(is_outgrown, Ordering::Relaxed);
-        self.knows_its_past.store(true, Ordering::Relaxed);
-    }
-
-    pub fn is_outgrown(&self) -> bool {
-        self.outgrown.load(Ordering::Relaxed)
-    }
-
-    /// Whether it is the run's founder, has restarted as its only voter so far, and has no other disk to say if that is so.
-    pub fn lacks_note(&self) -> bool {
-        let is_alone = self.has_no_voter_but(self.directory.net.id());
-        let raft = &self.state.lock().raft;
-        let is_first = raft.state().is_some_and(|(_, state)| state.authority.chain.has_only_its_founder());
-        is_alone
-            && is_first
-            && self.generation == 0
-            && !raft.is_sure()
-            && !self.knows_its_past.load(Ordering::Relaxed)
-    }
-
     pub fn note_founded(&self, predecessors: Option<Vec<PeerId>>) {
         self.state.lock().predecessors = predecessors;
-        self.knows_its_past.store(true, Ordering::Relaxed);
         self.state.lock().raft.note_founded();
     }
 
@@ -117,9 +72,7 @@ impl Replica {
                     continue;
                 }
             }
-            let awaited = self.awaited_members();
-            let peers = directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS);
-            let peers = Vec::from_iter(peers.chain(awaited.all()).collect::<BTreeSet<_>>());
+            let peers = Vec::from_iter(directory.net.peers().into_iter().take(CONFIGURATION_CHECK_PEERS));
             let answers =
                 join_all(peers.iter().map(|&peer| directory.call(peer, &question, CALL_TIME))).await;
             let own = self.configuration_revision();
@@ -144,11 +97,7 @@ impl Replica {
             let newest = believed.values().copied().max().unwrap_or(0);
             rumours += usize::from(rumoured > 0);
             let has_asked = answers.is_empty() || answers.iter().any(Result::is_ok);
-            let answered = peers.iter().zip(&answers).filter(|(_, answer)| answer.is_ok());
-            let misses_members = !awaited.is_met_by(&answered.map(|(&peer, _)| peer).collect());
-            self.misses_members.store(misses_members, Ordering::Relaxed);
-            let must_wait = misses_members || self.is_outgrown() || self.lacks_note();
-            if (has_asked || silences >= SILENT_ATTEMPTS_MAX) && !must_wait {
+            if has_asked || silences >= SILENT_ATTEMPTS_MAX {
                 self.state.lock().raft.note_newest_revision(if rumours <= RUMOURS_HEEDED {
                     newest.max(rumoured)
                 } else {

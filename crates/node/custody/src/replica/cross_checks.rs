@@ -11,7 +11,7 @@ use hivemesh_trust::{Signers, Statement};
 
 use super::{Replica, ReplicaState};
 use crate::consensus::Configuration;
-use crate::limits::{CALL_TIME, COPIES_MIN, SAVE_BATCH_PARTS_MAX, TICK, VOTERS_OUTVOTING};
+use crate::limits::{CALL_TIME, COPIES_MIN, SAVE_BATCH_PARTS_MAX, TICK};
 use crate::opinions::Opinion;
 use crate::state_machine::{CouncilState, Owner, PartRecord};
 use crate::wire::{
@@ -104,12 +104,7 @@ impl Replica {
     }
 
     /// Signs the next signers' certificate for the leader, if each new signer in it answers a call as a member.
-    pub async fn certify(
-        &self,
-        from: PeerId,
-        Certify { signers, .. }: Certify,
-        leaving: bool,
-    ) -> Option<Signature> {
+    pub async fn certify(&self, from: PeerId, Certify { signers, .. }: Certify) -> Option<Signature> {
         let is_leader = |state: &ReplicaState| {
             state.leader.is_some_and(|(_, leader)| leader == from) && !state.liars.contains(&from)
         };
@@ -122,7 +117,7 @@ impl Replica {
                 || signers.peers.iter().copied().filter(|&peer| !present.has(peer)).collect::<Vec<_>>();
             let chain = &council_state.authority.chain;
             let replaces = chain.can_be_replaced_by([from, self.directory.net.id()]);
-            may_succeed(present, &signers, configuration, leaving)
+            may_succeed(present, &signers, configuration)
                 .then(|| (newcomers(), replaces, chain.dropped_by(&signers)))
         });
         let (newcomers, replaces, dropped) = newcomers.await?;
@@ -160,14 +155,10 @@ fn find_in<T>(state: &ReplicaState, find: impl Fn(&Configuration, &CouncilState)
     state.raft.state().map(|(configuration, council_state)| find(configuration, council_state))
 }
 
-/// Whether `next` is a valid successor. It must keep every signer that is still in the configuration. It may add sole
-/// signers only if this replica is `leaving` a council of at most three voters, and nobody could take its place.
-fn may_succeed(present: &Signers, next: &Signers, configuration: &Configuration, leaving: bool) -> bool {
-    let voters = configuration.next_voters();
-    let may_be_sole = |peer| {
-        present.sole.contains(peer) || (leaving && voters.len() <= VOTERS_OUTVOTING && present.has(*peer))
-    };
+/// Whether `next` is a valid successor. It must keep every signer that is still in the configuration, and let nobody new
+/// sign alone.
+fn may_succeed(present: &Signers, next: &Signers, configuration: &Configuration) -> bool {
     next.number == present.number + 1
         && configuration.replicas().all(|(_, peer, _)| next.has(peer) || !present.has(peer))
-        && next.sole.iter().all(may_be_sole)
+        && next.sole.iter().all(|peer| present.sole.contains(peer))
 }

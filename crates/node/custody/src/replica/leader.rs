@@ -9,7 +9,7 @@ use futures::channel::oneshot;
 use futures::future::join_all;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{HANDLERS_MAX, Identity};
-use hivemesh_trust::{LeaderCertificate, Precedence, RESTART_SKIP};
+use hivemesh_trust::{LeaderCertificate, Precedence};
 use hivemesh_world::history::Event;
 
 use super::snapshots::Snapshots;
@@ -42,8 +42,6 @@ pub struct LeaderState {
     announced: Option<Gathering>,
     /// A signers' certificate is being signed, or is on its way through the log.
     pub certifying: bool,
-    /// The chain's number must reach this. A sole signer that may have forgotten skips numbers, to mark its chain.
-    pub number_wanted: u64,
     /// How often it has leapt past the epochs of another history.
     pub leaps: u32,
     /// Since when the voters have been counted, for a change of configuration that would give up a vote.
@@ -151,12 +149,6 @@ impl Replica {
                     .succeeding(predecessors.clone()),
                 leader_certificate,
                 certifying: false,
-                number_wanted: match council_state.authority.chain.signers() {
-                    signers if raft.has_leapt() && signers.sole.contains(&me) => {
-                        signers.number + RESTART_SKIP
-                    }
-                    _ => 0,
-                },
                 leaps: 0,
                 roll_call: None,
                 identity: self.directory.net.identity().clone(),
@@ -220,15 +212,7 @@ impl Replica {
     }
 
     pub(super) fn tick_leader(self: &Arc<Self>, state: &mut ReplicaState) {
-        let ReplicaState {
-            raft,
-            leader_state: Some(leader_state),
-            liars,
-            heard,
-            suspects,
-            first_members,
-            ..
-        } = state
+        let ReplicaState { raft, leader_state: Some(leader_state), liars, heard, suspects, .. } = state
         else {
             return;
         };
@@ -262,7 +246,7 @@ impl Replica {
         if leader_state.ticks.is_multiple_of(ENTRY_TICKS.max(slowdown.into())) {
             self.propose_entry(raft, leader_state);
         }
-        self.reconfigure(raft, leader_state, heard, first_members);
+        self.reconfigure(raft, leader_state, heard);
     }
 
     fn poll_members(
@@ -401,9 +385,6 @@ impl Replica {
                 inventory.first_council = FirstCouncil::Unknown;
             }
             answers.push((member, inventory));
-        }
-        if parts_to_search.iter().any(|(_, record)| record.in_census && !record.is_in_review()) {
-            self.merge_former_councils(&mut answers).await;
         }
         let mut results = SearchResults::default();
         answers.into_iter().for_each(|(member, inventory)| results.add(member, inventory));

@@ -30,9 +30,9 @@ mod commit;
 mod configuration_check;
 mod cross_checks;
 mod former_leaders;
-mod former_split;
 mod last_saves;
 mod leader;
+mod lone_voter;
 mod neglect;
 mod reconfiguration;
 mod requests;
@@ -40,7 +40,6 @@ mod review;
 mod seconding;
 mod snapshot_check;
 mod snapshots;
-mod sole_voter;
 mod spares;
 mod unrepaired;
 mod untaken;
@@ -75,7 +74,6 @@ use leader::LeaderState;
 pub use neglect::LEADER_WATCHED_EVERY;
 use neglect::Neglect;
 pub use review::OpenReview;
-pub use sole_voter::FirstMembers;
 pub use unrepaired::COPIES_COUNTED_EVERY;
 use validation::Candidacy;
 
@@ -95,12 +93,6 @@ pub struct Replica {
     /// Set when a write fails or the replica is removed. To the rest of the council, that looks like a crash.
     stopped: AtomicBool,
     outlived: AtomicBool,
-    /// Its log makes it the only voter, but a note on another disk says that the council has had others since.
-    outgrown: AtomicBool,
-    /// It was founded in this life, or that other disk has been read.
-    knows_its_past: AtomicBool,
-    /// It has restarted as the only voter, and too few of the members that it knew have answered.
-    misses_members: AtomicBool,
 }
 
 /// When each replica of the configuration last sent a message, and how far it then trusted its log.
@@ -130,7 +122,6 @@ struct ReplicaState {
     first_leaps: BTreeMap<PeerId, (u32, Instant)>,
     last_saves: LastSaves,
     neglect: Neglect,
-    first_members: FirstMembers,
     /// The signers of the generation before, if this node has founded this one in this life and knew them.
     predecessors: Option<Vec<PeerId>>,
 }
@@ -201,10 +192,9 @@ impl Replica {
             first_leaps: BTreeMap::new(),
             last_saves: LastSaves::default(),
             neglect: Neglect::default(),
-            first_members: FirstMembers::default(),
             predecessors: None,
         });
-        let (has_writes, snapshot_check, stopped, outlived, outgrown, knows_its_past) = Default::default();
+        let (has_writes, snapshot_check, stopped, outlived) = Default::default();
         let scope = layout.scope(council, generation);
         let replica = Arc::new(Self {
             council,
@@ -219,9 +209,6 @@ impl Replica {
             elsewhere: Arc::default(),
             stopped,
             outlived,
-            outgrown,
-            knows_its_past,
-            misses_members: AtomicBool::default(),
         });
         replica.with(|_| ());
         let writer = replica.clone();
@@ -318,7 +305,7 @@ impl Replica {
 
     /// Explains why the council has no leader. Only a voter can, since nobody sends a learner RequestVote.
     pub fn outage(&self) -> Option<Outage> {
-        if self.is_outgrown() || self.lacks_note() || self.misses_members() {
+        if self.has_no_voter_but(self.directory.net.id()) {
             return None;
         }
         let ReplicaState { raft, heard, .. } = &*self.state.lock();

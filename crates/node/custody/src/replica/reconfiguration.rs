@@ -10,17 +10,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use hivemesh_ids::PeerId;
 use hivemesh_trust::{Chain, Endorsement, Signers, SignersCertificate, Statement};
-use rand::Rng as _;
 
 use super::leader::LeaderState;
-use super::{FirstMembers, Heard, Replica};
+use super::{Heard, Replica};
 use crate::consensus::{ConfChange, Configuration, RaftNode, is_met_after};
-use crate::limits::{CALL_TIME, MEMBER_LATE, REPLICAS_MAX, SLOW_CALL_TIME, TICK, VOTERS_OUTVOTING};
+use crate::limits::{CALL_TIME, MEMBER_LATE, SLOW_CALL_TIME, TICK, VOTERS_MIN};
 use crate::scheduler::VoterPlan;
-use crate::snapshots::calendar::own_date_s;
-use crate::state_machine::{Authority, Command, CouncilState};
+use crate::state_machine::{Command, CouncilState};
 use crate::wire::Certify;
 
 /// Once a certificate has enough signatures, it waits a round trip more for those with which it could replace the
@@ -38,10 +35,9 @@ impl Replica {
         raft: &mut RaftNode<CouncilState>,
         leader_state: &mut LeaderState,
         heard: &Heard,
-        first_members: &FirstMembers,
     ) {
         let roll_call = leader_state.roll_call.take();
-        let Some((configuration, state @ CouncilState { authority, .. })) = raft.state() else { return };
+        let Some((configuration, CouncilState { authority, .. })) = raft.state() else { return };
         if !(leader_state.scheduler.hears_a_majority(configuration) && raft.can_reconfigure()) {
             return;
         }
@@ -51,20 +47,13 @@ impl Replica {
         };
         let planned =
             leader_state.scheduler.plan_voters(configuration, is_ready, |replica| raft.is_missing(replica));
-        let mut conf_change = match &planned {
+        let conf_change = match &planned {
             Some(VoterPlan::ConfChange(conf_change)) => conf_change.clone(),
             _ => ConfChange::default(),
         };
-        // A lone newcomer is promoted only when the founder leaves, and is never noted.
-        let promoted = conf_change.promote.iter().filter_map(|&replica| configuration.peer(replica));
-        if conf_change.promote.len() > 1 && first_members.lacks((configuration, state), promoted) {
-            conf_change.promote.clear();
-            // The planner drops no spare learner while it promotes, so they would pile up until no change fits.
-            if configuration.replicas().count() >= REPLICAS_MAX / 2 {
-                conf_change.add_learners.clear();
-            }
-        }
-        let sole = limit_shrinking(&mut conf_change, configuration, authority, leader_state.certifying);
+        // The only voter stops signing alone once it has company, and nobody ever begins to.
+        let voters = configuration.next_voters();
+        let sole = if voters.len() < VOTERS_MIN { voters } else { Vec::new() };
         let staying =
             configuration.replicas().map(|(_, peer, _)| peer).chain(conf_change.add_learners.iter().copied());
         // A new signer must answer the others, so one that has fallen silent is left out. It would hold up the rest.
@@ -79,13 +68,10 @@ impl Replica {
                 && known.number >= present.number
                 && known.has(self.directory.net.id())
         });
-        let skips = leader_state.number_wanted > 0 && present.sole.contains(&self.directory.net.id());
-        let must_skip = skips && present.number < leader_state.number_wanted;
-        if (wanted != *present || must_skip || is_outnumbered == Some(true))
+        if (wanted != *present || is_outnumbered == Some(true))
             && !std::mem::replace(&mut leader_state.certifying, true)
         {
-            let number = if skips { self.dated_number(present) } else { present.number + 1 };
-            let next = Signers { number, ..wanted };
+            let next = Signers { number: present.number + 1, ..wanted };
             self.world().spawn(self.clone().certify_signers(
                 leader_state.leader_certificate.term,
                 authority.chain.clone(),
@@ -114,15 +100,6 @@ impl Replica {
             tracing::debug!(council = self.council, ?conf_change, "changing the configuration");
             raft.propose_conf_change(&conf_change);
         }
-    }
-
-    /// Each certificate that a restarted voter signs alone tells the date, so that the last tells when the council grew. Its
-    /// own clock may have gone back with its disk, and by then it has members to ask.
-    fn dated_number(&self, present: &Signers) -> u64 {
-        let (directory, world) = (&self.directory, self.world());
-        let date_s = directory.calendar.known_s(world, Duration::MAX).unwrap_or(own_date_s(world));
-        let known = directory.with_chain(self.council, |known| known.signers().number);
-        present.number_after_restart(known.unwrap_or(0), date_s, world.rng().random())
     }
 
     /// False if it only puts learners in the places of silent voters, which must not wait.
@@ -183,29 +160,4 @@ impl Replica {
         }
         chain.signers().choose(&given)
     }
-}
-
-/// Postpones any change that would leave fewer than three voters, until those are certified to sign alone. Returns
-/// the sole signers that the next certificate should name.
-fn limit_shrinking(
-    conf_change: &mut ConfChange,
-    configuration: &Configuration,
-    authority: &Authority,
-    is_certifying: bool,
-) -> Vec<PeerId> {
-    let (now, is_few) = (configuration.next_voters(), |voters: &[PeerId]| voters.len() < VOTERS_OUTVOTING);
-    let is_voter = |replica: &_| configuration.voters().any(|(voter, _)| voter == *replica);
-    while now.len() > VOTERS_OUTVOTING
-        && is_few(&configuration.voters_after(conf_change))
-        && let Some(last) = conf_change.remove.iter().rposition(is_voter)
-    {
-        conf_change.remove.remove(last);
-    }
-    let after = configuration.voters_after(conf_change);
-    if is_few(&after) && (is_certifying || !authority.admits(&after)) {
-        conf_change.remove.retain(|replica| !is_voter(replica));
-        conf_change.promote.clear();
-    }
-    let sole = [now, after].into_iter().filter(|voters| is_few(voters)).flatten();
-    sole.collect::<BTreeSet<_>>().into_iter().collect()
 }

@@ -100,13 +100,6 @@ impl Replica {
         Some([Command::Doubt { epoch }].into_iter().chain(go_on).collect())
     }
 
-    /// Whether this replica's council began from an old disk, and this node has since found the one that it forgot.
-    pub fn has_given_way(&self) -> bool {
-        let state = self.state.lock();
-        let Some((_, CouncilState { authority, .. })) = state.raft.state() else { return false };
-        self.directory.with_chain(self.council, |known| authority.chain.gives_way_to(known)) == Some(true)
-    }
-
     /// Whether a follower may append these. A voucher that it doubts may be a newcomer's, so the leader is not accused.
     pub(super) fn admits_review(&self, leader: PeerId, commands: &[SignedCommand]) -> bool {
         commands.iter().all(|signed| match &signed.command {

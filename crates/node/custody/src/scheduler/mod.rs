@@ -42,7 +42,9 @@ pub use voter_planner::VoterPlan;
 
 use crate::config::Layout;
 use crate::consensus::{Configuration, ReplicaId};
-use crate::limits::{COPIES_MIN, MEMBER_AWAITED, MEMBER_DOUBTED, MEMBER_LATE, SEARCH_EVERY, TICK};
+use crate::limits::{
+    COPIES_MIN, MEMBER_AWAITED, MEMBER_DOUBTED, MEMBER_LATE, SEARCH_EVERY, TICK, VOTERS_MIN,
+};
 use crate::snapshots::MemberStatus;
 use crate::state_machine::{Command, Copies, CouncilState, Owner, PartRecord};
 use crate::{AbandonedCopy, Gathering, WaitingPart};
@@ -475,22 +477,24 @@ impl Scheduler {
         let lacks_voters =
             2 * voters.iter().filter(|&&voter| self.members.is_dead(voter)).count() >= voters.len();
         let is_new = self.time_as_leader() < MEMBER_AWAITED;
+        // The last two voters stay on the list, unless a newcomer can take the place of one.
+        let are_last_voters = voters.len() <= VOTERS_MIN
+            && self.members.available().all(|(peer, report)| !report.writable || voters.contains(&peer));
         for peer in self.live_members() {
             let Some(member) = self.members.all.get_mut(&peer) else { continue };
             let Some(report) = &member.report else { continue };
             let tasks = tasks.remove(&Owner { peer, life: report.life }).unwrap_or_default();
             let replica = configuration.replica_of(peer);
-            // The last voter has nobody to hand over to, and with fewer than two others nothing can be saved.
-            let last = takers == 0 && voters.iter().all(|&voter| voter == peer);
+            let stays_listed = are_last_voters && voters.contains(&peer);
             let is_needed =
                 !tasks.is_empty() || relied_on.contains(&peer) || (is_searching && report.has_copies);
-            let is_done = replica.is_none() && (!is_needed || takers < COPIES_MIN - 1);
+            let is_done = (replica.is_none() || stays_listed) && (!is_needed || takers < COPIES_MIN - 1);
             let assignment = Assignment {
                 life: report.life,
                 released: report.leaving
                     && notices.in_review == 0
                     && !self.members.distrusted.contains(&peer)
-                    && (last || is_done),
+                    && is_done,
                 tasks,
                 partners: ring.partners(peer, report.site, member.began_ms),
                 voters: voters.clone(),

@@ -21,19 +21,10 @@ pub const STRANGERS_AWAITED: Duration = Duration::from_secs(12);
 const ABSENT_AWAITED: Duration = Duration::from_secs(60);
 /// After this many failures to send a copy, a member's word counts only beside another's.
 const FAILED_FETCHES_MAX: u32 = 3;
-/// A council's own epochs follow one another, and a second council's begin with a leap. One leap in a thousand ends this
-/// near to the record's epoch, and only if that has leapt too.
-const EPOCHS_NEAR: u32 = 1 << 10;
-
-/// The members that the record names when the review begins. Anybody else may be made up, or of a second council.
+/// The members that the record names when the review begins. Anybody else may be made up.
 #[derive(Clone, Default)]
 pub struct KnownMembers {
     replicas: BTreeSet<PeerId>,
-    /// With the owners and the holders.
-    all: BTreeSet<PeerId>,
-    founder: Option<PeerId>,
-    /// The step of each recorded save.
-    steps: BTreeMap<PartId, u64>,
     /// An earlier leader has let some parts go on. The record may since have stopped naming those that it waited for.
     is_taken_over: bool,
 }
@@ -44,8 +35,6 @@ pub struct Review {
     /// Those whom every part waits for.
     awaited: BTreeSet<PeerId>,
     answered: BTreeSet<PeerId>,
-    /// Those who say that they have been in no second council.
-    of_one_history: BTreeSet<PeerId>,
     evidence: BTreeMap<PartId, BTreeMap<Label, Evidence>>,
     failed_fetches: BTreeMap<PeerId, u32>,
 }
@@ -83,17 +72,7 @@ impl KnownMembers {
     pub fn of(council_state: &CouncilState) -> Self {
         let (chain, records) = (&council_state.authority.chain, || council_state.records.values());
         let replicas: BTreeSet<_> = chain.signers().peers.iter().copied().collect();
-        let holders = records().flat_map(|record| &record.saved).flat_map(|saved| saved.holders.clone());
-        let owners = records().filter_map(|record| Some(record.owner?.peer));
-        Self {
-            all: holders.chain(owners).chain(replicas.clone()).collect(),
-            replicas,
-            founder: chain.founder(),
-            steps: (council_state.records.iter())
-                .filter_map(|(&part, record)| Some((part, record.saved_version()?.step)))
-                .collect(),
-            is_taken_over: !records().all(PartRecord::is_in_review),
-        }
+        Self { replicas, is_taken_over: !records().all(PartRecord::is_in_review) }
     }
 }
 
@@ -116,10 +95,7 @@ impl Review {
     /// The vouchers must have been verified.
     pub fn add(&mut self, member: PeerId, testimonies: Vec<Testimony>) {
         self.answered.insert(member);
-        for Testimony { part, copies: Copies { label, holders }, since, vouchers, is_of_one_history } in
-            testimonies
-        {
-            self.of_one_history.extend(is_of_one_history.then_some(member));
+        for Testimony { part, copies: Copies { label, holders }, since, vouchers } in testimonies {
             let evidence = self.evidence.entry(part).or_default().entry(label).or_default();
             evidence.witnesses.insert(member);
             evidence.since = evidence.since.max(since);
@@ -182,9 +158,6 @@ impl Review {
         }
         let newest_first = self.evidence.get(&part).into_iter().flatten().rev();
         for (&label, evidence) in newest_first.filter(|&(&label, _)| record.may_be_followed_by(label)) {
-            if record.has_more_steps_than(label) && !self.follows_a_loss(record, label, evidence) {
-                continue;
-            }
             let Ok(vouchers) = <[Voucher; 2]>::try_from(evidence.vouchers.clone()) else {
                 let has_a_share = |one: &PeerId| {
                     named().any(|peer| peer == one) || self.knows_a_later_one((part, record), one)
@@ -264,34 +237,6 @@ impl Review {
         let away: BTreeSet<_> = evidence.holders.iter().filter(is_away).copied().collect();
         (!away.is_empty()).then(|| Memory { witness, holders: away.into_iter().take(PARTNERS).collect() })
     }
-
-    /// Whether a save with fewer steps than the recorded one follows a loss that the council has forgotten, and is not of
-    /// a founder's second council. Only the founder and its newcomers would sign for that, and only after a leap.
-    fn follows_a_loss(&self, record: &PartRecord, label: Label, evidence: &Evidence) -> bool {
-        let last = record.saved_version().unwrap_or_default().max(record.lineage.since);
-        // Another part that has gone on from its recorded save, after the same leap, shows whose leap that was.
-        let shares_the_leap = |(part, labels): (&PartId, &BTreeMap<Label, Evidence>)| {
-            labels.iter().any(|(other, evidence)| {
-                other.version.epoch.abs_diff(label.version.epoch) < EPOCHS_NEAR
-                    && self.known.steps.get(part).is_some_and(|&step| step <= other.version.step)
-                    && self.old_members_behind(evidence) >= 2
-            })
-        };
-        // A voucher may be from a second council, so only witnesses count here.
-        let of_one_history = evidence.witnesses.intersection(&self.of_one_history);
-        label.version.epoch.saturating_sub(last.epoch) < EPOCHS_NEAR
-            || of_one_history.filter(|&&one| Some(one) != self.known.founder).count() >= 2
-            || self.old_members_behind(evidence) >= evidence.vouchers.len()
-            || self.evidence.iter().any(shares_the_leap)
-    }
-
-    /// How many of those on record bear it out, besides the founder.
-    fn old_members_behind(&self, evidence: &Evidence) -> usize {
-        let signers = evidence.vouchers.iter().map(|voucher| &voucher.receipt.holder);
-        let all: BTreeSet<_> = signers.chain(&evidence.witnesses).collect();
-        let is_old = |&&one: &&PeerId| self.known.all.contains(&one) && Some(one) != self.known.founder;
-        all.into_iter().filter(is_old).count()
-    }
 }
 
 #[cfg(test)]
@@ -316,39 +261,20 @@ mod tests {
         Copies { label: Checkpoint::new(PART, state, 0).label, holders }
     }
 
-    /// The record names 1 to 9. Of those, 1 is the founder, 1 to 3 are replicas, 4 and 5 hold the part, and 9 is away.
-    /// Those from 30 on have been in no second council.
+    /// The record names 1 to 9. Of those, 1 to 3 are replicas, 4 and 5 hold the part, and 9 is away.
     fn verdict_on(claims: &[(u8, Copies)]) -> Verdict {
-        verdict_beside(claims, &[])
-    }
-
-    /// The `others` are claims about a second part, which is on record at the same step.
-    fn verdict_beside(claims: &[(u8, Copies)], others: &[(u8, Copies)]) -> Verdict {
         let ids = |last| (1..=last).map(|number| member(number).id()).collect();
-        let founder = Some(member(1).id());
-        let steps = [(PART, 50), (PartId(1), 50)].into();
-        let known = KnownMembers { replicas: ids(3), all: ids(9), founder, steps, is_taken_over: false };
+        let known = KnownMembers { replicas: ids(3), is_taken_over: false };
         let mut review = Review::new([], known);
         (1..9).for_each(|number| review.add(member(number).id(), Vec::new()));
-        let all =
-            claims.iter().map(|claim| (PART, claim)).chain(others.iter().map(|claim| (PartId(1), claim)));
-        for (part, (number, copies)) in all.map(|(part, claim)| (part, claim.clone())) {
+        for (part, (number, copies)) in claims.iter().map(|claim| (PART, claim.clone())) {
             let (digest, holder) = (copies.label.hash(part), member(number).id());
             let entries = vec![ReceiptEntry { digest, serial: 0, base: None, elapsed_s: None }];
             let signature = StorageReceipt::sign(&member(number), &entries);
             let voucher =
                 Voucher { receipt: StorageReceipt { holder, entries, signature }, certificate: None };
             let since = Version::default();
-            review.add(
-                holder,
-                vec![Testimony {
-                    part,
-                    copies,
-                    since,
-                    vouchers: vec![voucher],
-                    is_of_one_history: number >= 30,
-                }],
-            );
+            review.add(holder, vec![Testimony { part, copies, since, vouchers: vec![voucher] }]);
         }
         let record = PartRecord { epoch: 1 << 21, saved: Some(copies(1, 50, &[4, 5])), ..Default::default() };
         review.verdict((PART, &record), (true, ABSENT_AWAITED), member(2).id())
@@ -367,16 +293,7 @@ mod tests {
     }
 
     #[test]
-    fn a_save_with_fewer_steps_is_not_taken_from_the_founder_and_its_newcomers() {
-        let held_by = |holders: &[u8]| {
-            verdict_on(&Vec::from_iter(holders.iter().map(|&one| (one, copies(1 << 17, 5, &[one])))))
-        };
-        assert_eq!(held_by(&[1, 20, 21, 6]), Verdict::GoOn(None));
-        assert!(matches!(held_by(&[20, 21, 6, 7]), Verdict::GoOn(Some(_))));
-    }
-
-    #[test]
-    fn a_review_passes_over_no_save_on_newcomers_that_it_can_tell_from_a_lie_and_from_a_second_councils() {
+    fn a_review_passes_over_no_save_on_newcomers_that_it_can_tell_from_a_lie() {
         let remembered = verdict_on(&[(3, copies(1, 60, &[20, 21, 22])), (23, copies(1, 55, &[23]))]);
         assert!(matches!(remembered, Verdict::Await(_)));
         let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(3, 5, &[one]))));
@@ -392,26 +309,7 @@ mod tests {
     }
 
     #[test]
-    fn a_save_with_fewer_steps_is_taken_from_newcomers_if_old_members_have_saved_after_the_same_leap() {
-        let held = |epoch, step, holders: [u8; 2]| holders.map(|one| (one, copies(epoch, step, &[one])));
-        let beside = |others: [_; 2]| verdict_beside(&held(1 << 17, 5, [20, 21]), &others);
-        assert!(matches!(beside(held((1 << 17) + 2, 70, [6, 7])), Verdict::GoOn(Some(_))));
-        for others in [held(1 << 17, 70, [1, 6]), held(1 << 17, 9, [6, 7]), held(1 << 18, 70, [6, 7])] {
-            assert_eq!(beside(others), Verdict::GoOn(None));
-        }
-    }
-
-    #[test]
-    fn a_save_with_fewer_steps_is_taken_from_two_newcomers_that_have_been_in_no_second_council() {
-        let held_by = |holders: [u8; 3]| verdict_on(&holders.map(|one| (one, copies(1 << 17, 5, &[one]))));
-        assert!(matches!(held_by([20, 30, 31]), Verdict::GoOn(Some(_))));
-        assert_eq!(held_by([20, 21, 30]), Verdict::GoOn(None));
-    }
-
-    /// A second council's members would say just the same.
-    #[test]
-    #[should_panic(expected = "the later save is passed over")]
-    fn known_bug_a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know() {
+    fn a_review_passes_over_no_save_after_a_leap_of_which_only_newcomers_know() {
         let since_a_loss = verdict_on(&[20, 21, 22].map(|one| (one, copies(1 << 17, 5, &[one]))));
         assert_ne!(since_a_loss, Verdict::GoOn(None), "the later save is passed over");
     }

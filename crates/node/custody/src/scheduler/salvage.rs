@@ -7,13 +7,11 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_ids::{PartId, PeerId};
 
 use crate::checkpoint::{Digest, Label};
-use crate::directory::Histories;
 use crate::import::IMPORTED;
 use crate::limits::{COPIES_OF_SHARD, HOLDERS_MAX};
-use crate::membership::Disowners;
 use crate::receipt::Voucher;
 use crate::state_machine::{Command, Copies, CouncilState, PartRecord};
 use crate::wire::{DiskInventory, FirstCouncil};
@@ -25,7 +23,6 @@ pub struct SearchResults {
     vouchers: Vec<Voucher>,
     had_lost: BTreeMap<PartId, BTreeSet<PeerId>>,
     first_council: BTreeMap<PeerId, FirstCouncil>,
-    disowners: Disowners<PeerId>,
 }
 
 /// Who says what of one checkpoint.
@@ -43,31 +40,7 @@ struct CopyEvidence {
 impl SearchResults {
     /// Only for a member that has answered. A chain in its answer must have been verified.
     pub fn add(&mut self, member: PeerId, inventory: DiskInventory) {
-        let DiskInventory {
-            held,
-            vouchers,
-            in_snapshots,
-            remembered,
-            had_lost,
-            first_council,
-            disowned,
-            joined,
-            followed,
-            former: _,
-            skips: _,
-        } = inventory;
-        let history = |histories: Histories, version: Version| {
-            histories.into_iter().flatten().find(|one| one.0 == version.generation).map(|one| one.1)
-        };
-        for (part, version) in disowned {
-            self.disowners.add(member, history(joined, version), part, version);
-        }
-        let known = held.iter().copied().chain(remembered.iter().map(|(part, copies)| (*part, copies.label)));
-        for (part, Label { version, .. }) in known {
-            // It may have stopped before it had written down the chain that it went over to.
-            let history = history(joined, version).or(history(followed, version));
-            self.disowners.add_in_favour(member, history, part, version);
-        }
+        let DiskInventory { held, vouchers, in_snapshots, remembered, had_lost, first_council } = inventory;
         self.first_council.insert(member, first_council);
         had_lost.into_iter().for_each(|part| _ = self.had_lost.entry(part).or_default().insert(member));
         let mut vouched = BTreeMap::<Digest, usize>::new();
@@ -173,8 +146,6 @@ impl SearchResults {
         let mut newest_first: Vec<_> = self.parts.get(&part).into_iter().flatten().collect();
         newest_first.retain(|(label, _)| {
             (label.version.generation, label.version.epoch) <= (generation, record.epoch)
-                && (!self.disowners.rule_out(part, label.version)
-                    || record.saved_digest() == Some(label.digest))
                 && (label.rollback <= ordered || !record.given_up)
                 && (record.given_up
                     || !record.is_just_rolled_back()

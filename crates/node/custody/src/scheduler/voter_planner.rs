@@ -13,7 +13,7 @@ use super::placement::lottery_number;
 use super::voter_rank::VoterRank;
 use crate::config::VOTERS_OF_SEVERAL;
 use crate::consensus::{ConfChange, Configuration, ReplicaId, Role, VOTERS_SAFE_MIN};
-use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX, VOTERS_OUTVOTING};
+use crate::limits::{MEMBER_DOUBTED, MEMBER_LATE, REPLICAS_MAX, VOTERS_MIN, VOTERS_OUTVOTING};
 
 /// Learners that are kept ready to vote. Each takes about 5 s to replace, and costs the leader what a voter does.
 const SPARE_LEARNERS: usize = 3;
@@ -222,8 +222,16 @@ impl VoterPlanner {
         let mut silent = silent.into_iter();
         let mut voting = groups.present.len() + leaving.len();
         for (_, replica) in leaving {
-            // Fewer would have to sign alone, which the leaver doesn't allow while it can be replaced.
-            if replaceable && size == VOTERS_OUTVOTING {
+            // Two can't outvote a liar, so the leaver stays while it can be replaced.
+            if replaceable && size <= VOTERS_OUTVOTING {
+                break;
+            }
+            // The last two stay on the list, so that the council goes on whenever both run.
+            if voting <= VOTERS_MIN {
+                for (_, silent) in silent.by_ref().filter(|_| !replaceable) {
+                    size -= 1;
+                    conf_change.remove.push(silent);
+                }
                 break;
             }
             voting -= 1;
@@ -240,7 +248,7 @@ impl VoterPlanner {
         for (VoterRank { peer, .. }, replica) in silent {
             let away = members.silence(peer).max(self.lag(replica, members));
             let floor = match members.live(peer) {
-                Some(report) if report.leaving => 1,
+                Some(report) if report.leaving => VOTERS_MIN,
                 _ if away >= VOTER_GIVEN_UP => VOTERS_SAFE_MIN - 1,
                 _ if replaceable || !members.is_dead(peer) || away < VOTER_AWAITED => self.voters_wanted,
                 _ => VOTERS_SAFE_MIN,
@@ -248,7 +256,8 @@ impl VoterPlanner {
             if size > floor {
                 size -= 1;
                 conf_change.remove.push(replica);
-                may_return = (floor > 1 && !self.liars.contains(&peer)).then_some(replica).or(may_return);
+                may_return =
+                    (floor > VOTERS_MIN && !self.liars.contains(&peer)).then_some(replica).or(may_return);
             }
         }
         self.unpaired = may_return.filter(|_| size.is_multiple_of(2) && size + 1 >= PAIRS_FROM);

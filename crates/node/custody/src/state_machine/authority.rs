@@ -6,7 +6,7 @@ use hivemesh_ids::PeerId;
 use hivemesh_trust::{Chain, Endorsement, SIGNERS, SignersCertificate};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{REPLICAS_MAX, VOTERS_OUTVOTING};
+use crate::limits::{REPLICAS_MAX, VOTERS_MIN};
 
 /// A smaller council has no quota. It needs every node, and one share would be a large part of the model anyway.
 const QUOTA_FROM_SIGNERS: usize = 5;
@@ -45,17 +45,13 @@ impl Authority {
     }
 
     /// Whether all of these may be voters. They must be signers, so that whoever wins an election can show a leader
-    /// certificate, and have the next signers certified.
+    /// certificate, and have the next signers certified. Only one that still signs alone may be the only voter.
     pub fn admits(&self, voters: &[PeerId]) -> bool {
         let signers = self.chain.signers();
         let may_vote = |&voter: &PeerId| {
-            if voters.len() < VOTERS_OUTVOTING { signers.sole.contains(&voter) } else { signers.has(voter) }
+            if voters.len() < VOTERS_MIN { signers.sole.contains(&voter) } else { signers.has(voter) }
         };
         voters.iter().all(may_vote)
-    }
-
-    pub fn former_signers(&self) -> impl Iterator<Item = PeerId> {
-        self.former.iter().copied()
     }
 
     pub fn has_sole_signer(&self) -> bool {

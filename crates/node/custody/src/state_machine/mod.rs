@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 pub use authority::Authority;
 pub use lineage::Lineage;
-pub use review::{EPOCH_LEAP_MAX, EPOCH_LEAP_MIN, LaterSave};
+pub use review::{EPOCH_LEAP_MAX, LaterSave};
 pub use signed::SignedCommand;
 
 use crate::checkpoint::{Digest, Label};

@@ -198,6 +198,7 @@ fn a_founder_that_really_is_alone_resumes_after_a_restart() {
         swarm.serve_all(10).await;
         swarm.kill(&[0]);
         swarm.restart(0).await;
+        swarm.confirm(0);
         swarm.serve_all(25).await;
     });
 }

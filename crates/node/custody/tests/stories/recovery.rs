@@ -430,6 +430,7 @@ fn an_organiser_that_is_cut_off_and_recovers_the_council_loses_no_save() {
                 swarm.wait(5).await;
                 swarm.kill(&[11]);
                 swarm.restart(11).await;
+                swarm.confirm(11);
             }
             swarm.wait(150).await;
             let says_why = swarm.has_trouble(11, "has under three members");

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hivemesh_testbed::{SimDisk, Testbed, run};
+use hivemesh_testbed::{Testbed, run};
 
 use crate::deaths::kill_voters;
 use crate::stale::last_saves;
@@ -13,6 +13,12 @@ async fn assert_one_leads(swarm: &Swarm) {
     let is_told = |node| swarm.has_trouble(node, "hivemesh order recover 0");
     assert!(!swarm.leaders().is_empty() || swarm.up().into_iter().all(is_told));
     assert!(!swarm.leaders().is_empty(), "the council needs an order");
+}
+
+async fn assert_needs_the_order(swarm: &Swarm) {
+    swarm.wait(120).await;
+    assert!(swarm.leaders().is_empty());
+    assert!(swarm.up().into_iter().all(|node| swarm.has_trouble(node, "hivemesh order recover 0")));
 }
 
 /// Two of the four may have old disks, and have made a save with the fifth.
@@ -32,7 +38,6 @@ fn known_bug_five_voters_can_spare_one_after_a_blackout() {
 /// The founder dies as the only voter, and more members come.
 async fn without_the_only_voter(bed: Testbed) -> Swarm {
     let mut swarm = Swarm::new(bed, 16);
-    swarm.organiser_folder = Some(SimDisk::apart());
     swarm.grow(2).await;
     swarm.settle(60).await;
     swarm.kill(&[0]);
@@ -41,11 +46,13 @@ async fn without_the_only_voter(bed: Testbed) -> Swarm {
 }
 
 #[test]
-fn a_founder_that_loses_its_disk_as_the_only_voter_goes_on_with_no_order() {
+fn a_founder_that_loses_its_disk_as_the_only_voter_waits_for_the_order() {
     run(252, async |bed| {
         let mut swarm = without_the_only_voter(bed).await;
         swarm.machine(0).disk().wipe();
         swarm.restart(0).await;
+        assert_needs_the_order(&swarm).await;
+        swarm.recover(0, &swarm.organiser, 1).await.unwrap();
         swarm.settle(150).await;
         swarm.train(true);
         swarm.save_all(30).await;
@@ -57,7 +64,6 @@ fn a_founder_that_loses_its_disk_as_the_only_voter_goes_on_with_no_order() {
 fn a_founder_with_an_empty_disk_does_not_begin_again_on_the_word_of_a_member_that_is_out_of_date() {
     run(253, async |bed| {
         let mut swarm = Swarm::new(bed, 16);
-        swarm.organiser_folder = Some(SimDisk::apart());
         swarm.grow(2).await;
         swarm.settle(60).await;
         swarm.kill(&[1]);
@@ -71,9 +77,9 @@ fn a_founder_with_an_empty_disk_does_not_begin_again_on_the_word_of_a_member_tha
     });
 }
 
-/// The same, and the organiser's folder is empty too. `order recover` would found a council that never gave way.
+/// The same, while the swarm that it has forgotten runs out of its reach.
 #[test]
-fn a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_that_it_forgot() {
+fn a_founder_with_an_empty_disk_starts_no_second_council() {
     for newcomers in [0, 3] {
         run(253, async |bed| {
             let mut swarm = Swarm::new(bed, 16);
@@ -85,25 +91,22 @@ fn a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_tha
             swarm.settle(180).await;
             swarm.rest().await;
             let (old, saves) = (swarm.up(), last_saves(&swarm));
-            swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
             old.iter().for_each(|&node| swarm.machine(node).pause(false));
             swarm.isolate(&old);
             swarm.machine(0).disk().wipe();
-            swarm.organiser_folder.iter().for_each(|folder| folder.wipe());
             swarm.restart(1).await;
             swarm.restart(0).await;
             swarm.grow(newcomers).await;
             swarm.isolate(&old);
             old.iter().for_each(|&node| swarm.machine(node).resume());
             swarm.train(true);
-            swarm.until("both halves have leaders", 120, |swarm| swarm.leaders().len() == 2).await;
-            swarm.wait(60).await;
+            swarm.wait(180).await;
+            assert!(matches!(swarm.leaders()[..], [(leader, _)] if old.contains(&leader)));
 
             swarm.bed.heal();
             swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
             swarm.settle(180).await;
             swarm.save_all(40).await;
-            swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
             swarm.save_all(40).await;
             for (part, save) in swarm.parts().zip(saves) {
                 assert!(swarm.history(part).descends(swarm.saved(part), save.unwrap()), "{part:?}");
@@ -115,7 +118,7 @@ fn a_council_that_the_founder_starts_from_an_empty_disk_gives_way_to_the_one_tha
 /// The first saves are made before the newcomers vote. All but one of those are then away for a while.
 #[test]
 fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_voter() {
-    let needed_orders = [2, 5, 9].map(|stays| {
+    for stays in [2, 5, 9] {
         run(263, async |bed| {
             let mut swarm = Swarm::new(bed, 16);
             swarm.grow(2).await;
@@ -137,9 +140,9 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
                 swarm.restart(node).await;
             }
             swarm.wait(120).await;
-            // With some seeds the council has just grown to three, and those can't spare a disk.
-            let needs_order = swarm.has_trouble(0, "too many have lost their disks");
-            if needs_order {
+            // Its council had one voter or three, and neither can spare a disk.
+            if swarm.leaders().is_empty() {
+                assert!(swarm.has_trouble(0, "hivemesh order recover 0"));
                 swarm.recover(0, &swarm.organiser, 1).await.unwrap();
                 swarm.wait(60).await;
             }
@@ -149,10 +152,8 @@ fn a_founder_with_an_empty_disk_undoes_no_save_that_it_confirmed_as_the_only_vot
             swarm.settle(60).await;
             swarm.save_all(40).await;
             assert_eq!(swarm.losses(), 0);
-            needs_order
-        })
-    });
-    assert!(needed_orders.contains(&false), "no case went on without an order");
+        });
+    }
 }
 
 /// The others can't tell it from one that is cut off, and goes on with newcomers.

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use hivemesh_custody::read_checkpoint;
 use hivemesh_ids::{PartId, Version};
-use hivemesh_testbed::{DiskSnapshot, Testbed, run};
+use hivemesh_testbed::{DiskSnapshot, run};
 
 use crate::swarm::Swarm;
 
@@ -117,6 +117,9 @@ fn no_version_is_made_twice_although_every_disk_goes_back_again_and_again() {
             let (histories, mut begun) = (swarm.histories.lock().clone(), BTreeSet::new());
             for _ in 0..4 {
                 go_back(&mut swarm, &disks).await;
+                if nodes == 1 {
+                    swarm.confirm(0);
+                }
                 swarm.serve_all(60).await;
                 swarm.wait(20).await;
                 swarm.kill(&swarm.up());
@@ -330,222 +333,6 @@ fn stale_holders_keep_their_older_copies_while_they_lack_the_last_save() {
         swarm.bed.heal();
         swarm.until("it is served", 120, |swarm| swarm.served().contains_key(&part)).await;
         assert_eq!(swarm.history(part).restored(), older);
-    });
-}
-
-/// The founder returns with its first disk and an equally old organiser's folder, and some newcomers reach it while the old
-/// swarm can't. Returns those.
-async fn split_by_the_founder(bed: Testbed, restarts_first: usize, newcomers: usize) -> (Swarm, Vec<usize>) {
-    split_with(bed, restarts_first, [7, newcomers], [0.0; 2]).await
-}
-
-/// The founder's clock is wrong by `offsets_s`: while it is alone, and when it returns.
-pub async fn split_with(
-    bed: Testbed,
-    restarts_first: usize,
-    [members, newcomers]: [usize; 2],
-    offsets_s: [f64; 2],
-) -> (Swarm, Vec<usize>) {
-    let mut swarm = Swarm::new(bed, 16);
-    swarm.grow(1).await;
-    swarm.serve_all(10).await;
-    let first_disk = copy_disks(&swarm, &[0]);
-    for _ in 0..restarts_first {
-        swarm.kill(&[0]);
-        swarm.machine(0).set_clock(offsets_s[0], 0.0);
-        swarm.restart(0).await;
-        swarm.serve_all(25).await;
-    }
-    let mut swarm = swarm.trained_by(members).await;
-    swarm.kill(&[0]);
-    swarm.settle(120).await;
-    swarm.histories.lock().values_mut().for_each(|history| history.is_split = true);
-
-    (1..=members).for_each(|node| swarm.machine(node).pause(false));
-    swarm.isolate(&[0]);
-    swarm.organiser_folder.iter().for_each(|folder| folder.wipe());
-    swarm.machine(0).set_clock(offsets_s[1], 0.0);
-    go_back(&mut swarm, &first_disk).await;
-    swarm.grow(newcomers).await;
-    let half: Vec<_> = [0].into_iter().chain(members + 1..=members + newcomers).collect();
-    swarm.isolate(&half);
-    (1..=members).for_each(|node| swarm.machine(node).resume());
-    swarm.until("both halves have leaders", 120, |swarm| swarm.leaders().len() == 2).await;
-    swarm.wait(60).await;
-    (swarm, half)
-}
-
-#[test]
-fn a_council_that_the_founder_starts_from_its_first_disk_gives_way_to_the_one_that_it_forgot() {
-    for newcomers in [0, 1, 3, 9] {
-        println!("{newcomers} newcomers");
-        run(212, async |bed| {
-            let (swarm, half) = split_by_the_founder(bed, 0, newcomers).await;
-            let reader = *half.last().unwrap();
-            let ask = async |node, part| {
-                let saved = swarm.machine(node).run(swarm.life(node).archive.saved(part)).await.unwrap();
-                saved.unwrap().map(|saved| saved.version)
-            };
-            let (part, shown) = (PartId(0), swarm.served()[&PartId(0)].0);
-            let mut true_saves = Vec::new();
-            for part in swarm.parts() {
-                true_saves.push(ask(1, part).await);
-            }
-            let true_save = ask(1, part).await.unwrap();
-            assert!(newcomers < 2 || ask(reader, part).await > Some(true_save));
-
-            swarm.bed.heal();
-            // A newcomer knows nobody of the old swarm, which calls the founder at its old address.
-            swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
-            swarm.settle(180).await;
-            swarm.save_all(40).await;
-            let now = ask(reader, part).await;
-            assert!(now > Some(shown) && swarm.history(part).descends(now, true_save));
-            assert!(swarm.up().into_iter().all(|node| !swarm.has_trouble(node, "split")));
-            // From here on nothing is excused, and every part must have gone on from the first council's saves.
-            swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
-            swarm.save_all(40).await;
-            for (part, save) in swarm.parts().zip(true_saves) {
-                assert!(swarm.history(part).descends(swarm.saved(part), save.unwrap()), "{part:?}");
-            }
-            let abandoned = swarm.life(reader).custody.status().abandoned;
-            assert_eq!(abandoned.iter().any(|copy| half.contains(&swarm.index(copy.holder))), newcomers >= 2);
-        });
-    }
-}
-
-/// The two halves meet, and every part must go on from the first one's saves.
-pub async fn merge_into_the_first(swarm: Swarm) {
-    let mut true_saves = Vec::new();
-    for part in swarm.parts() {
-        let saved = swarm.machine(1).run(swarm.life(1).archive.saved(part)).await.unwrap();
-        true_saves.push(saved.unwrap().unwrap().version);
-    }
-    swarm.bed.heal();
-    swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
-    swarm.settle(180).await;
-    swarm.save_all(40).await;
-    swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
-    swarm.save_all(40).await;
-    for (part, save) in swarm.parts().zip(true_saves) {
-        assert!(swarm.history(part).descends(swarm.saved(part), save), "{part:?}");
-    }
-}
-
-#[test]
-fn two_councils_that_have_restarted_equally_often_merge() {
-    run(213, async |bed| merge_into_the_first(split_by_the_founder(bed, 1, 3).await.0).await);
-}
-
-#[test]
-fn the_first_council_stays_although_its_founder_had_restarted_more_often() {
-    run(216, async |bed| merge_into_the_first(split_by_the_founder(bed, 2, 7).await.0).await);
-}
-
-#[test]
-fn a_second_council_gives_way_although_the_founders_clock_has_gone_back_with_its_disk() {
-    run(217, async |bed| merge_into_the_first(split_with(bed, 1, [7, 3], [0.0, -3600.0]).await.0).await);
-}
-
-/// Its chain bears a later date than the second one's.
-#[test]
-fn the_first_council_stays_although_its_founders_clock_was_a_day_ahead() {
-    run(225, async |bed| {
-        let (swarm, _) = split_with(bed, 1, [7, 7], [86_400.0, 0.0]).await;
-        swarm.bed.heal();
-        swarm.wait(120).await;
-        let is_first =
-            |&(leader, _): &(usize, _)| (1..8).contains(&leader) && swarm.has_trouble(leader, "split");
-        assert!(swarm.leaders().iter().any(is_first), "the first council has given way");
-    });
-}
-
-/// Only dates tell which half came first, and the same ones would be heard if the first half's had been the wrong ones.
-#[test]
-#[should_panic(expected = "until one leads")]
-fn known_bug_two_councils_merge_although_the_founders_clock_was_a_day_ahead() {
-    run(225, async |bed| merge_into_the_first(split_with(bed, 1, [7, 7], [86_400.0, 0.0]).await.0).await);
-}
-
-#[test]
-fn a_second_council_gives_way_although_the_first_ones_members_have_all_restarted() {
-    run(218, async |bed| {
-        let (mut swarm, _) = split_by_the_founder(bed, 1, 3).await;
-        for node in 1..8 {
-            swarm.kill(&[node]);
-            swarm.restart(node).await;
-            swarm.wait(20).await;
-        }
-        swarm.wait(60).await;
-        merge_into_the_first(swarm).await;
-    });
-}
-
-#[test]
-fn a_member_that_slept_through_the_merge_leaves_the_second_council_after_the_first_ones_members_have_gone() {
-    run(224, async |bed| {
-        let (mut swarm, _) = split_by_the_founder(bed, 0, 3).await;
-        swarm.kill(&[10]);
-        swarm.bed.heal();
-        swarm.until("one leads", 120, |swarm| swarm.leaders().len() == 1).await;
-        swarm.settle(180).await;
-        swarm.grow(4).await;
-        for old in 1..8 {
-            swarm.wait(40).await;
-            swarm.machine(old).run(swarm.life(old).custody.leave()).await;
-            swarm.kill(&[old]);
-        }
-        swarm.restart(10).await;
-        swarm.until("it hosts", 120, |swarm| !swarm.life(10).custody.status().owned.is_empty()).await;
-    });
-}
-
-/// A few members that come back from a forgotten trial must not undo a larger run, so the organiser is left to choose.
-#[test]
-#[should_panic(expected = "until one leads")]
-fn known_bug_a_second_council_that_has_grown_to_twice_the_first_merges_with_it() {
-    run(213, async |bed| merge_into_the_first(split_with(bed, 0, [4, 9], [0.0; 2]).await.0).await);
-}
-
-#[test]
-fn a_council_that_stays_split_says_so_and_the_organiser_can_join_its_halves() {
-    run(213, async |bed| {
-        let (swarm, _) = split_with(bed, 0, [4, 9], [0.0; 2]).await;
-        swarm.bed.heal();
-        swarm.wait(120).await;
-        assert!(swarm.leaders().iter().all(|&(leader, _)| swarm.has_trouble(leader, "has split in two")));
-        swarm.recover(1, &swarm.organiser, 1).await.unwrap();
-        swarm.settle(180).await;
-        swarm.save_all(40).await;
-        // From here on nothing is excused.
-        swarm.histories.lock().values_mut().for_each(|history| history.is_split = false);
-        swarm.save_all(40).await;
-    });
-}
-
-#[test]
-fn a_founder_that_goes_back_while_it_is_the_only_voter_goes_on_with_its_learners() {
-    run(214, async |bed| {
-        let mut swarm = Swarm::new(bed, 8);
-        swarm.grow(1).await;
-        swarm.serve_all(10).await;
-        let first_disk = copy_disks(&swarm, &[0]);
-        swarm.grow(1).await;
-        swarm.settle(60).await;
-        go_back(&mut swarm, &first_disk).await;
-        swarm.trained_by(3).await;
-    });
-}
-
-#[test]
-fn a_founder_whose_members_have_all_gone_resumes_though_it_has_addresses_to_try() {
-    run(215, async |bed| {
-        let mut swarm = Swarm::new(bed, 8);
-        swarm.grow(2).await;
-        swarm.settle(60).await;
-        swarm.kill(&[0, 1]);
-        swarm.restart(0).await;
-        swarm.serve_all(150).await;
     });
 }
 

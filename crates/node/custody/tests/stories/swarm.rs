@@ -11,7 +11,7 @@ use hivemesh_custody::{
 use hivemesh_dht::{Dht, DhtConfig};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_net::{AccessPolicy, Certificate, Identity, Net, NetConfig};
-use hivemesh_testbed::{Machine, Nat, SimDisk, Testbed};
+use hivemesh_testbed::{Machine, Nat, Testbed};
 use hivemesh_trust::FoundingKey;
 use parking_lot::Mutex;
 
@@ -28,8 +28,6 @@ pub struct Swarm {
     pub histories: Histories,
     /// Whether only keys that the organiser has certified are members.
     pub invite_only: bool,
-    /// The first node's second disk.
-    pub organiser_folder: Option<SimDisk>,
     /// Councils place their parts independently, so two that have few each may choose the same nodes. If this is set,
     /// `settle` is content when each council's experts are on different nodes.
     pub councils_may_overlap: bool,
@@ -91,7 +89,6 @@ impl Swarm {
             orders: SnapshotOrders::default(),
             histories: Histories::default(),
             invite_only: false,
-            organiser_folder: Some(SimDisk::apart()),
             councils_may_overlap: false,
             training: Arc::default(),
             tenure: Mutex::default(),
@@ -148,7 +145,6 @@ impl Swarm {
         let invite_only = self.invite_only;
         let certificate = invite_only
             .then(|| Certificate::issue(&self.organiser, &Identity::from_seed([5; 32]), identity.id()));
-        let second_disk = self.organiser_folder.clone().filter(|_| node == 0);
         let life = machine.run(async {
             let net_config = NetConfig { certificate, ..NetConfig::new(identity.clone(), [7; 32]) };
             let net = Net::start(world.clone(), socket, net_config).unwrap();
@@ -166,9 +162,6 @@ impl Swarm {
             let archive =
                 Archive::new(net.clone(), dht.clone(), config.parts, config.councils, config.organiser);
             let custody = Custody::start(net.clone(), dht, config, host.clone()).await.unwrap();
-            if let Some(disk) = second_disk {
-                custody.keep_growth_note(Arc::new(disk));
-            }
             Life { custody, host, archive, net }
         });
         let life = life.await;
@@ -293,6 +286,12 @@ impl Swarm {
     pub async fn recover(&self, node: usize, key: &Identity, generation: u32) -> Result<(), RecoverError> {
         let recovery = self.life(node).custody.recover(FoundingKey::recovery(key, 0, generation));
         self.machine(node).run(recovery).await.unwrap()
+    }
+
+    /// Does as `status` asks of an organiser whose node has restarted as the only voter.
+    pub fn confirm(&self, node: usize) {
+        assert!(self.has_trouble(node, "go on with `hivemesh order recover`"));
+        self.life(node).custody.confirm_alone();
     }
 
     pub fn has_trouble(&self, node: usize, words: &str) -> bool {

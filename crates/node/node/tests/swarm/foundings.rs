@@ -91,161 +91,99 @@ fn an_invite_from_before_two_foundings_leads_to_either_and_the_two_refuse_each_o
     });
 }
 
-/// The founder returns with its first disk and an equally old organiser's folder, and starts a second council.
-#[test]
-fn clients_that_have_used_a_second_council_reach_the_true_owners_after_the_merge() {
-    run(9, |bed| async move {
+/// The founder first restarts alone with its clock so far ahead. Later it returns with its first disk, and restarts so
+/// often among `newcomers` and two clients, who can't reach its old `members`.
+fn assert_clients_see_one_history(
+    seed: u64,
+    [members, newcomers]: [usize; 2],
+    ahead_s: Option<f64>,
+    restarts: usize,
+) {
+    run(seed, |bed| async move {
         let mut swarm = Swarm::of(&bed, 1).await;
         let first_disk = swarm.members[0].machine.disk().snapshot();
-        for _ in 0..7 {
+        if let Some(ahead_s) = ahead_s {
+            swarm.members[0].machine.power_loss();
+            swarm.members[0].machine.set_clock(ahead_s, 0.0);
+            swarm.members[0].restart().await;
+            swarm.members[0].node.custody().confirm_alone();
+            bed.sleep(seconds(40)).await;
+        }
+        for _ in 0..members {
             swarm.add().await;
         }
         bed.sleep(seconds(60)).await;
-        let mut founder = swarm.members.remove(0);
-        founder.machine.power_loss();
-        bed.sleep(seconds(40)).await;
-
-        let apart = Vec::from_iter((0..5).map(|_| bed.machine()).chain([founder.machine.clone()]));
-        bed.partition(&apart, &Vec::from_iter(swarm.members.iter().map(|member| &member.machine)));
-        founder.machine.disk().restore(&first_disk);
-        founder.config.second_disk = Some(Arc::new(SimDisk::apart()));
-        founder.restart().await;
-        for machine in &apart[2..5] {
-            swarm.members.push(Member::start(machine.clone(), swarm.config()).await);
-        }
-        bed.sleep(seconds(90)).await;
-        // One calls a single expert, and the other all of them.
-        let mut guests = Vec::new();
-        for (machine, experts) in apart.iter().zip([1, 8]) {
-            let ((world, socket), identity) = (machine.boot(), Identity::generate(&mut bed.rng()));
-            let guest = machine.run(hivemesh_node::connect(world, socket, identity, &swarm.invite));
-            guests.push((machine, guest.await.unwrap().unwrap(), experts));
-        }
-        let reach_all = async || {
-            let reach = async |machine: &Machine, guest: &Guest, part| {
-                let deadline = bed.now() + seconds(10);
-                while let Err(error) = machine.run(guest.client.forward(part, &[0.5; 16])).await.unwrap() {
-                    assert!(bed.now() < deadline, "{part:?} is not reached: {error}");
-                    bed.sleep(seconds(1)).await;
-                }
-            };
-            let calls = guests.iter().flat_map(|(machine, guest, experts)| {
-                (0..*experts).map(|part| reach(machine, guest, hivemesh_ids::PartId(part)))
-            });
-            futures::future::join_all(calls).await;
-        };
-        reach_all().await;
-        bed.heal();
-        bed.sleep(seconds(120)).await;
-        reach_all().await;
-    });
-}
-
-/// The first council's chain bears the later date, so the two stay split, and only its members' own dates say which is which.
-#[test]
-fn a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_ahead() {
-    run(11, |bed| async move {
-        let mut swarm = Swarm::of(&bed, 1).await;
-        let first_disk = swarm.members[0].machine.disk().snapshot();
-        swarm.members[0].machine.power_loss();
-        swarm.members[0].machine.set_clock(86_400.0, 0.0);
-        swarm.members[0].restart().await;
-        bed.sleep(seconds(40)).await;
-        for _ in 0..5 {
-            swarm.add().await;
-        }
-        bed.sleep(seconds(60)).await;
-        let (machine, guest) = swarm.guest().await;
+        let (old_machine, old_guest) = swarm.guest().await;
         let mut founder = swarm.members.remove(0);
         founder.machine.power_loss();
         bed.sleep(seconds(60)).await;
-        let epoch = async |part| {
-            for _ in 0..20 {
+        let epoch = async |machine: &Machine, guest: &Guest, part| {
+            let deadline = bed.now() + seconds(10);
+            while bed.now() < deadline {
                 match machine.run(guest.client.forward(hivemesh_ids::PartId(part), &[0.5; 16])).await.unwrap()
                 {
-                    Ok(answer) => return answer.version.epoch,
+                    Ok(answer) => return Some(answer.version.epoch),
                     Err(_) => bed.sleep(seconds(1)).await,
                 }
             }
-            panic!("expert {part} is not reached");
+            None
         };
-        let first = epoch(0).await;
+        let first = epoch(&old_machine, &old_guest, 0).await.unwrap();
 
-        let apart = Vec::from_iter((0..6).map(|_| bed.machine()).chain([founder.machine.clone()]));
-        bed.partition(
-            &apart,
-            &Vec::from_iter(swarm.members.iter().map(|member| &member.machine).chain([&machine])),
-        );
+        let apart =
+            Vec::from_iter((0..2 + newcomers).map(|_| bed.machine()).chain([founder.machine.clone()]));
+        let rest = swarm.members.iter().map(|member| &member.machine).chain([&old_machine]);
+        bed.partition(&apart, &Vec::from_iter(rest));
         founder.machine.disk().restore(&first_disk);
         founder.machine.set_clock(0.0, 0.0);
-        founder.config.second_disk = Some(Arc::new(SimDisk::apart()));
-        // Each restart is a leap, so the second council's owners seem to be the later ones.
-        for _ in 0..6 {
+        for _ in 0..restarts {
             founder.machine.power_loss();
             founder.restart().await;
             bed.sleep(seconds(70)).await;
         }
-        for machine in &apart[..6] {
+        for machine in &apart[2..2 + newcomers] {
             swarm.members.push(Member::start(machine.clone(), swarm.config()).await);
         }
         bed.sleep(seconds(120)).await;
+        // One calls a single expert, and the others all of them.
+        let mut guests = Vec::new();
+        for (machine, experts) in apart.iter().zip([1, 8]) {
+            let ((world, socket), identity) = (machine.boot(), Identity::generate(&mut bed.rng()));
+            let guest = machine.run(hivemesh_node::connect(world, socket, identity, &swarm.invite));
+            let guest = guest.await.unwrap().unwrap();
+            for part in 0..experts {
+                assert_eq!(epoch(machine, &guest, part).await, None, "a second council has answered");
+            }
+            guests.push((machine, guest, experts));
+        }
+        guests.push((&old_machine, old_guest, 8));
+
         bed.heal();
+        bed.sleep(seconds(60)).await;
         for _ in 0..3 {
             bed.sleep(seconds(60)).await;
-            for part in 0..8 {
-                assert!(epoch(part).await.abs_diff(first) < 1 << 16, "a client follows the second council");
+            for (machine, guest, experts) in &guests {
+                for part in 0..*experts {
+                    // A second council would have begun with a leap.
+                    let now = epoch(machine, guest, part).await.expect("the true owner is reached");
+                    assert!(now.abs_diff(first) < 1 << 16, "a client follows a second council");
+                }
             }
         }
     });
 }
 
-/// The second council has grown to over twice the first, so its members stay with it, and a client asks the same witnesses.
 #[test]
-#[should_panic(expected = "a client follows the second council")]
-fn known_bug_a_client_follows_the_first_council_while_two_stay_split() {
-    run(10, |bed| async move {
-        let mut swarm = Swarm::of(&bed, 1).await;
-        let first_disk = swarm.members[0].machine.disk().snapshot();
-        for _ in 0..3 {
-            swarm.add().await;
-        }
-        bed.sleep(seconds(60)).await;
-        let mut founder = swarm.members.remove(0);
-        founder.machine.power_loss();
-        bed.sleep(seconds(40)).await;
+fn clients_that_meet_a_founder_with_its_first_disk_get_no_answer_until_they_reach_the_true_owners() {
+    assert_clients_see_one_history(9, [7, 3], None, 1);
+}
 
-        let apart = Vec::from_iter((0..11).map(|_| bed.machine()).chain([founder.machine.clone()]));
-        bed.partition(&apart, &Vec::from_iter(swarm.members.iter().map(|member| &member.machine)));
-        founder.machine.disk().restore(&first_disk);
-        founder.config.second_disk = Some(Arc::new(SimDisk::apart()));
-        founder.restart().await;
-        for machine in &apart[1..11] {
-            swarm.members.push(Member::start(machine.clone(), swarm.config()).await);
-        }
-        bed.sleep(seconds(120)).await;
-        let (machine, identity) = (&apart[0], Identity::generate(&mut bed.rng()));
-        let (world, socket) = machine.boot();
-        let guest = machine.run(hivemesh_node::connect(world, socket, identity, &swarm.invite));
-        let guest = guest.await.unwrap().unwrap();
-        let epoch = async || {
-            for _ in 0..60 {
-                let answer = machine.run(guest.client.forward(hivemesh_ids::PartId(0), &[0.5; 16])).await;
-                match answer.unwrap() {
-                    Ok(answer) => return answer.version.epoch,
-                    Err(_) => bed.sleep(seconds(1)).await,
-                }
-            }
-            panic!("the expert is not reached");
-        };
-        // Only the second council has leapt.
-        let has_leapt = |epoch| epoch >= 1 << 16;
-        assert!(has_leapt(epoch().await));
-        bed.heal();
-        bed.sleep(seconds(180)).await;
-        let leads = |member: &Member| member.node.status().custody.replicas.iter().any(|one| one.leads);
-        assert!(
-            swarm.members[..3].iter().any(leads) && (leads(&founder) || swarm.members[3..].iter().any(leads))
-        );
-        assert!(!has_leapt(epoch().await), "a client follows the second council");
-    });
+#[test]
+fn a_client_stays_with_the_first_council_although_its_founders_clock_was_a_day_ahead() {
+    assert_clients_see_one_history(11, [5, 6], Some(86_400.0), 6);
+}
+
+#[test]
+fn a_client_follows_the_true_council_although_the_founders_newcomers_outnumber_it() {
+    assert_clients_see_one_history(10, [3, 10], None, 1);
 }

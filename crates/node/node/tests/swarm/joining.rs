@@ -78,6 +78,7 @@ fn a_founder_that_is_still_alone_hosts_again_after_a_restart() {
         bed.sleep(seconds(10)).await;
         swarm.members[0].machine.power_loss();
         swarm.members[0].restart().await;
+        swarm.members[0].node.custody().confirm_alone();
         bed.sleep(seconds(25)).await;
         assert!(!swarm.members[0].node.status().custody.owned.is_empty());
     });

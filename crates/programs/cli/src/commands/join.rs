@@ -10,6 +10,7 @@ use hivemesh_node::{JoinError, NodeConfig};
 use hivemesh_run::Invite;
 use hivemesh_world::real::Folder;
 
+use super::confirm;
 use crate::control::Control;
 use crate::home::{Home, Settings};
 use crate::limits::DEFAULT_PORT;
@@ -114,7 +115,7 @@ fn choose(args: &Args) -> Result<Choices> {
     settings.host_only = args.host_only.unwrap_or(settings.host_only);
     settings.no_port_mapping = args.no_port_mapping.unwrap_or(settings.no_port_mapping);
     settings.back_off = args.back_off.unwrap_or(settings.back_off);
-    // The key may have been taken out of its folder, which still has the note of the run's growth.
+    // The key may have been taken out of its folder for a while.
     let without_key = settings.organiser_folder.take().filter(|dir| dir.is_dir());
     settings.organiser_folder = folder.as_ref().map(|folder| folder.dir.clone()).or(without_key);
     Ok(Choices { settings, folder, invite })
@@ -146,8 +147,6 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
         config.corpus_originals = subfolder(folder.as_ref(), CORPUS)?;
         config.machine = volunteer::machine_id(invite.organiser());
         config.import = subfolder(folder.as_ref(), WEIGHTS)?;
-        config.second_disk =
-            settings.organiser_folder.as_ref().map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as _);
         let plan = NodePlan {
             config,
             address: SocketAddr::new(args.bind, wished),
@@ -155,6 +154,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             map_port: !settings.no_port_mapping,
             folder,
             found: args.found,
+            led_alone: false,
         };
 
         let control = Control::publish(listener, &args.home)?;
@@ -165,6 +165,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             outcome = volunteer::supervise(&volunteer, plan) => outcome,
             outcome = page::serve(listener, control, volunteer.clone()) => outcome,
             outcome = handle_signals(&volunteer) => outcome,
+            never = confirm::ask_at_a_terminal(&volunteer) => never,
             never = volunteer::watch_input(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
         }

@@ -2,6 +2,7 @@
 
 mod add_data;
 pub mod bench;
+mod confirm;
 mod data;
 pub mod export;
 mod give_up;

@@ -91,11 +91,22 @@ enum OrderCommand {
     AddData(add_data::Args),
     /// Change how often each source is trained on, down to never
     Mix(mix::Args),
-    /// Re-found, on the local node, a council that has lost its majority for good
-    Recover { council: u16 },
+    /// Let the local node go on after it has restarted as the run's only voter, or re-found on it a council that has
+    /// lost its majority for good
+    Recover {
+        /// The council to re-found, as `status` names it
+        council: Option<u16>,
+    },
 }
 
 pub fn main(args: Args) -> Result<()> {
+    // A node's keeper knows best whether its folder is an old copy, so that takes no key.
+    if let OrderCommand::Recover { .. } = args.command
+        && Control::find(&args.target.home)?.post("confirm-alone", &())?
+    {
+        println!("The node goes on as the run's only voter.");
+        return Ok(());
+    }
     // Clap can't require an option that may stand on either side of the subcommand.
     let key = args
         .key
@@ -147,7 +158,11 @@ pub fn main(args: Args) -> Result<()> {
         OrderCommand::Mix(ref weights) => {
             return visit(&folder, &args.target, async |guest| mix::main(guest, &folder, weights).await);
         }
-        OrderCommand::Recover { council } => return recover(&folder, &args.target, council),
+        OrderCommand::Recover { council } => {
+            let council =
+                council.context("this node needs no confirmation; to recover a council, give its number")?;
+            return recover(&folder, &args.target, council);
+        }
     };
     visit(&folder, &args.target, async |guest| {
         if let Order::Ban(peer) = order

@@ -118,6 +118,7 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
         .route("/api/at-login", get(async |State(volunteer): Shared| Json(autostart::is_on(&volunteer.home))))
         .route("/api/at-login/{on}", post(set_at_login))
         .route("/api/remove", post(remove))
+        .route("/api/confirm-alone", post(confirm_alone))
         .route("/api/recover", post(recover));
     serve_with(listener, control, include_str!("assets/index.html"), router.with_state(volunteer)).await
 }
@@ -195,6 +196,14 @@ async fn generation(State(volunteer): Shared, Path(council): Path<u16>) -> Resul
         return Err(anyhow!("council {council} is working, and recovering it could only lose work").into());
     }
     Ok(Json(node.custody().generation(council)))
+}
+
+/// Says whether the node was waiting for it.
+async fn confirm_alone(State(volunteer): Shared) -> Result<Json<bool>, ApiError> {
+    let node = volunteer.node()?;
+    let was_waiting = node.custody().awaits_confirmation();
+    node.custody().confirm_alone();
+    Ok(Json(was_waiting))
 }
 
 async fn recover(

@@ -40,6 +40,8 @@ pub struct NodePlan {
     pub map_port: bool,
     pub folder: Option<OrganiserFolder>,
     pub found: bool,
+    /// An earlier life of this process ended as the run's only voter. Its folder is then no old copy.
+    pub led_alone: bool,
 }
 
 /// Returns when the volunteer has left.
@@ -64,7 +66,8 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: NodePlan) -> Result<()> 
                     outcome = live(volunteer, &life, &plan) => outcome,
                 };
                 let mut state = volunteer.state.lock();
-                state.node = None;
+                plan.led_alone =
+                    state.node.take().map_or(plan.led_alone, |node| node.custody().may_lead_alone());
                 state.usage.save();
                 outcome?;
             }
@@ -109,6 +112,9 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         _ = reason_to_rest(volunteer) => return Ok(()),
         () = new_address(&plan.config.invite, &addresses), if !founds => return Ok(()),
     };
+    if plan.led_alone {
+        node.custody().confirm_alone();
+    }
     if let Some(Err(error)) = plan.folder.as_ref().map(|folder| folder.note_founded(node.net().founding())) {
         tracing::warn!("the organiser's folder has no note of the founding: {error:#}");
     }

@@ -9,6 +9,7 @@ mod credit;
 mod desktop;
 mod formats;
 mod keys;
+mod lone_founder;
 mod mistakes;
 mod mix;
 mod organiser;

@@ -11,7 +11,6 @@ use hivemesh_net::BackOff;
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig, Point};
 use hivemesh_run::{Invite, Organiser, RunFile, Validation};
 use hivemesh_scenario::{Role, probe};
-use hivemesh_world::real::Folder;
 
 use super::export::{self, ExportFn};
 use super::{LabMachine, Outcome, report};
@@ -63,10 +62,8 @@ async fn volunteer(machine: &LabMachine, trains: bool, joined: &OnceLock<Joined>
         },
     });
     let cpu_cores = launch.swarm.cores_per_node.map(|cores| cores as f32);
-    let second_disk = (member.host.0 == 0).then(|| Folder::open(folder.organiser())).transpose()?;
     let config = NodeConfig {
         founding,
-        second_disk: second_disk.map(|disk| Arc::new(disk) as _),
         train: trains,
         start_paused: true,
         batches: Some(Arc::new(FileBatches::open(&folder.corpus(), Tokens::width_for(setup.spec.vocab))?)),

@@ -27,6 +27,8 @@ const INFIRM_TICKS_MAX: usize = 12;
 pub struct Doubt {
     /// This replica has founded its council in this life, so there was nothing to forget.
     is_founder: bool,
+    /// The organiser has said that this replica's disk is no old copy.
+    is_confirmed: bool,
     /// The term to which this replica has leapt as a candidate.
     leapt_to: Option<u64>,
     /// For how many ticks it has had pre-votes that make a quorum, but no firm one.
@@ -113,8 +115,21 @@ impl<M: StateMachine> RaftNode<M> {
         }
     }
 
-    /// The only voter needs no votes, but may have forgotten like any other.
+    pub fn confirm_alone(&mut self) {
+        self.doubt.is_confirmed = true;
+    }
+
+    /// The only voter needs no votes, so nothing would tell it that its disk is from before the council grew.
+    pub fn may_campaign_alone(&self) -> bool {
+        let Doubt { is_founder, is_confirmed, .. } = self.doubt;
+        !M::DOUBTS || self.sure || is_founder || is_confirmed || self.leader_term.is_some()
+    }
+
+    /// One that has been confirmed may still have forgotten like any other.
     pub(super) fn campaign_alone(&mut self) {
+        if !self.may_campaign_alone() {
+            return;
+        }
         if M::DOUBTS && !self.sure && !self.doubt.is_founder {
             self.leap();
         }

@@ -68,6 +68,7 @@ impl<const DOUBTS: bool> Council<DOUBTS> {
         let mut council =
             Self { voters, in_flight: Vec::new(), sides, decided: Vec::new(), rng: Rng::seed_from_u64(seed) };
         council.voters[0].raft.note_newest_revision(0);
+        council.voters[0].raft.confirm_alone();
         council.calm(4);
         let add_learners = (2..=size).map(|replica| PeerId([replica; 32])).collect();
         council.voters[0].raft.propose_conf_change(&ConfChange { add_learners, ..ConfChange::default() });

@@ -86,7 +86,7 @@ pub(super) fn refuse_a_split(dirs: &[PathBuf], split_off: &[usize]) -> Result<()
     ensure!(
         split_off.is_empty(),
         "these folders are from both halves of a council that had split, and each half has its own saves; leave out those \
-         of the half that seems to have begun again from an old disk, or give them alone: {}",
+         of the smaller half, or give them alone: {}",
         Vec::from_iter(split_off.iter().map(|&place| dirs[place].display().to_string())).join(", ")
     );
     Ok(())
