@@ -12,6 +12,7 @@ mod keys;
 mod lone_founder;
 mod mistakes;
 mod mix;
+mod old_folders;
 mod organiser;
 mod page;
 mod progress;
