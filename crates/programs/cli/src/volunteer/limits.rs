@@ -52,8 +52,10 @@ impl Limits {
         Ok(())
     }
 
+    /// The system would kill a process that passed its control group's limit, whatever the volunteer has allowed.
     pub fn memory_bytes(&self) -> u64 {
-        self.memory_mb.map_or_else(super::memory::default_limit_bytes, |mb| (mb * 1e6) as u64)
+        let bytes = self.memory_mb.map_or_else(super::memory::default_limit_bytes, |mb| (mb * 1e6) as u64);
+        bytes.min(super::control_group::memory_limit_bytes())
     }
 
     pub fn monthly_bytes(&self) -> Option<u64> {

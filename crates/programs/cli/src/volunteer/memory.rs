@@ -20,12 +20,12 @@ pub fn used_bytes() -> u64 {
     memory_stats::memory_stats().map_or(0, |stats| stats.physical_mem as u64)
 }
 
-/// The limit when the volunteer has set none. It never takes over half of the machine, or of a container.
+/// The limit when the volunteer has set none. It never takes over half of the machine, or of a container or a service.
 pub fn default_limit_bytes() -> u64 {
     static LIMIT: LazyLock<u64> = LazyLock::new(|| {
         let mut system = sysinfo::System::new();
         system.refresh_memory();
-        let total = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
+        let total = system.total_memory().min(super::control_group::memory_limit_bytes());
         if total == 0 { MEMORY_DEFAULT_BYTES } else { MEMORY_DEFAULT_BYTES.min(total / 2) }
     });
     *LIMIT

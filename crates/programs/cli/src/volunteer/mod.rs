@@ -4,6 +4,7 @@
 //! nothing at all; only this supervisor and the page stay, ready to start the node's next life.
 
 mod contention;
+mod control_group;
 mod hours;
 mod life;
 mod limits;
