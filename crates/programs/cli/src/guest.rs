@@ -46,8 +46,12 @@ impl Target {
 /// Adds the addresses of the members that the node last knew, since those in its invite may be long gone. The
 /// invite's first address stays first, because it is often the organiser's.
 pub fn freshened(invite: &Invite, home: &Home) -> Result<Invite> {
+    block_on(with_remembered_members(invite, home))
+}
+
+pub async fn with_remembered_members(invite: &Invite, home: &Home) -> Result<Invite> {
     let store = Folder::open(home.store()).map_err(|error| files::unwritable(&home.dir, error))?;
-    let known = block_on(async { Ok(remembered_members(&real::world(Arc::new(store))).await) })?;
+    let known = remembered_members(&real::world(Arc::new(store))).await;
     let invited = invite.addresses();
     Ok(invite.with_addresses(invited.iter().take(1).chain(&known).chain(invited).copied()))
 }

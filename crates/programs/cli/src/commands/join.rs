@@ -167,6 +167,7 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             outcome = handle_signals(&volunteer) => outcome,
             never = confirm::ask_at_a_terminal(&volunteer) => never,
             never = volunteer::watch_input(&volunteer) => never,
+            never = volunteer::check_date(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
         }
     });

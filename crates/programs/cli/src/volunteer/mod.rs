@@ -5,6 +5,7 @@
 
 mod contention;
 mod control_group;
+mod date;
 mod hours;
 mod life;
 mod limits;
@@ -27,6 +28,7 @@ use parking_lot::Mutex;
 use time::OffsetDateTime;
 
 pub use contention::BackOffPolicy;
+pub use date::check_date;
 pub use hours::{Hours, watch_input};
 pub use life::within;
 pub use limits::{LimitFlags, Limits};
@@ -182,7 +184,7 @@ impl Volunteer {
             totals: state.usage.totals(),
             memory_bytes: memory::used_bytes(),
             memory_limit_bytes: state.settings.limits.memory_bytes(),
-            next_share_in_s: state.usage.traffic().until_tomorrow_s(OffsetDateTime::now_utc()),
+            next_share_in_s: state.usage.until_tomorrow_s(OffsetDateTime::now_utc()),
             arithmetic: state.node.as_ref().map(|node| graphics::in_words(&node.run().model)),
             troubles: state.usage.troubles(),
             node: state.node.as_ref().map(Node::status),

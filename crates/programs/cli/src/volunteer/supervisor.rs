@@ -310,9 +310,10 @@ async fn track_usage(volunteer: &Volunteer, life: &Life) {
 
 impl Volunteer {
     /// Records what the node has used, and holds the node to its limits.
-    fn account(&self, online: Duration, change: &Readings) {
+    pub(super) fn account(&self, online: Duration, change: &Readings) {
         let (state, wall) = (&mut *self.state.lock(), OffsetDateTime::now_utc());
         let limits = state.settings.limits;
+        state.usage.watch_clock(Instant::now(), wall, limits.monthly_gb.is_some());
         state.usage.record(
             (wall, calendar(&state.settings, self.id)),
             online,

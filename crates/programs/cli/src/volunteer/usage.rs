@@ -11,6 +11,7 @@ use hivemesh_world::format::Format;
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
+use super::date::DateCheck;
 use super::traffic::{Calendar, Traffic};
 use crate::files;
 
@@ -45,14 +46,16 @@ struct UsageFile {
     bytes_expected: u64,
     /// This month's traffic is more than `totals` says, and the volunteer has not set a limit since.
     is_count_lost: bool,
+    /// How far this machine's calendar was ahead of the swarm's, when they were last compared.
+    clock_ahead_s: i64,
     /// Unix time, and bits per token.
     curve: Vec<(f64, f32)>,
 }
 
 impl files::Json for UsageFile {
-    /// Version 1 lacks only the periods that were left.
+    /// Version 2 lacks only the clock's error, and version 1 also the periods that were left.
     const FORMAT: Format<Self> =
-        Format::new("ledger", 2).reading_older(|_, file| serde_json::from_slice(file).ok());
+        Format::new("ledger", 3).reading_older(|_, file| serde_json::from_slice(file).ok());
 }
 
 pub struct UsageTracker {
@@ -61,6 +64,9 @@ pub struct UsageTracker {
     recent: VecDeque<(Instant, UsageTotals)>,
     saved_at: Instant,
     trouble: Option<String>,
+    date: DateCheck,
+    /// What has been added to the present period while the date was in doubt. It may belong to the next.
+    undated_bytes: u64,
 }
 
 fn unix_s(wall: OffsetDateTime) -> f64 {
@@ -78,7 +84,46 @@ impl UsageTracker {
             UsageFile { traffic, is_count_lost: true, ..UsageFile::default() }
         });
         file.traffic.bytes += std::mem::take(&mut file.bytes_expected);
-        Self { path, file, recent: VecDeque::new(), saved_at: Instant::now(), trouble: None }
+        Self {
+            path,
+            file,
+            recent: VecDeque::new(),
+            saved_at: Instant::now(),
+            trouble: None,
+            date: DateCheck::default(),
+            undated_bytes: 0,
+        }
+    }
+
+    /// Call it before each [`record`](Self::record), so that a leap of the calendar is noticed before it is believed.
+    pub fn watch_clock(&mut self, now: Instant, wall: OffsetDateTime, has_cap: bool) {
+        self.date.watch(now, wall, has_cap);
+    }
+
+    pub fn wants_date(&self) -> bool {
+        self.date.is_wanted()
+    }
+
+    /// Whether the calendar has leapt out of the ledger's day, and the swarm has yet to be asked about that.
+    pub fn awaits_date(&self, wall: OffsetDateTime) -> bool {
+        self.date.is_unasked() && self.file.traffic.is_on_another_day(self.corrected(wall))
+    }
+
+    /// `swarm_s` is the swarm's date in Unix seconds, or `None` if too few members answered.
+    pub fn note_date(&mut self, now: Instant, wall: OffsetDateTime, swarm_s: Option<u64>) {
+        let swarm =
+            swarm_s.and_then(|date_s| OffsetDateTime::from_unix_timestamp(date_s.try_into().ok()?).ok());
+        self.file.clock_ahead_s =
+            swarm.map_or(self.file.clock_ahead_s, |swarm| (wall - swarm).whole_seconds());
+        self.date.note_asked(now, wall, swarm.is_some());
+    }
+
+    fn corrected(&self, wall: OffsetDateTime) -> OffsetDateTime {
+        wall.saturating_sub(time::Duration::seconds(self.file.clock_ahead_s))
+    }
+
+    pub fn until_tomorrow_s(&self, wall: OffsetDateTime) -> u64 {
+        self.file.traffic.until_tomorrow_s(self.corrected(wall))
     }
 
     /// `change` is what the node's meter counted in the `online` time since the last entry.
@@ -89,9 +134,16 @@ impl UsageTracker {
         change: &Readings,
         other_bytes: u64,
     ) {
+        let (date, is_in_doubt) = (self.corrected(wall), self.awaits_date(wall));
         let UsageFile { totals, traffic, is_count_lost, .. } = &mut self.file;
         let bytes = change.total("bytes_sent") + change.total("bytes_received") + other_bytes;
-        *is_count_lost &= !traffic.count(wall, calendar, bytes);
+        if is_in_doubt {
+            traffic.bytes += bytes;
+            self.undated_bytes += bytes;
+        } else {
+            traffic.bytes -= self.undated_bytes;
+            *is_count_lost &= !traffic.count(date, calendar, bytes + std::mem::take(&mut self.undated_bytes));
+        }
         totals.tokens += change.total("tokens");
         totals.answers += change.total("visits_hosted");
         totals.online_s += online.as_secs_f64();

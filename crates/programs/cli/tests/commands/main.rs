@@ -13,6 +13,7 @@ mod lone_founder;
 mod mistakes;
 mod mix;
 mod old_folders;
+mod monthly_cap;
 mod organiser;
 mod page;
 mod progress;
