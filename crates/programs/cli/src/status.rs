@@ -89,9 +89,15 @@ pub struct Status {
     pub port: Option<u16>,
     /// What the volunteer asked for; `state` follows once the node has handed over.
     pub paused: bool,
+    /// The process exits once the node has handed over.
+    pub is_leaving: bool,
     pub folder: String,
     /// Others have not taken over all that the folder holds.
     pub folder_needed: bool,
+    /// What the last handover left undone, in words, until the node is back in the swarm.
+    pub shortfalls: Vec<String>,
+    /// For the organiser: whether the corpus still needs this machine, in words.
+    pub corpus_advice: Option<String>,
     pub limits: Limits,
     pub totals: UsageTotals,
     pub memory_bytes: u64,
@@ -187,6 +193,10 @@ impl Status {
             },
         ));
         self.notes.extend(Abandoned::in_words(&self.abandoned));
+        self.corpus_advice = self.node.as_ref().and_then(|node| {
+            let corpus = node.corpus.as_ref().filter(|corpus| corpus.replication.is_some())?;
+            Some(corpus_in_words(corpus, node.custody.imports_held > 0))
+        });
     }
 
     fn idle_text(&self) -> Option<String> {
@@ -338,7 +348,10 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let UsageTotals { tokens, answers, month_bytes, .. } = self.totals;
         writeln!(f, "{}", self.summary)?;
-        self.troubles.iter().try_for_each(|trouble| writeln!(f, "Warning: {trouble}"))?;
+        self.shortfalls
+            .iter()
+            .chain(&self.troubles)
+            .try_for_each(|trouble| writeln!(f, "Warning: {trouble}"))?;
         self.notes.iter().try_for_each(|note| writeln!(f, "Note: {note}"))?;
         writeln!(f, "\nrun       {}", self.run)?;
         if let Some(NodeStatus { progress, .. }) = &self.node {

@@ -110,7 +110,7 @@ fn choose(args: &Args) -> Result<Choices> {
     let mut settings = args.home.settings()?;
     let folder = organiser_folder(args, &settings)?;
     let invite = choose_invite(given, &settings, folder.as_ref(), &args.home)?;
-    settings.limits = args.limits.applied_to(settings.limits)?;
+    settings.limits = settings.limits.with(&args.limits.changes())?;
     settings.name = args.name.clone().unwrap_or(settings.name);
     settings.host_only = args.host_only.unwrap_or(settings.host_only);
     settings.no_port_mapping = args.no_port_mapping.unwrap_or(settings.no_port_mapping);
@@ -164,8 +164,8 @@ fn run(args: &Args, Choices { settings, folder, invite }: Choices, listener: &Tc
             biased;
             outcome = volunteer::supervise(&volunteer, plan) => outcome,
             outcome = page::serve(listener, control, volunteer.clone()) => outcome,
-            outcome = handle_signals(&volunteer) => outcome,
             never = confirm::ask_at_a_terminal(&volunteer) => never,
+            outcome = volunteer::handle_signals(&volunteer) => outcome,
             never = volunteer::watch_input(&volunteer) => never,
             never = volunteer::check_date(&volunteer) => never,
             never = volunteer::show_progress(&volunteer) => never,
@@ -248,33 +248,4 @@ fn choose_identity(
 fn subfolder(folder: Option<&OrganiserFolder>, name: &str) -> Result<Option<Arc<dyn hivemesh_world::Disk>>> {
     let path = folder.map(|folder| folder.dir.join(name)).filter(|path| path.is_dir());
     Ok(path.map(Folder::open).transpose()?.map(|disk| Arc::new(disk) as _))
-}
-
-/// The first signal starts a handover. It returns on the second.
-async fn handle_signals(volunteer: &Volunteer) -> Result<()> {
-    stop_signal().await?;
-    eprintln!("Leaving. Press Ctrl-C again to stop at once, and lose only what is not yet saved.");
-    volunteer.leave();
-    stop_signal().await
-}
-
-#[cfg(unix)]
-async fn stop_signal() -> Result<()> {
-    use tokio::signal::unix::{SignalKind, signal};
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        biased;
-        pressed = tokio::signal::ctrl_c() => Ok(pressed?),
-        _ = terminate.recv() => Ok(()),
-    }
-}
-
-#[cfg(windows)]
-async fn stop_signal() -> Result<()> {
-    let mut closed = tokio::signal::windows::ctrl_close()?;
-    tokio::select! {
-        biased;
-        pressed = tokio::signal::ctrl_c() => Ok(pressed?),
-        _ = closed.recv() => Ok(()),
-    }
 }

@@ -90,10 +90,9 @@ pub fn leave(args: Args) -> Result<()> {
 
 pub fn limits(LimitsArgs { node: args, limits: flags }: LimitsArgs) -> Result<()> {
     let control = Control::find(&args.home)?;
-    let mut limits = control.get::<Status>("status")?.limits;
-    if flags != LimitFlags::default() {
-        limits = control.post::<Status>("limits", &flags.applied_to(limits)?)?.limits;
-    }
+    let changes = flags.changes();
+    let Status { limits, .. } =
+        if changes.is_empty() { control.get("status") } else { control.post("limits", &changes) }?;
     args.print(&limits, limits)
 }
 

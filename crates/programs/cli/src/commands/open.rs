@@ -45,6 +45,13 @@ pub fn main(args: Args) -> Result<()> {
 }
 
 fn find_or_start(home: &Home) -> Result<Control> {
+    let status = Control::find(home).and_then(|control| control.get::<serde_json::Value>("status"));
+    if status.is_ok_and(|status| status["is_leaving"] == true) {
+        println!("Hivemesh is still handing its work over, and starts again once that is done.");
+        while home.is_locked() {
+            sleep(LOOK_EVERY);
+        }
+    }
     let mut child = if home.is_locked() { None } else { Some(start(home)?) };
     loop {
         // An earlier process's `control.json` may still be there, and its token is refused.

@@ -27,7 +27,7 @@ use crate::control::Control;
 use crate::home::Home;
 use crate::limits::DEFAULT_PORT;
 use crate::status::{self, Status};
-use crate::volunteer::{self, Limits, Volunteer};
+use crate::volunteer::{self, Departure, LimitChanges, Volunteer};
 
 /// A council that has a majority answers well within this.
 const COUNCIL_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -69,8 +69,7 @@ struct Removal {
 impl Removal {
     fn carry_out(&self, home: &Home, is_needed: bool) -> Result<()> {
         ensure!(!is_needed || self.even_if_needed, "the run may still need what this node's folder holds");
-        autostart::set(home, false)?;
-        home.remove()
+        volunteer::remove_files(home)
     }
 }
 
@@ -114,7 +113,16 @@ pub async fn serve(listener: &TcpListener, control: Control, volunteer: Arc<Volu
         .route("/api/pause", post(async |state| change(state, |volunteer| volunteer.set_paused(true))))
         .route("/api/resume", post(async |state| change(state, |volunteer| volunteer.set_paused(false))))
         .route("/api/leave", post(async |state| change(state, Volunteer::leave)))
-        .route("/api/limits", post(set_limits))
+        .route("/api/stop", post(async |state| depart(state, Volunteer::leave).await))
+        .route(
+            "/api/begin-removal",
+            post(async |state| depart(state, |volunteer| volunteer.set_removing(true)).await),
+        )
+        .route(
+            "/api/cancel-removal",
+            post(async |state| change(state, |volunteer| volunteer.set_removing(false))),
+        )
+        .route("/api/limits", post(change_limits))
         .route("/api/at-login", get(async |State(volunteer): Shared| Json(autostart::is_on(&volunteer.home))))
         .route("/api/at-login/{on}", post(set_at_login))
         .route("/api/remove", post(remove))
@@ -150,12 +158,20 @@ fn change(State(volunteer): Shared, action: impl FnOnce(&Volunteer)) -> Json<Sta
     Json(volunteer.status())
 }
 
+async fn depart(State(volunteer): Shared, action: impl FnOnce(&Volunteer)) -> Json<Option<Departure>> {
+    action(&volunteer);
+    Json(volunteer.departure().await)
+}
+
 async fn metrics(State(volunteer): Shared) -> Result<String, ApiError> {
     Ok(metrics::render(&volunteer).context("can't encode the metrics")?)
 }
 
-async fn set_limits(State(volunteer): Shared, Json(limits): Json<Limits>) -> Result<Json<Status>, ApiError> {
-    volunteer.set_limits(limits)?;
+async fn change_limits(
+    State(volunteer): Shared,
+    Json(changes): Json<LimitChanges>,
+) -> Result<Json<Status>, ApiError> {
+    volunteer.change_limits(&changes)?;
     Ok(Json(volunteer.status()))
 }
 

@@ -17,7 +17,7 @@ use super::{ApiError, Removal};
 use crate::autostart;
 use crate::control::Control;
 use crate::home::Home;
-use crate::volunteer::Limits;
+use crate::volunteer::{Departure, LimitChanges};
 
 /// A node that is in a run tries again unasked, since at login the network may not be up yet.
 const RETRY_AFTER: Duration = Duration::from_secs(60);
@@ -40,7 +40,7 @@ type Shared = State<Arc<Welcome>>;
 struct Form {
     invite: String,
     name: String,
-    limits: Limits,
+    limits: LimitChanges,
     at_login: bool,
 }
 
@@ -55,6 +55,7 @@ pub async fn ask(listener: &TcpListener, home: &Home, failure: Option<String>) -
         .route("/api/welcome", get(describe))
         .route("/api/start", post(start))
         .route("/api/leave", post(async |State(welcome): Shared| welcome.choose(Choice::Quit)))
+        .route("/api/stop", post(stop))
         .route("/api/remove", post(remove))
         .route("/api/{*rest}", any(async move || ApiError(anyhow!(no_node))))
         .with_state(Arc::new(Welcome { home: home.clone(), failure, choices }));
@@ -95,11 +96,16 @@ async fn start(State(welcome): Shared, Json(form): Json<Form>) -> Result<Json<()
     let mut settings = welcome.home.settings()?;
     let invite = Some(form.invite).filter(|typed| !typed.trim().is_empty() || settings.invite().is_none());
     invite.as_deref().map(str::parse::<Invite>).transpose().map_err(anyhow::Error::from)?;
-    form.limits.check()?;
-    (settings.name, settings.limits) = (form.name, form.limits);
+    (settings.name, settings.limits) = (form.name, settings.limits.with(&form.limits)?);
     welcome.home.save(&settings)?;
     autostart::set(&welcome.home, form.at_login)?;
     Ok(welcome.choose(Choice::Start(invite)))
+}
+
+async fn stop(State(welcome): Shared) -> Result<Json<Departure>, ApiError> {
+    let departure = Departure::of(&welcome.home, &welcome.home.settings()?);
+    let Json(()) = welcome.choose(Choice::Quit);
+    Ok(Json(departure))
 }
 
 async fn remove(State(welcome): Shared, Json(removal): Json<Removal>) -> Result<Json<()>, ApiError> {

@@ -25,6 +25,8 @@ pub struct Hours {
 }
 
 impl Hours {
+    pub const ALL_DAY: Self = Self { from: 0, until: 24 };
+
     pub fn is_sound(self) -> bool {
         self.from <= 24 && self.until <= 24 && self.from % 24 != self.until % 24
     }

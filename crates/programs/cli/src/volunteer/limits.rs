@@ -6,6 +6,7 @@ use std::str::FromStr;
 use anyhow::{Result, ensure};
 use hivemesh_node::Allowance;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 use super::Hours;
 
@@ -25,6 +26,9 @@ pub struct Limits {
     pub hours: Option<Hours>,
 }
 
+/// New values for some of the limits, by their fields' names. A null lifts one.
+pub type LimitChanges = serde_json::Map<String, Value>;
+
 impl Limits {
     /// Each with its flag, and the least with which a node is of any use.
     fn each(&self) -> [(&'static str, Option<f64>, f64); 7] {
@@ -39,7 +43,16 @@ impl Limits {
         ]
     }
 
-    pub fn check(&self) -> Result<()> {
+    /// Only the limits that `changes` names are changed, so a caller can't undo what another has set since it looked.
+    pub fn with(self, changes: &LimitChanges) -> Result<Self> {
+        let mut limits: LimitChanges = serde_json::from_value(serde_json::to_value(self)?)?;
+        limits.extend(changes.clone());
+        let mut limits: Self = serde_json::from_value(limits.into())?;
+        limits.hours.take_if(|hours| *hours == Hours::ALL_DAY);
+        limits.check().map(|()| limits)
+    }
+
+    fn check(&self) -> Result<()> {
         for (flag, limit, least) in self.each() {
             let sound = limit.is_none_or(|limit| limit.is_finite() && limit >= least);
             ensure!(sound, "{flag} must be at least {least}, or none; to give nothing, pause the node");
@@ -86,7 +99,7 @@ impl fmt::Display for Limits {
     }
 }
 
-#[derive(clap::Args, Default, PartialEq)]
+#[derive(clap::Args)]
 #[command(next_help_heading = "Limits (remembered; `none` lifts one)")]
 pub struct LimitFlags {
     /// Upload, in megabits a second
@@ -118,7 +131,7 @@ pub struct LimitFlags {
     hours: Option<Flag<Hours>>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy)]
 struct Flag<T = f64>(Option<T>);
 
 impl<T: FromStr> FromStr for Flag<T> {
@@ -134,19 +147,22 @@ impl<T: FromStr> FromStr for Flag<T> {
 }
 
 impl LimitFlags {
-    pub fn applied_to(&self, limits: Limits) -> Result<Limits> {
-        let pick = |flag: Option<Flag>, before| flag.map_or(before, |Flag(limit)| limit);
-        let limits = Limits {
-            upload_mbps: pick(self.upload_mbps, limits.upload_mbps),
-            cpu_cores: pick(self.cpu_cores, limits.cpu_cores),
-            memory_mb: pick(self.memory_mb, limits.memory_mb),
-            disk_mb: pick(self.disk_mb, limits.disk_mb),
-            flows: pick(self.flows, limits.flows),
-            monthly_gb: pick(self.monthly_gb, limits.monthly_gb),
-            billing_day: self.billing_day.or(limits.billing_day),
-            idle_minutes: pick(self.idle_minutes, limits.idle_minutes),
-            hours: self.hours.map_or(limits.hours, |Flag(hours)| hours),
+    pub fn changes(&self) -> LimitChanges {
+        // JSON would write an infinite number as a null, which lifts the limit. As -1 it is refused.
+        let number = |flag: Option<Flag>| {
+            flag.map(|Flag(limit)| json!(limit.map(|limit| if limit.is_finite() { limit } else { -1.0 })))
         };
-        limits.check().map(|()| limits)
+        let flags = [
+            ("upload_mbps", number(self.upload_mbps)),
+            ("cpu_cores", number(self.cpu_cores)),
+            ("memory_mb", number(self.memory_mb)),
+            ("disk_mb", number(self.disk_mb)),
+            ("flows", number(self.flows)),
+            ("monthly_gb", number(self.monthly_gb)),
+            ("billing_day", self.billing_day.map(Value::from)),
+            ("idle_minutes", number(self.idle_minutes)),
+            ("hours", self.hours.map(|Flag(hours)| json!(hours))),
+        ];
+        flags.into_iter().filter_map(|(name, value)| Some((name.into(), value?))).collect()
     }
 }

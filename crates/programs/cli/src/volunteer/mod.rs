@@ -6,12 +6,14 @@
 mod contention;
 mod control_group;
 mod date;
+mod departure;
 mod hours;
 mod life;
 mod limits;
 mod machine;
 mod memory;
 mod progress;
+mod signals;
 mod supervisor;
 mod swarm_view;
 mod traffic;
@@ -26,14 +28,17 @@ use hivemesh_net::{DialError, Duplicate};
 use hivemesh_node::{Allowance, Node, NodeStatus};
 use parking_lot::Mutex;
 use time::OffsetDateTime;
+use tokio::sync::watch;
 
 pub use contention::BackOffPolicy;
 pub use date::check_date;
+pub use departure::{Departure, remove_files};
 pub use hours::{Hours, watch_input};
 pub use life::within;
-pub use limits::{LimitFlags, Limits};
+pub use limits::{LimitChanges, LimitFlags, Limits};
 pub use machine::machine_id;
 pub use progress::show_progress;
+pub use signals::handle_signals;
 pub use supervisor::{NodePlan, supervise};
 pub use swarm_view::SwarmView;
 pub use usage::UsageTotals;
@@ -55,6 +60,7 @@ pub struct Volunteer {
     page_url: String,
     state: Mutex<VolunteerState>,
     watcher: Arc<SwarmWatcher>,
+    departures: watch::Sender<Option<Departure>>,
 }
 
 struct VolunteerState {
@@ -73,6 +79,9 @@ struct VolunteerState {
     /// Since the keyboard or the mouse was last used. `None` if the system doesn't say.
     idle: Option<Duration>,
     leaving: bool,
+    is_removing: bool,
+    /// What the last handover left undone, in words.
+    shortfalls: Vec<String>,
 }
 
 impl VolunteerState {
@@ -91,7 +100,7 @@ impl VolunteerState {
         let cap_bytes = self.settings.limits.monthly_bytes();
         let reasons = [
             (self.leaving, Rest::Leaving),
-            (self.settings.paused, Rest::Paused),
+            (self.settings.paused || self.is_removing, Rest::Paused),
             (self.yielded_to.is_some(), Rest::Duplicate(self.yielded_to.and_then(|other| other.address))),
             (cap_bytes.is_some_and(|cap| self.usage.traffic().is_used_up_for_today(cap)), Rest::Traffic),
             (self.is_at_traffic_cap(), Rest::Traffic),
@@ -135,19 +144,32 @@ impl Volunteer {
             id,
             idle: Some(Duration::ZERO),
             leaving: false,
+            is_removing: false,
+            shortfalls: Vec::new(),
         };
-        Arc::new(Self { home, id, page_url, state: Mutex::new(state), watcher: Arc::default() })
+        Arc::new(Self {
+            home,
+            id,
+            page_url,
+            state: Mutex::new(state),
+            watcher: Arc::default(),
+            departures: watch::Sender::new(None),
+        })
     }
 
     pub fn set_paused(&self, paused: bool) {
         self.change_settings(|settings| settings.paused = paused);
-        self.state.lock().yielded_to = None;
+        let mut state = self.state.lock();
+        (state.yielded_to, state.is_removing) = (None, false);
     }
 
-    pub fn set_limits(&self, limits: Limits) -> Result<()> {
-        limits.check()?;
+    pub fn change_limits(&self, changes: &LimitChanges) -> Result<()> {
+        let limits = self.state.lock().settings.limits.with(changes)?;
         self.change_settings(|settings| settings.limits = limits);
-        self.state.lock().usage.accept_count();
+        // The page sends no changes when its form is applied as it stands.
+        if changes.is_empty() || changes.contains_key("monthly_gb") {
+            self.state.lock().usage.accept_count();
+        }
         Ok(())
     }
 
@@ -177,7 +199,9 @@ impl Volunteer {
             id: self.id.to_string(),
             page: self.page_url.clone(),
             port: state.settings.port,
-            paused: state.settings.paused,
+            paused: state.settings.paused || state.is_removing,
+            is_leaving: state.leaving,
+            shortfalls: state.shortfalls.clone(),
             folder: self.home.dir.display().to_string(),
             folder_needed: state.settings.folder_needed,
             limits: state.settings.limits,

@@ -50,9 +50,11 @@ pub async fn supervise(volunteer: &Volunteer, mut plan: NodePlan) -> Result<()> 
         volunteer.account(Duration::ZERO, &Readings::default());
         let reason = volunteer.state.lock().reason_to_rest();
         match reason {
-            Some(Rest::Leaving) => return Ok(()),
             Some(reason) => {
                 volunteer.state.lock().phase = Phase::Resting(reason);
+                if volunteer.depart_if_asked(reason).await? {
+                    return Ok(());
+                }
                 memory::give_back();
                 sleep(TICK).await;
             }
@@ -151,6 +153,7 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
         let mut state = volunteer.state.lock();
         (state.node, state.run_name, state.phase) =
             (Some(node.clone()), node.run().name.clone(), Phase::Running);
+        state.shortfalls.clear();
     }
 
     let reason = tokio::select! {
@@ -165,8 +168,9 @@ async fn live(volunteer: &Volunteer, life: &Life, plan: &NodePlan) -> Result<()>
     // Nobody would take anything from a node that is turned away, and asking takes a minute.
     let is_turned_away = volunteer.state.lock().refusal.is_some() && node.dht().peers().is_empty();
     if !node.status().banned && !is_turned_away {
-        let is_done = hand_over(life, node, plan.config.corpus_originals.is_some(), reason).await;
-        volunteer.change_settings(|settings| settings.folder_needed = !is_done);
+        let shortfalls = hand_over(life, node, plan.config.corpus_originals.is_some(), reason).await;
+        volunteer.change_settings(|settings| settings.folder_needed = !shortfalls.is_empty());
+        volunteer.state.lock().shortfalls = shortfalls;
     }
     Ok(())
 }
@@ -211,18 +215,22 @@ async fn notice_refusals(volunteer: &Volunteer, life: &Life, node: &Node) -> ! {
     }
 }
 
-/// Returns whether others have taken over everything.
-async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -> bool {
+/// Returns what others have not taken over, in words.
+async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -> Vec<String> {
+    let mut shortfalls = Vec::new();
+    let mut report = |words: String| {
+        eprintln!("{words}");
+        shortfalls.push(words);
+    };
     node.set_training(false);
-    let keeps_originals = has_originals && !hand_over_originals(life, &node, reason).await;
-    if keeps_originals {
-        eprintln!(
+    if has_originals && !hand_over_originals(life, &node, reason).await {
+        report(format!(
             "Not all of the corpus is on {COPIES_WANTED} other disks. Keep its folder, and join again."
-        );
-    }
-    let keeps_text = keeps_originals || !hand_over_text(life, &node, reason).await;
-    if keeps_text && !keeps_originals {
-        eprintln!("Some of the text in this node's folder is on fewer than {COPIES_TO_LEAVE} other members.");
+        ));
+    } else if !hand_over_text(life, &node, reason).await {
+        report(format!(
+            "Some of the text in this node's folder is on fewer than {COPIES_TO_LEAVE} other members."
+        ));
     }
     let leaving = node.clone();
     let left_behind = tokio::select! {
@@ -233,15 +241,19 @@ async fn hand_over(life: &Life, node: Node, has_originals: bool, reason: Rest) -
     let LeftBehind { needs_folder, unsaved_parts } = left_behind
         .unwrap_or(LeftBehind { needs_folder: true, unsaved_parts: usize::from(node.is_holding_back()) });
     if needs_folder {
-        eprintln!("Others could not take over everything. What was saved is still in this node's folder.");
+        report(
+            "Others could not take over everything. What was saved is still in this node's folder.".into(),
+        );
     }
     if unsaved_parts > 0 {
         let parts = words::plural(unsaved_parts, "part");
-        eprintln!("The last steps of {parts} could not be saved, so the run goes on from the saves before.");
+        report(format!(
+            "The last steps of {parts} could not be saved, so the run goes on from the saves before."
+        ));
     }
     // Let the last packets, which close the connections, get out.
     sleep(TICK).await;
-    !(needs_folder || keeps_text || unsaved_parts > 0)
+    shortfalls
 }
 
 /// Steps that are being held back are waited for only by a node that was told to stop. The volunteer's limits come first.

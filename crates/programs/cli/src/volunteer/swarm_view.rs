@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all, join3};
-use hivemesh_custody::PartSurvey;
+use hivemesh_custody::{PartSurvey, Saved};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_node::{CreditCounter, LossPoint, Node, Profile};
 use parking_lot::Mutex;
@@ -72,7 +72,10 @@ pub struct PartRow {
     /// It has an owner, who was not silent when last asked.
     pub running: bool,
     pub load: f32,
+    /// The holders of its last save: those that answer, those that don't, and those that have yet to be asked.
     pub copies: usize,
+    pub copies_away: usize,
+    pub copies_unchecked: usize,
     pub saved_step: u64,
 }
 
@@ -112,10 +115,17 @@ impl Seen {
         self.asked.values().filter(|asked| asked.answered && Some(asked.at) < self.watched_since).count()
     }
 
+    /// Whether it answered when last asked. `None` if it has not been asked since somebody began to look.
+    fn answers(&self, peer: PeerId) -> Option<bool> {
+        self.asked.get(&peer).filter(|asked| Some(asked.at) >= self.watched_since).map(|asked| asked.answered)
+    }
+
     fn members(&self, node: &Node) -> BTreeSet<PeerId> {
         let owners = self.survey.iter().filter_map(|part| part.owner);
+        let holders = self.survey.iter().flat_map(|part| &part.saved).flat_map(|saved| &saved.holders);
         let answering = self.asked.iter().filter(|(_, asked)| asked.answered).map(|(&peer, _)| peer);
-        owners.chain(answering).chain(node.dht().peers()).filter(|&peer| peer != node.net().id()).collect()
+        let members = owners.chain(holders.copied()).chain(answering).chain(node.dht().peers());
+        members.filter(|&peer| peer != node.net().id()).collect()
     }
 
     fn too_old(&self, node: &Node) -> BTreeSet<SocketAddr> {
@@ -242,12 +252,20 @@ impl SwarmWatcher {
             parts: if online { profile.loads.len() } else { 0 },
             tokens_per_s: if online { profile.tokens_per_s } else { 0.0 },
         };
+        let copies = |saved: &Option<Saved>, answers: Option<bool>| {
+            let holders = saved.iter().flat_map(|saved| &saved.holders);
+            holders
+                .filter(|&&peer| answers == if peer == me { Some(true) } else { seen.answers(peer) })
+                .count()
+        };
         let part = |&PartSurvey { part, owner, ref saved }: &PartSurvey| PartRow {
             name: spec.part_name(part),
             owner: owner.and_then(|owner| index.get(&owner).copied()),
             running: owner.is_some_and(|owner| seen.asked.get(&owner).is_none_or(|asked| asked.answered)),
             load: owner.and_then(|owner| loads.get(&(owner, part)).copied()).unwrap_or(0.0),
-            copies: saved.as_ref().map_or(0, |saved| saved.holders.len()),
+            copies: copies(saved, Some(true)),
+            copies_away: copies(saved, Some(false)),
+            copies_unchecked: copies(saved, None),
             saved_step: saved.as_ref().map_or(0, |saved| saved.version.step),
         };
         let aged = |(at, curve): &(Instant, Vec<LossPoint>)| {

@@ -71,6 +71,19 @@ impl Browser {
         self.until(&format!("location.href.startsWith('{url}') && document.readyState == 'complete'"));
     }
 
+    /// Opens the page of a node that is in the swarm.
+    pub fn showing(node: &Node) -> Self {
+        let mut browser = Self::open(node.workspace);
+        browser.go(node.json("status")["page"].as_str().unwrap());
+        browser.until("$('#mine').textContent != ''");
+        browser
+    }
+
+    /// All that can be seen on the page.
+    pub fn text(&mut self) -> String {
+        self.eval("document.body.innerText").as_str().unwrap().into()
+    }
+
     pub fn set_width(&mut self, width: u32) {
         let screen = json!({ "width": width, "height": 800, "deviceScaleFactor": 1, "mobile": true });
         self.call("Emulation.setDeviceMetricsOverride", screen);

@@ -190,3 +190,21 @@ fn a_node_in_the_background_comes_back_from_a_crash_but_not_from_leaving() {
     workspace.output("leave --dir pc");
     until("both have ended", || processes("watch").is_empty() && processes("background").is_empty());
 }
+
+#[test]
+fn starting_the_program_during_a_handover_starts_the_node_again_after_it() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(2);
+    let (desktop, mut browser) = (Desktop::new(&workspace), Browser::open(&workspace));
+    browser.go(&desktop.double_click());
+    browser.until("$('#welcome')?.hidden === false");
+    browser.eval("$('[name=cpu_cores]').value = 0.1; $('[name=upload_mbps]').value = 20");
+    start_with(&mut browser, &nodes[0].invite());
+    browser.until("$('#summary')?.textContent.startsWith('Training')");
+
+    // It is answered before the handover has begun.
+    browser.eval("import('/ask.js').then(api => api.ask('leave', {}))");
+    desktop.double_click();
+    let status = workspace.json("status --dir pc");
+    assert!(status["is_leaving"] == false && status["limits"]["upload_mbps"] == 20.0, "{status}");
+}

@@ -12,13 +12,16 @@ mod keys;
 mod lone_founder;
 mod mistakes;
 mod mix;
-mod old_folders;
 mod monthly_cap;
+mod old_folders;
 mod organiser;
 mod page;
+mod page_leaving;
+mod page_limits;
 mod progress;
 mod restore;
 mod snapshots;
+mod terminal;
 mod volunteer;
 
 use std::fs::{self, File};

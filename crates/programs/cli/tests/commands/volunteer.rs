@@ -92,6 +92,8 @@ fn a_node_with_a_monthly_limit_rests_when_its_count_is_lost_until_it_is_given_th
     }
     let node = workspace.start("founder", "--key run --found");
     node.until("it rests", |status| status["state"] == "resting");
+    assert!(node.json("limits --disk-mb 500")["monthly_gb"] == 50.0);
+    assert!(node.json("status")["troubles"].to_string().contains("ledger.json"));
     node.json("limits --monthly-gb 20");
     node.until("it works again", |status| status["state"] == "hosting");
 }

@@ -7,6 +7,7 @@ const ROW_HEIGHT = Math.sqrt(3) / 2;
 const CELL_MAX = 20;
 const HEIGHT_WANTED = 270;
 
+const holders = (part) => part.copies + part.copies_away + part.copies_unchecked;
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`);
 
 /** For each view: its key, and a part's colour. `heat` is the part's load over that of the busiest few. */
@@ -24,8 +25,11 @@ const VIEWS = {
     paint: (part, _, colours) => (!part.running ? colours.bad : part.mine ? colours.honey : colours.good),
   },
   copies: {
-    key: { good: "4 or more", poor: "3", bad: "1 or 2", line: "not saved yet" },
-    paint: (part, _, colours) => colours[["line", "bad", "bad", "poor"][part.copies] ?? "good"],
+    key: { good: "4 or more", poor: "3", bad: "under 3 on running machines", line: "not saved or not checked yet" },
+    paint(part, _, colours) {
+      if (part.copies >= 3) return part.copies > 3 ? colours.good : colours.poor;
+      return holders(part) && part.copies + part.copies_unchecked < 3 ? colours.bad : colours.line;
+    },
   },
 };
 
@@ -62,7 +66,9 @@ function layOut(grid, partCount, width) {
 
 function describe(part, members) {
   const owner = part.owner === null ? "" : ` at ${nameOf(members[part.owner])}`;
-  const saved = part.copies ? `step ${part.saved_step} saved on ${part.copies} machines` : "not saved yet";
+  const counts = [[part.copies, "running"], [part.copies_away, "away"], [part.copies_unchecked, "not checked yet"]];
+  const where = counts.filter(([count]) => count).map((words) => words.join(" ")).join(", ");
+  const saved = holders(part) ? `step ${part.saved_step} saved on ${holders(part)} machines: ${where}` : "not saved yet";
   return `${part.name}: ${part.running ? `running${owner}` : "waiting for a host"}; ${saved}`;
 }
 

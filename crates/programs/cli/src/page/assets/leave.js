@@ -1,35 +1,67 @@
-// The last steps of leaving, once the node has nothing left to hand over.
+// Leaving, and what the volunteer is told once the handover has ended.
 
 import { ask } from "./ask.js";
 import { find, make } from "./words.js";
 
-const NEEDED =
-  "Other volunteers did not take over everything, so this folder may hold the only copy of some of the model or the text. " +
-  "If you can, keep it, and start Hivemesh again later.";
+export const NEEDED =
+  "Other volunteers did not take over everything, so keep its folder: it may hold the only copy of some of the model or the text.";
+const HANDING_OVER = "Handing over, which can take a minute or two. This page will say whether the run still needs its folder.";
 
-// `words` replace the page, since nothing is left to ask.
-function farewell(words) {
-  const note = make("section", "", make("h1", "", "Goodbye, and thank you"), make("p", "", words));
-  note.id = "farewell";
+const warning = (words) => make("span", "warning", words);
+
+// `content` replaces the page, since nothing is left to ask.
+function lastPage(id, title, ...content) {
+  const note = make("section", "last", make("h1", "", title), ...content.map((words) => make("p", "", words)));
+  Object.assign(note, { id, role: "status" });
   document.body.replaceChildren(note);
 }
 
+const farewell = (...content) => lastPage("farewell", "Goodbye, and thank you", ...content);
+
+function showRemoved(folder) {
+  farewell(`Its files in ${folder} are gone, and it won't start at login. You may delete the program too.`);
+}
+
+// The node answers null if its handover takes long.
+async function departure(what, isWanted = () => true) {
+  let outcome = null;
+  while (!outcome && isWanted()) outcome = await ask(what, {});
+  return outcome;
+}
+
 export async function stop() {
-  await ask("leave", {});
-  farewell("It exits once it has handed over what it can. Its folder is kept, with your settings and your credit. Start the program again to come back.");
+  lastPage("stopping", "Stopping…", HANDING_OVER);
+  const outcome = await departure("stop").catch(() => null);
+  if (!outcome) {
+    return farewell(warning("Hivemesh ended without saying that it had handed over, so keep its folder: it may hold the only copy of some of the model or the text."));
+  }
+  const { folder, folder_needed, paused, shortfalls } = outcome;
+  const again = `Start the program again${paused ? " and press Resume" : ""}`;
+  if (folder_needed) farewell(warning([NEEDED, ...shortfalls].join(" ")), `It has stopped, and the folder is ${folder}. ${again} when you can.`);
+  else farewell(`It has stopped, and the run needs nothing of it. Its folder is kept, with your settings and your credit. ${again} to come back.`);
 }
 
 // Asks first if the run still needs the folder.
-export async function removeFiles({ folder, folder_needed }) {
-  const remove = async () => {
-    try {
-      await ask("remove", { even_if_needed: folder_needed });
-      farewell(`Its files in ${folder} are gone, and it won't start at login. You may delete the program too.`);
-    } catch (error) {
-      find("leaving-note").textContent = error.message;
-    }
-  };
+export async function removeFiles({ folder, folder_needed, shortfalls = [] }) {
+  const remove = () => ask("remove", { even_if_needed: folder_needed }).then(() => showRemoved(folder), showRefusal);
   if (!folder_needed) return remove();
   const anyway = Object.assign(make("button", "danger", "Remove it anyway"), { id: "anyway", type: "button", onclick: remove });
-  find("leaving-note").replaceChildren(make("span", "warning", NEEDED), anyway);
+  find("leaving-note").replaceChildren(warning([NEEDED, ...shortfalls, "Nothing has been removed."].join(" ")), anyway);
+}
+
+// The node removes its files by itself once others have taken over everything.
+export async function handOverAndRemove(dialog) {
+  let isWanted = true;
+  dialog.onclose = () => {
+    [isWanted, dialog.onclose] = [false, null];
+    if (dialog.isConnected) ask("cancel-removal", {}).catch(() => {});
+  };
+  find("leaving-note").textContent = HANDING_OVER;
+  const outcome = await departure("begin-removal", () => isWanted).catch(showRefusal);
+  if (outcome?.is_removed) showRemoved(outcome.folder);
+  else if (outcome && isWanted && dialog.isConnected) await removeFiles(outcome);
+}
+
+function showRefusal(error) {
+  find("leaving-note")?.replaceChildren(warning(error.message));
 }

@@ -3,19 +3,19 @@
 import { ask } from "./ask.js";
 import { drawCurve } from "./curve.js";
 import { drawGrid } from "./grid.js";
-import { removeFiles, stop } from "./leave.js";
-import { readLimits, showLimits } from "./limits.js";
+import { NEEDED, handOverAndRemove, stop } from "./leave.js";
+import { inFormsWords, readChanges, showLimits } from "./limits.js";
 import { bytes, count, duration, find, make, nameOf } from "./words.js";
 
 const POLL_MS = 2000;
 const BOARD_ROWS = 20;
+const SAFE_COPIES = 3;
 
 let status, swarm;
 let view = "load";
 let chart = "tokens";
-let editingLimits = false;
 
-const hasLeft = () => find("farewell") !== null;
+const hasLeft = () => find("summary") === null;
 
 function reach({ reachability }) {
   if (reachability.BehindNat) return reachability.BehindNat.symmetric ? "strict router" : "home router";
@@ -30,15 +30,37 @@ function showGathering(gathering) {
   find("gathered").textContent = `${Math.floor(100 * share)}% of the room; training starts by itself at 100%`;
 }
 
+// The node names members by the first eight digits of their ids.
+function withNames(text) {
+  const nameFor = (digits) => swarm.members.find((member) => member.id.startsWith(digits))?.name;
+  return text.replace(/\b[0-9a-f]{8}\b/g, (digits) => (nameFor(digits) ? `${nameFor(digits)} (${digits})` : digits));
+}
+
+function showTroubles() {
+  const isAtRest = ["paused", "waiting", "resting"].includes(status.state);
+  const troubles = [...(isAtRest && status.folder_needed ? [NEEDED] : []), ...status.shortfalls, ...status.troubles];
+  const notes = [...status.notes, ...(status.corpus_advice ? [`The corpus: ${status.corpus_advice}.`] : [])];
+  const items = (texts, className) => texts.map((text) => make("li", className, withNames(text)));
+  find("troubles").replaceChildren(...items(troubles, ""), ...items(notes, "note"));
+  find("lamp").className = troubles.length && status.state !== "refused" ? "troubled" : status.state;
+}
+
+// Only a node that is in the swarm knows how the run is doing.
+function showWhatIsKnown(isRunning, isInSwarm) {
+  for (const section of document.querySelectorAll(".swarm")) section.hidden = !isInSwarm;
+  find("away").hidden = isInSwarm;
+  for (const control of document.querySelectorAll("header button, #limits button, #at-login")) control.disabled = !isRunning;
+}
+
 function showStatus() {
   const { node, totals } = status;
   document.title = status.run ? `${status.run} · Hivemesh` : "Hivemesh";
   find("run").textContent = status.run || "Hivemesh";
-  find("lamp").className = status.state;
-  find("summary").textContent = status.state === "paused" ? "Paused. Nothing is being sent or computed." : status.summary;
+  const paused = `Paused. Nothing is being sent or computed.${status.folder_needed ? " Keep its folder: it may hold the only copy." : ""}`;
+  find("summary").textContent = status.state === "paused" ? paused : status.summary;
   find("pause").textContent = status.paused ? "Resume" : "Pause";
-  const items = (texts, className) => texts.map((text) => make("li", className, text));
-  find("troubles").replaceChildren(...items(status.troubles, ""), ...items(status.notes, "note"));
+  showTroubles();
+  showWhatIsKnown(true, node !== null);
   find("footer").textContent = `Hivemesh ${status.version} · node ${status.id}`;
 
   showGathering(node?.custody.gathering);
@@ -56,7 +78,7 @@ function showStatus() {
   find("mine").replaceChildren(...Object.entries(facts).flatMap(([term, fact]) => [make("dt", "", term), make("dd", "", fact)]));
   find("limits").elements.memory_mb.placeholder = Math.round(status.memory_limit_bytes / 1e6);
   find("arithmetic").textContent = status.arithmetic ? `Runs on ${status.arithmetic}.` : "";
-  if (!editingLimits) showLimits(find("limits"), status.limits);
+  showLimits(find("limits"), status.limits);
 }
 
 function showProgress({ curve = [], tokens = null, planned_tokens, remaining_s, has_ended }) {
@@ -67,6 +89,7 @@ function showProgress({ curve = [], tokens = null, planned_tokens, remaining_s, 
   tile("tokens", tokens === null ? "–" : count(tokens), planned_tokens ? `of ${count(planned_tokens)} tokens` : "tokens");
   const end = new Date(Date.now() + 1000 * remaining_s).toLocaleString([], { month: "short", day: "numeric", hour: "numeric", minute: "numeric" });
   if (has_ended) tile("left", "None", "the run has ended");
+  else if (status.node?.run_paused) tile("left", "–", "the organiser has paused training");
   else if (remaining_s) tile("left", duration(remaining_s), `until ${end}`);
   else tile("left", "–", planned_tokens === null ? "no end is planned" : "not known yet");
 }
@@ -74,11 +97,14 @@ function showProgress({ curve = [], tokens = null, planned_tokens, remaining_s, 
 function showTiles() {
   const experts = swarm.parts.filter((part) => !part.name.startsWith("trunk"));
   const inSwarm = swarm.members.length > 0;
-  find("speed").textContent = inSwarm ? count(swarm.tokens_per_s) : "–";
+  find("speed").textContent = inSwarm ? count(status.node?.run_paused ? 0 : swarm.tokens_per_s) : "–";
   find("online").textContent = inSwarm ? swarm.members.filter((member) => member.online).length : "–";
   find("online-note").textContent = swarm.unheard ? `online, and ${swarm.unheard} more to ask` : "online now";
   find("running").textContent = experts.length ? experts.filter((part) => part.running).length : "–";
-  find("running-note").textContent = `of ${experts.length}; ${experts.filter((part) => part.copies >= 3).length} safely saved`;
+  const safe = experts.filter((part) => part.copies >= SAFE_COPIES).length;
+  const unchecked = experts.filter((part) => part.copies + part.copies_unchecked >= SAFE_COPIES).length - safe;
+  const saves = `of ${experts.length}; ${safe} safely saved${unchecked ? `, ${unchecked} being checked` : ""}`;
+  find("running-note").textContent = experts.length ? saves : "not known yet";
 }
 
 function showBoard() {
@@ -98,7 +124,7 @@ function showBoard() {
 }
 
 function draw() {
-  if (!swarm || hasLeft()) return;
+  if (!swarm || hasLeft() || !find("away").hidden) return;
   drawCurve(find("curve"), chart, status.node?.progress, swarm);
   drawGrid(find("grid"), find("key"), find("pointed"), swarm, view);
 }
@@ -109,6 +135,8 @@ async function refresh() {
   if (!answers) {
     find("lamp").className = "gone";
     find("summary").textContent = "Hivemesh is not running. Start the program again.";
+    showWhatIsKnown(false, false);
+    showGathering(null);
     return;
   }
   [status, swarm] = answers;
@@ -119,7 +147,7 @@ async function refresh() {
   draw();
 }
 
-find("pause").onclick = () => ask(status.paused ? "resume" : "pause", {}).then(refresh);
+find("pause").onclick = () => ask(status.paused ? "resume" : "pause", {}).then(refresh, refresh);
 
 find("leave").onclick = () => {
   find("leaving-note").textContent = "";
@@ -128,23 +156,18 @@ find("leave").onclick = () => {
 
 find("stop").onclick = stop;
 
-// Pausing hands everything over and leaves the process running, so that it can say whether its folder is needed.
-find("remove").onclick = async () => {
-  find("leaving-note").textContent = "Handing over…";
-  let latest = await ask("pause", {});
-  while (latest.state !== "paused" && find("leaving").open) {
-    await new Promise((resolve) => setTimeout(resolve, POLL_MS / 4));
-    latest = await ask("status");
-  }
-  if (find("leaving").open) await removeFiles(latest);
-};
+find("remove").onclick = () => handOverAndRemove(find("leaving"));
+
+function showApplied(words, className = "") {
+  Object.assign(find("applied"), { textContent: words, className });
+}
 
 async function showAtLogin() {
   find("at-login").checked = await ask("at-login");
 }
 
 find("at-login").onchange = ({ target }) =>
-  ask(`at-login/${target.checked}`, {}).catch((error) => (find("applied").textContent = error.message)).then(showAtLogin);
+  ask(`at-login/${target.checked}`, {}).catch((error) => showApplied(error.message, "warning")).then(showAtLogin);
 
 find("invite").onclick = async () => {
   find("line").value = await ask("invite").then(({ invite, invite_only }) =>
@@ -166,15 +189,17 @@ find("charts").onclick = ({ target }) => {
   draw();
 };
 
-find("limits").oninput = () => (editingLimits = true);
+find("limits").oninput = () => showApplied("");
 find("limits").onsubmit = async (event) => {
+  const form = event.target;
   event.preventDefault();
   try {
-    status = await ask("limits", readLimits(event.target, status.limits));
-    editingLimits = false;
-    find("applied").textContent = "Applied.";
+    status = await ask("limits", readChanges(form));
+    showLimits(form, status.limits);
+    form.reset();
+    showApplied("Applied.");
   } catch (error) {
-    find("applied").textContent = error.message;
+    showApplied(`Not applied: ${inFormsWords(form, error.message)}.`, "warning");
   }
 };
 

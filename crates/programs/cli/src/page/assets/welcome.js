@@ -2,7 +2,7 @@
 
 import { ask } from "./ask.js";
 import { removeFiles, stop } from "./leave.js";
-import { readLimits, showLimits } from "./limits.js";
+import { inFormsWords, readChanges, showLimits } from "./limits.js";
 import { duration, find, make } from "./words.js";
 
 const POLL_MS = 500;
@@ -33,12 +33,12 @@ fields.invite.focus();
 form.oninput = showShare;
 form.onsubmit = async (event) => {
   event.preventDefault();
-  const limits = readLimits(form, welcome.limits);
+  const limits = readChanges(form);
   try {
     await ask("start", { invite: fields.invite.value, name: fields.name.value, limits, at_login: fields.at_login.checked });
     Object.assign(find("start"), { disabled: true, textContent: "Starting…" });
   } catch (error) {
-    Object.assign(find("refusal"), { hidden: false, textContent: `Not started: ${error.message}.` });
+    Object.assign(find("refusal"), { hidden: false, textContent: `Not started: ${inFormsWords(form, error.message)}.` });
   }
 };
 find("stop").onclick = stop;

@@ -1,0 +1,58 @@
+//! A node in the foreground of a terminal that closes. util-linux's `script` is the terminal.
+#![cfg(target_os = "linux")]
+
+use std::process::Stdio;
+
+use super::*;
+
+/// Starts the node `v`, after the words `before`, and closes its terminal once it holds saves.
+fn close_the_terminal(workspace: &Workspace, invite: &str, before: &str) {
+    let join = workspace.command("");
+    let line = format!(
+        "exec env --default-signal=HUP {before} '{}' join {invite} --dir v --port 0 --bind 127.0.0.1 --page-port 0 --cpu-cores 0.1",
+        join.get_program().display()
+    );
+    let mut terminal = Command::new("script");
+    terminal.args(["-qc", &line, "/dev/null"]).current_dir(workspace.path("")).env("SHELL", "/bin/sh");
+    terminal.envs(join.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let log = File::create(workspace.path("v.log")).unwrap();
+    let process = terminal.stdin(Stdio::piped()).stdout(log).spawn().unwrap();
+    let terminal = Node { workspace, name: "v".into(), process };
+    terminal.until("it holds saves", |status| status["node"]["custody"]["copies_held"].as_u64() > Some(0));
+}
+
+/// The node is not this process's child, so it must be told to leave even if a test fails.
+struct LeavesAtLast<'a>(&'a Workspace);
+
+impl Drop for LeavesAtLast<'_> {
+    fn drop(&mut self) {
+        self.0.output("leave --dir v");
+    }
+}
+
+fn runs(workspace: &Workspace) -> bool {
+    File::open(workspace.path("v/lock")).unwrap().try_lock_shared().is_err()
+}
+
+#[test]
+fn a_node_whose_terminal_closes_hands_over() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(3);
+    close_the_terminal(&workspace, &nodes[0].invite(), "");
+    until("it has exited", || !runs(&workspace));
+    assert!(workspace.path("v/handed-over").exists());
+}
+
+#[test]
+fn a_node_under_nohup_goes_on_when_its_terminal_closes() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(3);
+    let _node = LeavesAtLast(&workspace);
+    close_the_terminal(&workspace, &nodes[0].invite(), "nohup");
+    let tokens = || workspace.json("status --dir v")["totals"]["tokens"].as_u64();
+    for _step in 0..3 {
+        let before = tokens();
+        until("it has trained on", || tokens() > before);
+    }
+    assert_eq!(workspace.json("status --dir v")["is_leaving"], false);
+}
