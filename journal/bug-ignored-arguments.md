@@ -27,7 +27,9 @@ Both were judged by reading the library, and not built.
   one is now returned, as other models do.
 
 **Checked.** All 25 cases of `python/tests/test_transformers.py` failed before. On unpadded rows, logits and gradients
-are bit for bit those of the earlier code, and so are greedy, beam and assisted generation.
+are bit for bit those of the earlier code, and greedy, beam and assisted generation give the same tokens. On a small
+export of 1.0.0-rc.2, the accumulated loss went from 18.713 to the one batch's 2.339, its gradient norm from 7.082 to
+0.885, and a packed example's largest error from 2.48 to 0.000001.
 
 **Still refused:** attention weights, router logits, 4D masks and the static cache. An export carries its own code, so an
 older one is mended by exporting again, or by copying in the two Python files.
