@@ -28,7 +28,7 @@ use crate::opinions::Opinion;
 use crate::retrieve::{FetchError, Retriever};
 use crate::state_machine::Copies;
 use crate::wire::{CheckSaves, Complain, Discard, GiveUp, ListWaiting, PartLocation, SaveToCheck, Survey};
-use crate::{PartState, PartSurvey, Saved, SnapshotId, WaitingPart};
+use crate::{PartState, PartSurvey, Saved, SnapshotId, SnapshotName, WaitingPart};
 
 /// A reader waits this long for a council, which outlasts an election.
 const ARCHIVE_PATIENCE: Duration = Duration::from_secs(40);
@@ -62,7 +62,13 @@ pub enum ArchiveError {
     #[error("that key did not found this run; use the organiser's")]
     NotOrganiser,
     #[error("the swarm keeps no snapshot {0}; `hivemesh snapshots` lists those that it does")]
-    NoSuchSnapshot(SnapshotId),
+    NoSuchSnapshot(SnapshotName),
+    #[error(
+        "the swarm keeps more than one snapshot with the id {0}; give a whole name, as `hivemesh snapshots` lists them"
+    )]
+    AmbiguousSnapshot(SnapshotId),
+    #[error("snapshot {0} is still being taken, which lasts ten minutes at most; try again later")]
+    SnapshotBeingTaken(SnapshotId),
     #[error("the snapshot lacks part {}; if it is under ten minutes old, try again when a peer that holds that part's save is running", .0.0)]
     NotInSnapshot(PartId),
     #[error("the save of part {} is older than one that this client has been shown; try again", .0.0)]

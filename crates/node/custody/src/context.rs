@@ -31,6 +31,8 @@ pub struct Context {
     pub retriever: Retriever,
     /// The organiser's latest orders, which come from outside custody.
     pub orders: Mutex<SnapshotOrders>,
+    /// The last rollback among them, as the organiser signed it.
+    pub signed_rollback: Mutex<bytes::Bytes>,
     pub past_rates: Mutex<PastRates>,
     /// If this node founded the run on an import, and had some of that when it started.
     pub founding_chain: Mutex<Option<Chain>>,
@@ -55,6 +57,7 @@ impl Context {
             retriever: Retriever::new(directory.clone()),
             link: Mutex::new(LinkRating::new()),
             orders: Mutex::default(),
+            signed_rollback: Mutex::default(),
             past_rates: Mutex::default(),
             founding_chain: Mutex::default(),
             config,

@@ -136,6 +136,18 @@ impl Custody {
         *standing.lock() = orders;
     }
 
+    /// The last rollback's order as it was signed, for the councils to keep. Call it before [`Self::set_orders`].
+    pub fn set_signed_rollback(&self, signed: bytes::Bytes) {
+        *self.0.context.signed_rollback.lock() = signed;
+    }
+
+    /// The orders of later rollbacks than this node has heard of, as its replicas keep them. They are not verified.
+    pub fn unheard_rollbacks(&self) -> Vec<bytes::Bytes> {
+        let heard = self.0.context.orders.lock().rollback_number();
+        let kept = self.0.memberships.iter().filter_map(|membership| membership.replica()?.kept_order());
+        kept.filter(|order| order.number > heard).map(|order| order.signed).collect()
+    }
+
     /// The named suspects, surest first. As a leader, this node takes away their parts, copies and replicas, but from a
     /// quarter of the members at most.
     pub fn set_suspects(&self, suspects: Vec<PeerId>) {

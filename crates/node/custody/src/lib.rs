@@ -59,6 +59,7 @@ pub use offline::{FoundOnDisk, OfflineArchive};
 pub use outage::Outage;
 pub use snapshots::calendar::DATE_SLACK_S;
 pub use snapshots::{
-    Retention, RetentionError, ReviewDates, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, Tier,
+    Manifests, NameError, Retention, RetentionError, Rollback, SNAPSHOTS_MAX, SnapshotId, SnapshotName,
+    SnapshotOrders, Tier,
 };
 pub use status::{AbandonedCopy, CustodyStatus, PartSurvey, ReplicaStatus, Saved, WaitingPart};

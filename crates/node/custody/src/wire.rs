@@ -15,11 +15,11 @@ use crate::limits::{BUNDLE_PARTS_MAX, CHECKPOINT_BYTES_MAX};
 use crate::opinions::Opinion;
 use crate::receipt::{ReceiptEntry, StorageReceipt, Voucher};
 use crate::scheduler::{Assignment, MemberReport};
+use crate::snapshots::Item;
 use crate::snapshots::wire::{
     AskContents, AskDate, CheckItems, CheckListing, Contents, Holdings, Keep, Kept, List, Listed, Second,
-    Seconded, Standing,
+    Seconded, SignManifest, Standing,
 };
-use crate::snapshots::{Item, SnapshotId};
 use crate::state_machine::{Copies, Lineage, SaveBatch};
 use crate::{Training, WaitingPart};
 
@@ -84,6 +84,7 @@ calls! {
     152: AskContents [SMALL] => Option<Contents> [LIST], Call, Custody;
     153: CheckItems [LIST] => Option<Vec<Standing>> [SMALL], Call, Custody;
     154: CheckListing [LIST] => Opinion [SMALL], Call, Custody;
+    155: SignManifest [SMALL] => Option<Voucher> [SMALL], Call, Custody;
     215: KeepSpare [8 * SMALL] => bool [SMALL], Call, Custody;
     216: Complain [SMALL] => bool [SMALL], Call, Custody;
     224: AskGiven [SMALL] => bool [SMALL], Control, Custody;
@@ -427,7 +428,7 @@ pub struct AskRecorded {
 pub struct Recorded {
     pub saves: BTreeMap<PartId, (Copies, Lineage)>,
     /// The snapshots' checkpoints. Only a leader can name their holders.
-    pub items: BTreeMap<(SnapshotId, PartId), (Label, Vec<PeerId>)>,
+    pub items: BTreeMap<Item, Vec<PeerId>>,
     pub contents: Contents,
     pub contacts: Vec<Contact>,
 }
@@ -443,8 +444,8 @@ pub struct AskToVouch {
 pub struct HeldCopies {
     pub saves: Vec<(PartId, Label)>,
     pub items: Vec<Item>,
-    /// Those items that it has not marked as entered.
-    pub unentered: BTreeSet<Item>,
+    /// Those items for which it has no manifest.
+    pub unlisted: BTreeSet<Item>,
 }
 
 /// Leader to member, in a census or a search for a lost part: what is on your disk?

@@ -218,6 +218,12 @@ impl Node {
             net.world().spawn(crate::issuers::remember(net.clone(), dht.clone(), orders.clone()));
         }
         self.0.net.world().spawn(async move { node.0.orders.gossip(|| node.apply_orders()).await });
+        let Inner { net, custody, orders, .. } = &*self.0;
+        net.world().spawn(crate::rollback::recall_orders(
+            net.world().clone(),
+            custody.clone(),
+            orders.clone(),
+        ));
         if self.0.run.schedule != Schedule::default() {
             self.0.net.world().spawn(self.clone().follow_schedule());
         }
@@ -235,6 +241,8 @@ impl Node {
         let progress = self.progress();
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
         snapshot_orders.last = self.last_snapshot(&progress);
+        let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
+        self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());
         self.0.custody.set_orders(snapshot_orders);
         if self.0.orders.read(OrderSet::starts) {
             self.0.custody.order_start();

@@ -97,7 +97,7 @@ impl Rpc for CheckOrder {
     const METHOD: u8 = 160;
     const CLASS: Class = Class::Control;
     const PURPOSE: Purpose = Purpose::Dht;
-    const BYTES_MAX: usize = 256;
+    const BYTES_MAX: usize = 512;
     const REPLY_BYTES_MAX: usize = 8;
 }
 
@@ -316,9 +316,10 @@ fn golden() {
 
 #[test]
 fn the_largest_order_can_be_checked() {
-    use hivemesh_custody::{ReviewDates, SnapshotId};
+    use hivemesh_custody::{Manifests, SnapshotId};
 
-    let order = Order::SnapshotAfter(SnapshotId(u64::MAX), ReviewDates([u32::MAX; _]));
+    let (snapshot, manifests) = (SnapshotId(u64::MAX), Manifests([u64::MAX; _]));
+    let order = Order::RollbackTo { snapshot, manifests, rate_scale: 1.0, partial: true };
     let signed = hivemesh_run::Organiser::from_seed([1; 32]).order(order, u64::MAX);
     assert!(postcard::to_stdvec(&CheckOrder(Some(signed))).unwrap().len() <= CheckOrder::BYTES_MAX);
 }

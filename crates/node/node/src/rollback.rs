@@ -1,18 +1,24 @@
 //! The organiser's two orders about snapshots, from checking that they can be obeyed to seeing that they were.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use hivemesh_custody::{ArchiveError, DATE_SLACK_S, SNAPSHOTS_MAX, SnapshotId, SnapshotInfo, SnapshotList};
+use hivemesh_custody::{
+    ArchiveError, Custody, DATE_SLACK_S, SNAPSHOTS_MAX, SnapshotId, SnapshotInfo, SnapshotList, SnapshotName,
+};
 use hivemesh_ids::PartId;
-use hivemesh_run::{Order, OrderSet, Organiser};
+use hivemesh_run::{Order, OrderSet, Organiser, SignedOrder};
+use hivemesh_world::World;
 use hivemesh_world::history::Event;
 
+use crate::order_gossip::OrderGossip;
 use crate::{Guest, OrderError};
 
 /// At full size, a part takes up to half a minute to fetch and as long again to save.
 const PATIENCE: Duration = Duration::from_secs(180);
 const CHECKED_EVERY: Duration = Duration::from_secs(1);
+const RECALLED_EVERY: Duration = Duration::from_secs(5);
 /// As many as a save has before it is called one.
 const COPIES_AWAITED: u32 = 3;
 
@@ -31,7 +37,7 @@ pub enum SnapshotError {
     )]
     Unfinished(SnapshotId),
     #[error(
-        "a council restarted or was recovered before snapshot {0} was complete, and adds nothing more to it; order another"
+        "a council was founded anew before snapshot {0} was complete, and adds nothing more to it; order another"
     )]
     Interrupted(SnapshotId),
     #[error(
@@ -54,6 +60,17 @@ pub struct RollbackState {
     pub unheard: Option<ArchiveError>,
 }
 
+/// A council keeps the order of its last rollback, since owners can't go on without it. If this node's replica has one that
+/// the node lacks, gossip takes it from there.
+pub(crate) async fn recall_orders(world: World, custody: Custody, orders: Arc<OrderGossip>) {
+    loop {
+        world.sleep(RECALLED_EVERY).await;
+        for kept in custody.unheard_rollbacks() {
+            orders.merge(postcard::from_bytes::<Option<SignedOrder>>(&kept).into_iter().flatten().collect());
+        }
+    }
+}
+
 impl Guest {
     pub async fn rollback_state(&self) -> RollbackState {
         let councils = join_all((0..self.run.councils()).map(|council| self.archive.rollbacks(council)));
@@ -67,7 +84,7 @@ impl Guest {
         }
     }
 
-    /// Orders a snapshot, and waits until it is whole and safe. If a review or a recovery interrupts it, another is ordered.
+    /// Orders a snapshot, and waits until it is whole and safe. If a council is founded anew meanwhile, another is ordered.
     pub async fn take_snapshot(&self, organiser: &Organiser) -> Result<SnapshotInfo, SnapshotError> {
         match self.order_snapshot(organiser).await {
             Err(SnapshotError::Interrupted(_)) => self.order_snapshot(organiser).await,
@@ -89,13 +106,12 @@ impl Guest {
         }
         let after_s = ordered.last().map_or(0, |last| last.id.0.saturating_add(1));
         let id = retention.ordered_id(list.now_s.max(after_s));
-        self.give_to_councils(organiser, Order::SnapshotAfter(id, list.reviews)).await?;
+        self.give_to_councils(organiser, Order::Snapshot(id)).await?;
         let is_safe = |snapshot: &SnapshotInfo| snapshot.is_complete() && snapshot.copies >= COPIES_AWAITED;
         let deadline = self.net.world().now() + PATIENCE;
         loop {
             let is_interrupted = |list: &SnapshotList| {
-                (id.0 <= list.reviewed_s || list.closed.contains(&id))
-                    && !list.get(id).is_some_and(|one| one.is_complete())
+                id.0 < list.since_s && !list.get(id).is_some_and(|one| one.is_complete())
             };
             let is_over =
                 |list: &SnapshotList| list.get(id).as_ref().is_some_and(is_safe) || is_interrupted(list);
@@ -118,10 +134,12 @@ impl Guest {
     pub async fn roll_back(
         &self,
         organiser: &Organiser,
-        id: SnapshotId,
+        name: impl Into<SnapshotName>,
         partial: bool,
     ) -> Result<SnapshotInfo, SnapshotError> {
-        let snapshot = self.archive.snapshots().await?.get(id).ok_or(ArchiveError::NoSuchSnapshot(id))?;
+        let name = name.into();
+        let (_, snapshot) = self.archive.snapshots().await?.resolve(name)?;
+        let SnapshotInfo { id, manifests, rate_scale, .. } = snapshot;
         if !(snapshot.is_complete() || partial) {
             return Err(SnapshotError::Incomplete { id, missing: snapshot.missing });
         }
@@ -132,7 +150,7 @@ impl Guest {
             self.give_to_councils(organiser, order).await?;
         }
         self.net.world().record(Event::Order { kind: "rollback", part: None });
-        let order = Order::Rollback { snapshot: id, rate_scale: snapshot.rate_scale, partial };
+        let order = Order::RollbackTo { snapshot: id, manifests, rate_scale, partial };
         self.give_to_councils(organiser, order).await?;
         let number = self.last_rollback();
         let left = |list: &SnapshotList| {

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{ReviewDates, Rollback, SnapshotId, SnapshotOrders};
+use hivemesh_custody::{Manifests, Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
@@ -32,15 +32,10 @@ pub enum Order {
     ScaleRate(f32),
     /// Shuts out a member, or all the members of an issuer.
     Ban(PeerId),
-    /// As earlier releases gave it. It names no review, so a council that has had one adds nothing to that snapshot.
+    /// Has a snapshot taken.
     Snapshot(SnapshotId),
-    /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
-    Rollback {
-        snapshot: SnapshotId,
-        rate_scale: f32,
-        /// Whether parts that the snapshot lacks go on as they are.
-        partial: bool,
-    },
+    /// A `RollbackTo` as earlier releases gave it, with a bare id.
+    Rollback { snapshot: SnapshotId, rate_scale: f32, partial: bool },
     /// Names a manifest that has the sources of the one before it, and more.
     AddData(Digest),
     /// The run's new length in tokens. It is the whole length, so that only the newest such order need be kept.
@@ -53,10 +48,19 @@ pub enum Order {
     ReplaceKey(Replacement),
     /// Names the manifest that the last `AddData` adds to. Nodes keep to that one until the new one has reached them.
     KeepData(Digest),
-    /// Has a snapshot taken, by each council that has had no review or recovery since the one that is named.
-    SnapshotAfter(SnapshotId, ReviewDates),
+    /// A `Snapshot` as 1.0.0-rc.2 gave it. The numbers mean nothing now, but its signature covers them.
+    SnapshotAfter(SnapshotId, [u32; 32]),
     /// Sets how often each source is trained on. Earlier ones are kept, for rollbacks.
     Mix(MixChange),
+    /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
+    RollbackTo {
+        snapshot: SnapshotId,
+        /// With the id, they make the snapshot's name.
+        manifests: Manifests,
+        rate_scale: f32,
+        /// Whether parts that the snapshot lacks go on as they are.
+        partial: bool,
+    },
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -94,7 +98,7 @@ impl Order {
             Self::Ban(peer) | Self::Admit(peer) => Subject::Peer(peer),
             Self::ReplaceKey(replacement) => Subject::Key(replacement.number),
             Self::Snapshot(_) | Self::SnapshotAfter(..) => Subject::Snapshot,
-            Self::Rollback { .. } => Subject::Rollback,
+            Self::Rollback { .. } | Self::RollbackTo { .. } => Subject::Rollback,
             Self::AddData(_) => Subject::Data,
             Self::KeepData(_) => Subject::EarlierData,
             Self::Extend(_) => Subject::Length,
@@ -257,7 +261,7 @@ impl OrderSet {
         let is_later = |subject| self.newest.get(&subject).is_some_and(|other| other.stamp > signed.stamp);
         let is_overridden = match signed.order {
             Order::ScaleRate(_) => is_later(Subject::Rollback),
-            Order::Rollback { .. } => is_later(Subject::Rate),
+            Order::Rollback { .. } | Order::RollbackTo { .. } => is_later(Subject::Rate),
             Order::ReplaceKey(replacement) => self.replacement() != Some(replacement),
             _ => false,
         };
@@ -317,11 +321,11 @@ impl OrderSet {
     pub fn rate_scale(&self) -> f32 {
         let orders = [Subject::Rate, Subject::Rollback].map(|subject| self.newest.get(&subject));
         match orders.into_iter().flatten().max_by_key(|signed| signed.stamp).map(SignedOrder::order) {
-            Some(Order::ScaleRate(scale) | Order::Rollback { rate_scale: scale, .. })
-                if (0.0..=RATE_SCALE_MAX).contains(&scale) =>
-            {
-                scale
-            }
+            Some(
+                Order::ScaleRate(scale)
+                | Order::Rollback { rate_scale: scale, .. }
+                | Order::RollbackTo { rate_scale: scale, .. },
+            ) if (0.0..=RATE_SCALE_MAX).contains(&scale) => scale,
             _ => 1.0,
         }
     }
@@ -331,6 +335,10 @@ impl OrderSet {
         Some(self.newest.get(&Subject::Rollback)?.stamp % (1 << TIME_BITS) / 1000)
     }
 
+    pub fn signed_rollback(&self) -> Option<&SignedOrder> {
+        self.newest.get(&Subject::Rollback)
+    }
+
     /// A rollback's number is its order's stamp.
     pub fn snapshot_orders(&self) -> SnapshotOrders {
         let mut orders = SnapshotOrders { rate_scale: self.rate_scale(), ..SnapshotOrders::default() };
@@ -338,10 +346,14 @@ impl OrderSet {
             [Subject::Snapshot, Subject::Rollback].iter().filter_map(|subject| self.newest.get(subject))
         {
             match signed.order {
-                Order::Snapshot(id) => orders.snapshot = Some(id),
-                Order::SnapshotAfter(id, reviews) => (orders.snapshot, orders.follows) = (Some(id), reviews),
+                Order::Snapshot(id) | Order::SnapshotAfter(id, _) => orders.snapshot = Some(id),
                 Order::Rollback { snapshot, partial, .. } => {
-                    orders.rollback = Some(Rollback { number: signed.stamp, snapshot, partial });
+                    orders.rollback =
+                        Some(Rollback { number: signed.stamp, snapshot, manifests: None, partial });
+                }
+                Order::RollbackTo { snapshot, manifests, partial, .. } => {
+                    let manifests = Some(manifests);
+                    orders.rollback = Some(Rollback { number: signed.stamp, snapshot, manifests, partial });
                 }
                 _ => {}
             }

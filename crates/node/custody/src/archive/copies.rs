@@ -44,8 +44,7 @@ impl Archive {
         holders_max: usize,
     ) -> Result<SnapshotInfo, ArchiveError> {
         let (id, directory) = (snapshot.id, &self.directory);
-        let mut located: Vec<_> =
-            self.list_all(Some(id)).await?.into_iter().flat_map(|one| one.located).collect();
+        let mut located = self.locate(id, snapshot.manifests).await?;
         let unlisted =
             (self.parts as usize).saturating_sub(BTreeSet::from_iter(located.iter().map(|one| one.0)).len());
         located.shuffle(&mut directory.world().rng());

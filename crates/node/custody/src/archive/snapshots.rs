@@ -9,23 +9,19 @@ use parking_lot::Mutex;
 use super::ARCHIVE_ATTEMPTS;
 use super::{Archive, ArchiveError};
 use crate::retrieve::FetchError;
-use crate::snapshots::Elsewhere;
 use crate::snapshots::calendar::{DATE_SLACK_S, own_date_s, recent_date_s};
-use crate::snapshots::wire::{CheckListing, Contents, List, Listed};
+use crate::snapshots::wire::{CheckListing, Contents, List, Listed, Summary};
+use crate::snapshots::{Elsewhere, ManifestId};
 use crate::state_machine::Copies;
-use crate::{PartState, ReviewDates, SnapshotId, council_of};
+use crate::{Manifests, PartState, SnapshotId, SnapshotName, council_of};
 
 /// What all the councils say of their snapshots.
 #[derive(Clone, Debug, PartialEq)]
 pub struct SnapshotList {
     /// The swarm's date in Unix seconds, from which an ordered snapshot takes its id.
     pub now_s: u64,
-    /// When a council last reviewed its record or was recovered, or zero. It takes nothing more for ids up to this.
-    pub reviewed_s: u64,
-    /// The same for each council, as an order of a snapshot must name them.
-    pub reviews: ReviewDates,
-    /// Ordered snapshots for which a council takes nothing more, whatever their dates.
-    pub closed: BTreeSet<SnapshotId>,
+    /// When a council was last founded. It takes no snapshot with an earlier id.
+    pub since_s: u64,
     /// Oldest first.
     pub snapshots: Vec<SnapshotInfo>,
     /// For each rollback's number: the parts whose last rollback it is, and that have been saved since.
@@ -35,6 +31,9 @@ pub struct SnapshotList {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct SnapshotInfo {
     pub id: SnapshotId,
+    /// `None` while some council is still taking it.
+    pub name: Option<SnapshotName>,
+    pub manifests: Manifests,
     /// The factor on the learning rate when it was taken.
     pub rate_scale: f32,
     /// The parts that no running peer holds, or that have yet to be taken.
@@ -50,44 +49,78 @@ impl SnapshotInfo {
 }
 
 impl SnapshotList {
-    pub fn get(&self, id: SnapshotId) -> Option<SnapshotInfo> {
-        self.snapshots.iter().copied().find(|snapshot| snapshot.id == id)
+    /// The one snapshot that has this name, or this bare id.
+    pub fn get(&self, name: impl Into<SnapshotName>) -> Option<SnapshotInfo> {
+        self.only(name.into()).ok()
     }
+
+    /// The same, and its whole name. It must have one.
+    pub fn resolve(&self, name: SnapshotName) -> Result<(SnapshotName, SnapshotInfo), ArchiveError> {
+        let snapshot = self.only(name)?;
+        Ok((snapshot.name.ok_or(ArchiveError::SnapshotBeingTaken(name.id))?, snapshot))
+    }
+
+    fn only(&self, name: SnapshotName) -> Result<SnapshotInfo, ArchiveError> {
+        let is_it =
+            |one: &&SnapshotInfo| one.id == name.id && (name.hash.is_none() || one.name == Some(name));
+        match self.snapshots.iter().filter(is_it).collect::<Vec<_>>()[..] {
+            [] => Err(ArchiveError::NoSuchSnapshot(name)),
+            [&only] => Ok(only),
+            _ => Err(ArchiveError::AmbiguousSnapshot(name.id)),
+        }
+    }
+}
+
+/// Puts together the councils' shares of one date.
+///
+/// A council has two if it took the date again before it found the earlier manifest, and it lists that one last. So the
+/// last of each belong together, and a council with one has that in both.
+fn join_shares(id: SnapshotId, all: &[Listed], parts: u32) -> Vec<SnapshotInfo> {
+    let councils: Vec<Vec<&Summary>> =
+        all.iter().map(|listed| listed.summaries.iter().filter(|share| share.id == id).collect()).collect();
+    let join = |place: usize| {
+        let shares = councils.iter().map(|shares| shares.get(place).or(shares.last()).copied());
+        let mut manifests = Manifests::default();
+        for (hash, share) in manifests.0.iter_mut().zip(shares.clone()) {
+            *hash = share.and_then(|share| share.hash).unwrap_or(0);
+        }
+        let shares = shares.flatten();
+        Some(SnapshotInfo {
+            id,
+            name: shares.clone().all(|share| share.hash.is_some()).then(|| manifests.name(id)),
+            manifests,
+            rate_scale: shares.clone().next()?.rate_scale,
+            missing: shares.clone().fold(parts, |missing, share| missing.saturating_sub(share.parts)),
+            copies: shares.map(|share| share.copies).min()?,
+        })
+    };
+    (0..councils.iter().map(Vec::len).max().unwrap_or(0)).rev().filter_map(join).collect()
 }
 
 /// Fetches the parts of one snapshot.
 pub struct SnapshotReader {
     archive: Archive,
-    id: SnapshotId,
+    pub name: SnapshotName,
+    manifests: Manifests,
     located: Mutex<BTreeMap<PartId, Option<Copies>>>,
 }
 
 impl Archive {
     pub async fn snapshots(&self) -> Result<SnapshotList, ArchiveError> {
-        let (mut snapshots, mut rolled_back, mut now_s) = (BTreeMap::new(), BTreeMap::new(), 0);
-        let all = self.list_all(None).await?;
-        let dates_s = all.iter().filter(|one| one.reviewed_s < one.now_s).map(|one| one.reviewed_s);
-        let reviewed_s = dates_s.max().unwrap_or(0);
-        let date_of = |council: usize| all.get(council).map_or(0, |listed| listed.reviewed_s as u32);
-        let reviews = ReviewDates(std::array::from_fn(date_of));
-        let closed = all.iter().filter_map(|listed| listed.closed).collect();
-        for listed in all {
-            now_s = listed.now_s.max(now_s);
-            for (number, parts) in listed.rolled_back {
-                let total: &mut u32 = rolled_back.entry(number).or_default();
-                *total = total.saturating_add(parts);
-            }
-            for share in listed.summaries {
-                let (id, rate_scale) = (share.id, share.rate_scale);
-                let empty = SnapshotInfo { id, rate_scale, missing: self.parts, copies: share.copies };
-                let info = snapshots.entry(id).or_insert(empty);
-                info.missing = info.missing.saturating_sub(share.parts);
-                info.copies = info.copies.min(share.copies);
-            }
+        let all = try_join_all((0..self.councils).map(|council| self.list(council, None))).await?;
+        let mut rolled_back = BTreeMap::<u64, u32>::new();
+        for &(number, parts) in all.iter().flat_map(|listed| &listed.rolled_back) {
+            let total = rolled_back.entry(number).or_default();
+            *total = total.saturating_add(parts);
         }
-        let now_s = self.checked_date_s(now_s).await;
-        let snapshots = snapshots.into_values().collect();
-        Ok(SnapshotList { now_s, reviewed_s, reviews, closed, snapshots, rolled_back })
+        let ids: BTreeSet<_> =
+            all.iter().flat_map(|listed| &listed.summaries).map(|share| share.id).collect();
+        Ok(SnapshotList {
+            now_s: self.checked_date_s(all.iter().map(|listed| listed.now_s).max().unwrap_or(0)).await,
+            since_s: all.iter().map(|listed| listed.since_s).max().unwrap_or(0),
+            snapshots: ids.into_iter().flat_map(|id| join_shares(id, &all, self.parts)).collect(),
+            rolled_back,
+        })
     }
 
     /// The leaders' date, unless this machine's calendar and most of its peers' agree on another. With a false one, a
@@ -100,20 +133,24 @@ impl Archive {
         recent_date_s(&self.directory).await.filter(is_own).unwrap_or(leaders_s)
     }
 
-    pub async fn open_snapshot(&self, id: SnapshotId) -> Result<SnapshotReader, ArchiveError> {
-        let listed = self.list_all(Some(id)).await?;
-        if !listed.iter().flat_map(|listed| &listed.summaries).any(|summary| summary.id == id) {
-            return Err(ArchiveError::NoSuchSnapshot(id));
-        }
-        let located = Mutex::new(listed.into_iter().flat_map(|listed| listed.located).collect());
-        Ok(SnapshotReader { archive: self.clone(), id, located })
+    pub async fn open_snapshot(&self, name: impl Into<SnapshotName>) -> Result<SnapshotReader, ArchiveError> {
+        let asked = name.into();
+        let (name, SnapshotInfo { manifests, .. }) = self.snapshots().await?.resolve(asked)?;
+        let located = Mutex::new(self.locate(name.id, manifests).await?.into_iter().collect());
+        Ok(SnapshotReader { archive: self.clone(), name, manifests, located })
     }
 
-    pub(super) async fn list_all(&self, locate: Option<SnapshotId>) -> Result<Vec<Listed>, ArchiveError> {
-        try_join_all((0..self.councils).map(|council| self.list(council, locate))).await
+    pub(super) async fn locate(
+        &self,
+        id: SnapshotId,
+        manifests: Manifests,
+    ) -> Result<Vec<(PartId, Option<Copies>)>, ArchiveError> {
+        let locate = |council| self.list(council, Some(ManifestId { id, hash: manifests.of(council) }));
+        let all = try_join_all((0..self.councils).map(locate)).await?;
+        Ok(all.into_iter().flat_map(|listed| listed.located).collect())
     }
 
-    async fn list(&self, council: u16, locate: Option<SnapshotId>) -> Result<Listed, ArchiveError> {
+    async fn list(&self, council: u16, locate: Option<ManifestId>) -> Result<Listed, ArchiveError> {
         // An honest leader is doubted when its catalog has changed since it answered.
         for _ in 0..ARCHIVE_ATTEMPTS {
             let mut listed = self.ask_leader(council, &List { council, locate }).await?;
@@ -123,7 +160,7 @@ impl Archive {
             let question = CheckListing {
                 council,
                 generation: self.directory.generation(council),
-                reviewed_s: listed.reviewed_s,
+                since_s: listed.since_s,
                 summaries: listed.summaries.clone(),
                 locate,
                 located: listed.located.iter().map(label).collect(),
@@ -169,12 +206,14 @@ impl Archive {
 impl SnapshotReader {
     /// The part's checkpoint, verified. `None` if it was at its initial weights.
     pub async fn fetch(&self, part: PartId, bytes_max: usize) -> Result<Option<PartState>, ArchiveError> {
-        let Self { archive, id, located } = self;
+        let Self { archive, name, manifests, located } = self;
         let (_turn, mut miss) = (archive.window.enter(bytes_max).await, FetchError::Away);
         for attempt in 0..ARCHIVE_ATTEMPTS {
             if attempt > 0 {
                 // Its holders may have gone, and repair may have made other copies.
-                let listed = archive.list(council_of(part, archive.councils), Some(*id)).await?;
+                let council = council_of(part, archive.councils);
+                let key = ManifestId { id: name.id, hash: manifests.of(council) };
+                let listed = archive.list(council, Some(key)).await?;
                 located.lock().extend(listed.located);
             }
             let found = located.lock().get(&part).cloned().ok_or(ArchiveError::NotInSnapshot(part))?;

@@ -111,7 +111,7 @@ impl CheckpointStore {
     pub fn has_room_for_snapshot(&self, bytes: u64) -> bool {
         let is_writable = self.is_writable();
         let StoreState { index, limit_bytes, promised_bytes, snapshot_bytes, .. } = &*self.state.lock();
-        let saves_bytes = (index.bytes(None) + promised_bytes).max(limit_bytes / 2);
+        let saves_bytes = (index.bytes(None) + promised_bytes).max(limit_bytes.div_ceil(2));
         is_writable && saves_bytes + snapshot_bytes + bytes <= *limit_bytes
     }
 

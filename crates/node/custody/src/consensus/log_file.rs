@@ -71,7 +71,8 @@ impl<M: StateMachine> AppliedState<M> {
 
 impl<M: StateMachine> PersistentState<M> {
     /// The version covers every frame, since a replica rewrites its file before it first appends to it.
-    const FORMAT: Format<Self> = Format::new("council log", 1);
+    const FORMAT: Format<Self> =
+        Format::new("council log", 3).reading_older(|_, frames| Self::read_frames(frames));
 
     /// The state of a new council's only voter.
     pub fn founding(generation: u32, founder: PeerId, machine: M) -> Self {

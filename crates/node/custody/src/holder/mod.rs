@@ -24,7 +24,6 @@ use crate::context::Context;
 use crate::limits::BUNDLE_BYTES_MAX;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::snapshots::SnapshotStore;
-use crate::snapshots::wire::Holdings;
 use crate::wire::{Challenge, DiskInventory, FetchCheckpoint, HeldCopies};
 use audit::AuditState;
 
@@ -74,11 +73,12 @@ impl CopyHolder {
     }
 
     pub fn copies(&self, is_wanted: impl Fn(PartId) -> bool) -> HeldCopies {
-        let Holdings { items, unentered, .. } = self.snapshots.holdings(&is_wanted);
+        let items = self.snapshots.holdings(|item| is_wanted(item.part)).items;
+        let unlisted = self.snapshots.unlisted().into_iter().filter(|item| is_wanted(item.part)).collect();
         HeldCopies {
             saves: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
             items,
-            unentered,
+            unlisted,
         }
     }
 
@@ -116,7 +116,7 @@ impl CopyHolder {
     /// All that this node has of a council's parts, for a census or a search for a lost part.
     pub fn inventory(&self, membership: &CouncilMembership) -> DiskInventory {
         let is_wanted = |part| self.context.layout.council_of(part) == membership.council;
-        let items = self.snapshots.holdings(is_wanted).items;
+        let items = self.snapshots.holdings(|item| is_wanted(item.part)).items;
         DiskInventory {
             held: self.context.store.labels().into_iter().filter(|&(part, _)| is_wanted(part)).collect(),
             vouchers: self.context.store.vouchers(is_wanted),

@@ -15,11 +15,10 @@ use crate::limits::{
     AUDIT_EVERY, BUNDLE_PARTS_MAX, CALL_TIME, CHECKPOINT_SLACK_BYTES, HOLDERS_MAX, MEMBERS_MAX,
     SAVE_BATCH_BYTES_MAX, SAVE_BATCH_PARTS_MAX, SCRUB_AFTER, SCRUB_BYTES_PER_S, TICK,
 };
-use crate::receipt::Voucher;
 use crate::snapshots::calendar::{own_date_s, recent_date_s};
 use crate::snapshots::contents::REPLICAS_ASKED_MAX;
 use crate::snapshots::wire::{CheckItems, Holdings, Keep, Kept, Standing};
-use crate::snapshots::{Header, Item, SNAPSHOT_COPIES, SnapshotId};
+use crate::snapshots::{Item, MANIFESTS_PER_CALL, SNAPSHOT_COPIES, Sealed};
 use crate::state_machine::Copies;
 use crate::wire::AskHeld;
 
@@ -31,20 +30,8 @@ const EXPIRY_RETRY: Duration = Duration::from_secs(4);
 impl CopyHolder {
     /// Answers once every item that could be had is synced. `None` while an earlier call is still being worked on.
     pub async fn keep_snapshot_items(&self, from: PeerId, request: Keep) -> Option<Kept> {
-        let (
-            context,
-            Keep {
-                council,
-                headers,
-                mut items,
-                vouchers,
-                mut entered,
-                mut unproven,
-                mut surplus,
-                contacts,
-                known,
-            },
-        ) = (&self.context, request);
+        let Keep { council, mut items, manifests, wanted, mut surplus, contacts, known } = request;
+        let context = &self.context;
         let lock = self.snapshot_copying.get(usize::from(council));
         let _copying = lock.filter(|_| context.directory.leader(council) == Some(from))?.try_lock().ok()?;
         contacts.into_iter().take(MEMBERS_MAX).for_each(|contact| _ = context.directory.net.learn(contact));
@@ -56,67 +43,82 @@ impl CopyHolder {
             list.retain(|(item, _)| is_the_councils(item.part) && seen.insert((item.id, item.part)));
             list.truncate(SAVE_BATCH_PARTS_MAX);
         }
-        let headers: BTreeMap<_, _> = headers.into_iter().map(|header| (header.id, header)).collect();
-        let largest = context.config.checkpoint_bytes.0.max(context.config.checkpoint_bytes.1);
-        let has_room = || context.store.has_room_for_snapshot((largest + CHECKPOINT_SLACK_BYTES) as u64);
-        if has_room() {
-            surplus.retain(|(_, others)| others.is_empty());
+        self.keep_manifests(council, manifests).await;
+        if !surplus.is_empty() && !self.has_room_for_snapshot(council) {
+            self.drop_surplus(surplus).await;
         }
-        if !surplus.is_empty() {
-            self.drop_surplus(council, from, &headers, surplus).await;
-        }
-        entered.truncate(SAVE_BATCH_PARTS_MAX);
-        let voucher_for = |entry| vouchers.iter().find(|voucher| voucher.receipt.entries == [entry]);
-        let marking = async {
-            if !entered.is_empty() {
-                let standings = self.standings(council, from, &headers, entered).await;
-                for (item, _) in standings.into_iter().filter(|&(_, one)| one == Standing::Entered) {
-                    let voucher =
-                        headers.get(&item.id).and_then(|header| voucher_for(item.receipt_entry(header)));
-                    self.snapshots.mark(item, voucher).await;
-                }
-            }
-        };
         let asked = items.iter().map(|&(item, _)| item).collect();
-        let standings = self.standings(council, from, &headers, asked).map(Arc::new).shared();
-        let mut jobs = Vec::new();
-        for (item, sources) in items {
-            let header = headers.get(&item.id)?;
-            let voucher = voucher_for(item.receipt_entry(header))
-                .or_else(|| voucher_for(item.unentered_receipt_entry(header)));
-            jobs.push(self.keep_item((header, voucher), item, sources, standings.clone()));
-        }
-        let at_once = (SAVE_BATCH_BYTES_MAX / largest.max(1)).clamp(1, BUNDLE_PARTS_MAX);
-        join(marking, futures::stream::iter(jobs).buffer_unordered(at_once).count()).await;
-        let holdings = self.snapshots.holdings(is_the_councils);
-        unproven.truncate(SAVE_BATCH_PARTS_MAX);
+        let standings = self.standings(council, from, asked).map(Arc::new).shared();
+        let keep = |(item, sources)| self.keep_item(item, sources, standings.clone());
+        let jobs: Vec<_> = items.into_iter().map(keep).collect();
+        let at_once = (SAVE_BATCH_BYTES_MAX / self.largest_bytes().max(1)).clamp(1, BUNDLE_PARTS_MAX);
+        futures::stream::iter(jobs).buffer_unordered(at_once).count().await;
+        let shown = wanted.into_iter().take(MANIFESTS_PER_CALL).map(|key| self.snapshots.fetch_manifest(key));
+        let manifests = join_all(shown).await.into_iter().flatten().collect();
+        let holdings = self.snapshots.holdings(|item| is_the_councils(item.part));
         Some(Kept {
-            vouchers: self.snapshots.vouchers(&unproven),
-            has_room: has_room(),
+            has_room: self.has_room_for_snapshot(council),
             holdings: Some(holdings).filter(|holdings| Some(holdings.hash()) != known),
+            manifests,
         })
     }
 
-    pub fn snapshot_holdings(&self, items: &BTreeSet<Item>) -> Holdings {
-        self.snapshots.holdings_of(|item| items.contains(item))
+    /// A copy for one of these snapshots that no manifest lists is left from its taking, and goes.
+    async fn keep_manifests(&self, council: u16, mut sent: Vec<Sealed>) {
+        let context = &self.context;
+        sent.truncate(MANIFESTS_PER_CALL);
+        let is_sealed = |one: &Sealed| context.directory.is_sealed(council, &one.manifest, &one.seal);
+        if sent.is_empty() || !sent.iter().all(is_sealed) {
+            return;
+        }
+        let mut left_over = self.snapshots.unlisted();
+        left_over.retain(|item| {
+            context.layout.council_of(item.part) == council
+                && sent.iter().any(|one| one.manifest.header.id == item.id)
+                && !sent.iter().any(|one| one.manifest.lists(item))
+        });
+        self.snapshots.remove(|item| left_over.contains(item)).await;
+        for sealed in sent {
+            self.snapshots.put_manifest(sealed).await;
+        }
     }
 
-    /// What a replica other than the leader's says of the items, under these headers.
-    async fn standings(
-        &self,
-        council: u16,
-        leader: PeerId,
-        headers: &BTreeMap<SnapshotId, Header>,
-        items: Vec<Item>,
-    ) -> BTreeMap<Item, Standing> {
+    fn largest_bytes(&self) -> usize {
+        let (expert_bytes, shard_bytes) = self.context.config.checkpoint_bytes;
+        expert_bytes.max(shard_bytes)
+    }
+
+    /// The room that is kept for the manifests that have yet to come for the copies here, and for that of `item`.
+    fn awaited_bytes(&self, council: u16, item: Option<Item>) -> u64 {
+        let layout = self.context.layout;
+        let share = |item: Item| (item.id, layout.council_of(item.part));
+        let mut awaited: BTreeSet<_> = self.snapshots.unlisted().into_iter().map(share).collect();
+        let has_manifest =
+            |item: &Item| !self.snapshots.holdings(|&held| share(held) == share(*item)).manifests.is_empty();
+        awaited.extend(item.filter(|item| !has_manifest(item)).map(share));
+        let each = self.context.directory.sealed_bytes(council, layout.parts_of(council).count());
+        ((awaited.len() + usize::from(item.is_none())) * each) as u64
+    }
+
+    /// Whether any one more copy would fit, with its manifest.
+    pub fn has_room_for_snapshot(&self, council: u16) -> bool {
+        let bytes = (self.largest_bytes() + CHECKPOINT_SLACK_BYTES) as u64;
+        self.context.store.has_room_for_snapshot(bytes + self.awaited_bytes(council, None))
+    }
+
+    pub fn snapshot_holdings(&self, items: &BTreeSet<Item>) -> Holdings {
+        self.snapshots.holdings(|item| items.contains(item))
+    }
+
+    /// What a replica other than the leader's says of the items.
+    async fn standings(&self, council: u16, leader: PeerId, items: Vec<Item>) -> BTreeMap<Item, Standing> {
         let directory = &self.context.directory;
         let mut replicas = match leader == self.context.id() || directory.signs_alone(council, leader) {
             true => vec![leader],
             false => directory.signers(council, &[leader]),
         };
         replicas.truncate(if items.is_empty() { 0 } else { REPLICAS_ASKED_MAX });
-        let (generation, headers) = (directory.generation(council), headers.values().cloned().collect());
-        let question = CheckItems { council, generation, headers, items };
+        let question = CheckItems { council, generation: directory.generation(council), items };
         let knows_any = |standings: &Vec<Standing>| standings.iter().any(|&one| one != Standing::Unknown);
         let standings = directory.ask_any(replicas, 1, &question, |_, reply| reply.filter(knows_any)).await;
         question.items.into_iter().zip(standings.unwrap_or_default()).collect()
@@ -125,7 +127,6 @@ impl CopyHolder {
     /// Takes the checkpoint from this node's own disk if it is there, and otherwise from one of the `holders`.
     async fn keep_item(
         &self,
-        (header, voucher): (&Header, Option<&Voucher>),
         item: Item,
         mut holders: Vec<PeerId>,
         standings: impl Future<Output = Arc<BTreeMap<Item, Standing>>>,
@@ -133,16 +134,12 @@ impl CopyHolder {
         let Item { id, part, label } = item;
         // The copy is read at once, since it may be dropped for a later save while the replica is asked.
         let (own, standings) = join(self.read_copy(part, label.digest), standings).await;
-        let rivals = || self.snapshots.holdings_of(|held| (held.id, held.part) == (id, part)).items.len();
-        // If the leader says that it is yet to be entered, the replica's word alone doesn't mark it.
-        let is_early =
-            voucher.is_some_and(|one| one.receipt.entries == [item.unentered_receipt_entry(header)]);
-        let standing = match standings.get(&item) {
-            Some(Standing::Entered) if is_early => Standing::Wanted,
-            Some(Standing::Entered) => Standing::Entered,
-            Some(Standing::Wanted) if rivals() < UNENTERED_MAX => Standing::Wanted,
+        let rivals = || self.snapshots.holdings(|held| (held.id, held.part) == (id, part)).items.len();
+        match standings.get(&item) {
+            Some(Standing::Entered) => {}
+            Some(Standing::Wanted) if rivals() < UNENTERED_MAX => {}
             _ => return,
-        };
+        }
         holders.truncate(2 * HOLDERS_MAX);
         let checkpoint = match own {
             Some(bytes) => {
@@ -156,24 +153,19 @@ impl CopyHolder {
             }
         };
         if let Some(checkpoint) = checkpoint {
-            self.snapshots.put(header.clone(), checkpoint, voucher.cloned(), standing).await;
+            let spare_bytes = self.awaited_bytes(self.context.layout.council_of(part), Some(item));
+            self.snapshots.put(id, checkpoint, spare_bytes).await;
         }
     }
 
     /// Copies a checkpoint that this node's own replica has as entered.
-    pub async fn keep_entered(&self, header: Header, item: Item, holders: Vec<PeerId>) {
+    pub async fn keep_entered(&self, item: Item, holders: Vec<PeerId>) {
         let standings = std::future::ready(Arc::new([(item, Standing::Entered)].into()));
-        self.keep_item((&header, None), item, holders, standings).await;
+        self.keep_item(item, holders, standings).await;
     }
 
-    /// Drops a copy that was never its snapshot's, or that five staying members before this one say they have and have marked.
-    async fn drop_surplus(
-        &self,
-        council: u16,
-        leader: PeerId,
-        headers: &BTreeMap<SnapshotId, Header>,
-        surplus: Vec<(Item, Vec<PeerId>)>,
-    ) {
+    /// Drops a copy that five staying members before this one say they have, with the manifests that this one has for it.
+    async fn drop_surplus(&self, surplus: Vec<(Item, Vec<PeerId>)>) {
         let (directory, me) = (&self.context.directory, self.context.id());
         let mut questions = BTreeMap::<PeerId, BTreeSet<Item>>::new();
         for (item, others) in &surplus {
@@ -188,18 +180,15 @@ impl CopyHolder {
             let held = directory.call(other, &question, CALL_TIME).await.ok()?;
             let held =
                 (!held.is_leaving && directory.net.member_behind(other) == other).then_some(held.holdings)?;
-            Some(&(&question.items & &held.items.into_iter().collect()) - &held.unentered)
+            let is_kept = |item: &Item| {
+                held.items.contains(item)
+                    && self.snapshots.holdings(|own| own == item).manifests.is_subset(&held.manifests)
+            };
+            Some(BTreeSet::from_iter(question.items.into_iter().filter(is_kept)))
         };
-        // A copy that was once entered may be the only true one, if the council has forgotten that and inherited a stray.
-        let unentered = self.snapshots.holdings(|_| true).unentered;
-        let strays = surplus.iter().filter(|(item, others)| others.is_empty() && unentered.contains(item));
-        let strays = strays.map(|&(item, _)| item).collect();
-        let (answers, standings) =
-            join(join_all(questions.into_iter().map(ask)), self.standings(council, leader, headers, strays))
-                .await;
+        let answers = join_all(questions.into_iter().map(ask)).await;
         let is_spare = |item: &Item| {
-            standings.get(item) == Some(&Standing::Stray)
-                || answers.iter().flatten().filter(|held| held.contains(item)).count() >= SNAPSHOT_COPIES
+            answers.iter().flatten().filter(|held| held.contains(item)).count() >= SNAPSHOT_COPIES
         };
         self.snapshots.remove(is_spare).await;
     }
@@ -212,6 +201,7 @@ impl CopyHolder {
             |id, now_s| context.config.retention.expiry_s(id) <= now_s && !context.orders.lock().needs(id);
         loop {
             self.world().sleep(pause).await;
+            self.snapshots.remove_idle_manifests().await;
             let own_s = own_date_s(self.world());
             let expired = || self.snapshots.items().into_iter().filter(|item| has_expired(item.id, own_s));
             let councils: BTreeSet<u16> =

@@ -146,8 +146,7 @@ fn a_leader_cannot_give_an_ordered_snapshot_a_false_date() {
                 let (summaries, rolled_back) = (summaries.clone(), rolled_back.clone());
                 let (located, contacts) = Default::default();
                 std::future::ready(Some(Listed {
-                    reviewed_s: 0,
-                    closed: None,
+                    since_s: truth.since_s,
                     now_s,
                     summaries,
                     located,
@@ -200,7 +199,11 @@ fn a_rollback_ends_although_a_leader_has_named_holders_that_do_not_exist_and_dec
             let to = Target::Checkpoint(Copies { label, holders: vec![Identity::from_seed([1; 32]).id()] });
             Command::Snapshots(Change::RollBack { number: 1, snapshot: id, part, to })
         });
-        let commands = strand.chain([Command::Doubt { epoch: 1000 }]).collect();
+        let commands = [super::last_resort::first_order(id)]
+            .into_iter()
+            .chain(strand)
+            .chain([Command::Doubt { epoch: 1000 }])
+            .collect();
         swarm.machine(liar).run(usurper.propose(commands)).await;
         remove(&swarm, liar).await;
         swarm.wait(30).await;
@@ -341,8 +344,8 @@ fn a_leader_cannot_overstate_the_copies_of_a_snapshot() {
             list.unwrap().unwrap().get(id).unwrap()
         };
         assert!(listed().await.is_complete() && listed().await.copies >= 5);
-        let located =
-            call(&swarm, node, leader, &List { council: 0, locate: Some(id) }).await.unwrap().located;
+        let locate = council_state(&swarm).catalog.snapshots[&id].closed();
+        let located = call(&swarm, node, leader, &List { council: 0, locate }).await.unwrap().located;
         let holders = located[0].1.iter().flat_map(|copies| &copies.holders).map(|&peer| swarm.index(peer));
         let holders: Vec<_> = holders.filter(|&holder| holder != leader).collect();
         let empty = |&holder: &usize| {

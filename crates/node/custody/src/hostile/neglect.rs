@@ -6,18 +6,17 @@ use std::time::Duration;
 use hivemesh_ids::PartId;
 use hivemesh_testbed::{Testbed, run};
 
-use super::claims::{call, forgery};
+use super::claims::call;
 use super::last_acts::roll_back;
-use super::last_resort::{States, council_state, export, list, order_snapshot, reader, with_snapshot};
+use super::last_resort::{States, export, list, order_snapshot, reader, with_snapshot};
 use super::swarm::Swarm;
-use crate::checkpoint::Checkpoint;
 use crate::replica::Replica;
+use crate::snapshots::Change;
 use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{AskContents, Contents, Keep, List, Proposal, Second, Standing};
-use crate::snapshots::{Change, Header, Item};
+use crate::snapshots::wire::{AskContents, Contents, List, Second};
 use crate::state_machine::Command;
 use crate::wire::{AskHeld, Held};
-use crate::{PartState, SnapshotId, Tier};
+use crate::{SnapshotId, Tier};
 
 #[test]
 fn a_snapshot_is_taken_although_its_leader_neglects_it() {
@@ -67,10 +66,8 @@ fn an_honest_leader_stays_though_a_snapshot_has_no_room_or_a_parts_holders_are_a
     }
 }
 
-/// An honest leader declares a doubt after a blackout, and must then leave the snapshot as it is.
 #[test]
-#[should_panic(expected = "the snapshot has holes")]
-fn known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt() {
+fn a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt() {
     run(456, async |bed| {
         let mut swarm = Swarm::invited(bed, 12, 12).await;
         swarm.rest().await;
@@ -83,82 +80,6 @@ fn known_bug_a_leader_cannot_spoil_a_snapshot_by_declaring_a_doubt() {
         swarm.wait(300).await;
         assert!(list(&swarm).await.get(id).is_some_and(|one| one.is_complete()), "the snapshot has holes");
     });
-}
-
-#[test]
-fn a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy() {
-    forget_all_but_strays([Standing::Wanted; 3]);
-}
-
-/// Such a file is just like that of a copy that was entered.
-#[test]
-#[should_panic(expected = "the id gives other weights")]
-fn known_bug_a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_of_an_earlier_release() {
-    forget_all_but_strays([Standing::Entered; 3]);
-}
-
-/// Nothing but one holder's word says that the stray was entered.
-#[test]
-fn a_council_that_has_forgotten_a_snapshot_enters_no_stray_copy_that_one_holder_lies_about() {
-    forget_all_but_strays([Standing::Wanted, Standing::Wanted, Standing::Entered]);
-}
-
-/// The council has inherited a stray, and the copy that it once entered turns up afterwards.
-#[test]
-fn a_leader_cannot_have_a_copy_that_was_once_entered_dropped_as_a_stray() {
-    run(457, async |bed| {
-        let (swarm, header, original, _) = with_strays(bed, [Standing::Entered; 3]).await;
-        let item = Item { id: header.id, part: original.part, label: original.label };
-        let entered = council_state(&swarm).catalog.snapshots[&item.id].item(item.part);
-        assert!(entered.is_some_and(|entered| entered != item));
-        let leader = leader_of(&swarm, 0).0;
-        let node = if leader == 5 { 6 } else { 5 };
-        let (machine, member) = (swarm.machine(node), swarm.life(node).custody.member());
-        let store = &member.holder.snapshots;
-        machine.run(store.put(header.clone(), original, None, Standing::Entered)).await;
-        let keep = Keep { headers: vec![header], surplus: vec![(item, Vec::new())], ..Keep::default() };
-        while call(&swarm, leader, node, &keep).await.is_none() {}
-        swarm.wait(90).await;
-        assert!(store.items().contains(&item), "the only true copy is gone");
-    });
-}
-
-fn forget_all_but_strays(written_as: [Standing; 3]) {
-    run(457, async |bed| {
-        let (swarm, header, original, before) = with_strays(bed, written_as).await;
-        let read =
-            async { swarm.life(0).archive.open_snapshot(header.id).await?.fetch(original.part, 2000).await };
-        let after = swarm.machine(0).run(read).await.unwrap();
-        assert!(after.is_err() || after == Ok(Some(before)), "the id gives other weights");
-    });
-}
-
-/// Every disk has forgotten a snapshot, but for three strays of one part. Returns what the snapshot had of that part.
-/// The strays are put in place by hand, as a leader leaves them that dies before it has entered them.
-pub async fn with_strays(bed: Testbed, written_as: [Standing; 3]) -> (Swarm, Header, Checkpoint, PartState) {
-    let mut swarm = Swarm::invited(bed, 12, 12).await;
-    swarm.rest().await;
-    let everyone = swarm.up();
-    let disks = Vec::from_iter(everyone.iter().map(|&node| swarm.machine(node).disk().snapshot()));
-    let id = order_snapshot(&mut swarm).await;
-    swarm.wait(30).await;
-    let (part, manifest) = (PartId(0), council_state(&swarm).catalog.snapshots[&id].clone());
-    let before = export(&swarm, id).await.unwrap().remove(&part).unwrap();
-    swarm.kill(&everyone);
-    for (&node, disk) in everyone.iter().zip(&disks) {
-        swarm.machine(node).disk().restore(disk);
-        swarm.restart(node).await;
-    }
-    for (node, standing) in written_as.into_iter().enumerate() {
-        let (member, stray) = (swarm.life(node).custody.member(), forgery(part, Default::default()));
-        swarm
-            .machine(node)
-            .run(member.holder.snapshots.put(manifest.header.clone(), stray, None, standing))
-            .await;
-    }
-    swarm.wait(120).await;
-    let original = Checkpoint { part, label: manifest.labels[&part], bytes: before.bytes.clone() };
-    (swarm, manifest.header, original, before)
 }
 
 /// A run of two councils, whose newest snapshot is complete and expires in 80 s.
@@ -223,7 +144,7 @@ fn no_replica_seconds_the_end_of_the_last_snapshot_that_every_council_has_filled
         for peer in replica.status().voters.into_iter().filter(|&peer| swarm.index(peer) != liar) {
             for _ in 0..2 {
                 let now_s = own_date_s(swarm.life(liar).net.world());
-                let proposals = vec![Proposal { change: Change::Expire(id), witness: None }];
+                let proposals = vec![Change::Expire(id).into()];
                 let asked = Second { council: 0, generation: 0, now_s, proposals, contacts: Vec::new() };
                 let seconded = call(&swarm, liar, swarm.index(peer), &asked).await.unwrap();
                 assert!(seconded.places.is_empty(), "it is seconded");

@@ -6,11 +6,10 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_testbed::{Testbed, run};
 
 use super::last_resort::{council_state, export, list, order_snapshot, reader, spread_orders};
-use super::marks::hide_what_is_unmarked;
+use super::manifests::{claim_to_hold, edit_calls, manifest_of};
 use super::neglect::leader_of;
 use super::swarm::Swarm;
-use crate::snapshots::Item;
-use crate::snapshots::wire::Keep;
+use crate::snapshots::{Header, Item};
 use crate::state_machine::Command;
 use crate::wire::AskRecorded;
 use crate::{SnapshotId, Tier};
@@ -32,7 +31,7 @@ async fn has_complete(swarm: &Swarm, ids_s: std::ops::Range<u64>) -> bool {
 }
 
 #[test]
-fn snapshots_go_on_although_a_leader_never_dates_its_review() {
+fn snapshots_go_on_although_a_leader_changes_nothing_after_its_review() {
     run(470, async |bed| {
         let swarm = resting(bed, 1, &[(60, 60)]).await;
         let ((liar, replica), began_s) = (leader_of(&swarm, 0), list(&swarm).await.now_s);
@@ -60,7 +59,7 @@ fn a_leader_puts_off_the_last_snapshot_for_no_longer_than_an_owner_can() {
 }
 
 #[test]
-fn every_council_keeps_the_same_stand_in_when_only_one_has_skipped_a_snapshot() {
+fn every_council_keeps_the_same_stand_in_when_only_one_has_holes_in_a_snapshot() {
     run(472, async |bed| {
         let swarm = resting(bed, 2, &[(30, 30), (86_400, 86_400)]).await;
         let now_s = list(&swarm).await.now_s;
@@ -69,13 +68,12 @@ fn every_council_keeps_the_same_stand_in_when_only_one_has_skipped_a_snapshot() 
             .up()
             .into_iter()
             .for_each(|node| swarm.machine(node).set_clock((due_s - now_s - 60) as f64, 0.0));
-        swarm.wait(50).await;
-        let (leader, replica) = leader_of(&swarm, 1);
-        let blackout = replica.change_no_snapshots();
-        swarm.wait(20).await;
-        swarm.machine(leader).run(replica.propose(vec![Command::Doubt { epoch: 1000 }])).await;
-        drop(blackout);
-        swarm.wait(300).await;
+        for node in swarm.up() {
+            edit_calls(&swarm, node, move |_, keep| {
+                keep.items.retain(|(item, _)| keep.council == 0 || item.id.0 != due_s);
+            });
+        }
+        swarm.wait(370).await;
         assert!(!has_complete(&swarm, due_s..due_s + 1).await);
         assert!(has_complete(&swarm, due_s..due_s + 121).await);
         assert!(!has_complete(&swarm, due_s + 121..due_s + 200).await);
@@ -114,9 +112,8 @@ fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_their_ho
     forget_all_but_the_first_leaders_copies(false);
 }
 
-/// It has the vouchers with which that leader asked for them.
 #[test]
-fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_a_holder_says_it_has_marked_them() {
+fn the_copies_that_a_leader_has_left_unentered_are_not_inherited_though_a_holder_shows_a_manifest_of_them() {
     forget_all_but_the_first_leaders_copies(true);
 }
 
@@ -139,8 +136,10 @@ fn forget_all_but_the_first_leaders_copies(has_liar: bool) {
         swarm.save_all(40).await;
         swarm.kill(&voters[..1]);
         swarm.wait(90).await;
-        let before = export(&swarm, id).await.unwrap();
+        let name = list(&swarm).await.get(id).filter(|one| one.is_complete()).unwrap().name.unwrap();
         swarm.kill(&swarm.up());
+        // The old disks lack the order too, so whatever is listed under this id has been inherited.
+        swarm.orders.snapshot = None;
         voters.iter().for_each(|&voter| disks[voter] = logs[voter].clone());
         swarm.histories.lock().values_mut().zip(saves).for_each(|(history, saved)| history.saved = saved);
         for (&node, disk) in everyone.iter().zip(&disks) {
@@ -150,14 +149,19 @@ fn forget_all_but_the_first_leaders_copies(has_liar: bool) {
         if has_liar {
             let holder = |node| swarm.life(node).custody.member().holder.clone();
             let liar = swarm.up().into_iter().max_by_key(|&node| holder(node).snapshots.items().len());
-            hide_what_is_unmarked(&swarm, liar.unwrap());
+            let header = Header { id, rate_scale_bits: 1f32.to_bits(), unsaved: Vec::new() };
+            claim_to_hold(
+                &swarm,
+                liar.unwrap(),
+                vec![manifest_of(header, holder(liar.unwrap()).snapshots.items())],
+            );
         }
         swarm.wait(120).await;
-        assert!(list(&swarm).await.get(id).is_some(), "the strays were not found");
-        for (part, state) in before {
-            let read = async { swarm.life(0).archive.open_snapshot(id).await?.fetch(part, 2000).await };
-            let after = swarm.machine(0).run(read).await.unwrap();
-            assert!(after.is_err() || after == Ok(Some(state)), "the id gives other weights");
+        let holds = |&node: &usize| swarm.life(node).custody.member().holder.snapshots.holds_any(|_| true);
+        assert!(swarm.up().iter().any(holds), "there are no strays");
+        for name in [name, id.into()] {
+            let after = export(&swarm, name).await;
+            assert!(after == Err(crate::ArchiveError::NoSuchSnapshot(name)), "the strays are listed");
         }
     });
 }
@@ -186,12 +190,8 @@ fn neglect_repair(lie: fn(&mut Vec<PeerId>, &[PeerId])) {
         let (liar, replica) = leader_of(&swarm, 0);
         // As if it asked for no copy.
         for node in swarm.up() {
-            let (member, liar) = (swarm.life(node).custody.member(), swarm.life(liar).net.id());
-            swarm.life(node).net.serve(move |from, mut keep: Keep| {
-                keep.items.retain(|_| from != liar);
-                let member = member.clone();
-                async move { member.holder.keep_snapshot_items(from, keep).await }
-            });
+            let liar = swarm.life(liar).net.id();
+            edit_calls(&swarm, node, move |from, keep| keep.items.retain(|_| from != liar));
         }
         let holds = |&node: &usize| {
             swarm.life(node).custody.member().holder.snapshots.holds_any(|part| part == PartId(0))
@@ -201,7 +201,7 @@ fn neglect_repair(lie: fn(&mut Vec<PeerId>, &[PeerId])) {
         let members = Vec::from_iter(swarm.up().into_iter().map(|node| swarm.life(node).net.id()));
         swarm.life(liar).net.serve(move |_, asked: AskRecorded| {
             std::future::ready(replica.recorded(&asked.parts).map(|mut recorded| {
-                recorded.items.values_mut().for_each(|(_, holders)| lie(holders, &members));
+                recorded.items.values_mut().for_each(|holders| lie(holders, &members));
                 recorded
             }))
         });

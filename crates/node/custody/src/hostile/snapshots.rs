@@ -8,19 +8,18 @@ use hivemesh_testbed::run;
 use hivemesh_trust::{Endorsement, Statement};
 
 use super::claims::{call, forgery};
-use super::holders::made_up_voucher;
 use super::last_resort::{
     council_state, count_forged, export, list, order_snapshot, reader, remove, serve_forgeries,
     try_every_order, usurp, with_snapshot,
 };
+use super::manifests::{claim_to_hold, false_seals, manifest_of};
 use super::swarm::Swarm;
 use crate::checkpoint::Checkpoint;
-use crate::receipt::Voucher;
 use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{Holdings, Keep, Kept, List, Proposal, Second};
+use crate::snapshots::wire::{Keep, List, Proposal, Second};
 use crate::snapshots::{Change, Header, Item, statement};
 use crate::state_machine::{Command, Copies};
-use crate::wire::{AskHeld, DiskInventory, Held, RaftCall, RaftCallReply, Search};
+use crate::wire::{DiskInventory, RaftCall, RaftCallReply, Search};
 use crate::{ArchiveError, SnapshotId, Tier};
 
 fn header(id: SnapshotId, rate_scale: f32) -> Header {
@@ -29,22 +28,6 @@ fn header(id: SnapshotId, rate_scale: f32) -> Header {
 
 fn now_s(swarm: &Swarm) -> u64 {
     own_date_s(swarm.life(reader(swarm)).net.world())
-}
-
-/// The liar tells whoever asks that it holds these.
-fn claim_to_hold(swarm: &Swarm, liar: usize, headers: Vec<Header>, items: Vec<Item>) {
-    let vouch = |item: &Item| {
-        let entries = vec![item.receipt_entry(headers.iter().find(|header| header.id == item.id)?)];
-        let own = Voucher::sign(&swarm.life(liar).net, entries.clone());
-        Some(if item.part.0.is_multiple_of(2) { own } else { made_up_voucher(swarm, liar, entries) })
-    };
-    let vouchers: Vec<_> = items.iter().filter_map(vouch).collect();
-    let holdings = move || Holdings { headers: headers.clone(), items: items.clone(), ..Holdings::default() };
-    let (net, kept) = (&swarm.life(liar).net, holdings.clone());
-    net.serve(move |_, _: AskHeld| std::future::ready(Held { holdings: holdings(), ..Held::default() }));
-    net.serve(move |_, _: Keep| {
-        std::future::ready(Some(Kept { has_room: true, holdings: Some(kept()), vouchers: vouchers.clone() }))
-    });
 }
 
 /// Those of the proposals that any other voter signs.
@@ -73,29 +56,37 @@ fn no_replica_seconds_a_false_change_of_the_catalog_and_no_leader_seconds_itself
         let past = retention.ordered_id(now_s - 86_400);
         let label = forgery(PartId(0), Version { generation: 0, epoch: 0, step: 7 }).label;
         let item = |id| Item { id, part: PartId(0), label };
+        let made_up = manifest_of(header(past, 1.0), [item(past)]);
         claim_to_hold(
             &swarm,
             liar,
-            vec![header(past, 1.0), header(ordered, 1.0)],
-            vec![item(past), item(ordered)],
+            vec![made_up.clone(), manifest_of(header(ordered, 1.0), [item(ordered)])],
         );
         let begin = |id, rate| Change::Begin { header: header(id, rate), ordered: retention.is_ordered(id) };
-        let inherit = Change::Inherit { header: header(past, 1.0), ordered: true };
         let lies = [
-            (Change::Open { now_s: 0 }, None),
-            (begin(past, 1.0), None),
-            (begin(retention.ordered_id(ordered.0 + 1), 1.0), None),
-            (begin(SnapshotId(now_s.next_multiple_of(3600) + 3600), 1.0), None),
-            (begin(ordered, 10.0), None),
-            (Change::Expire(id), None),
-            (inherit.clone(), Some((me, item(past)))),
-            (inherit, Some((honest, item(past)))),
+            Change::OpenV2 { now_s: 0 },
+            begin(past, 1.0),
+            begin(retention.ordered_id(ordered.0 + 1), 1.0),
+            begin(SnapshotId(now_s.next_multiple_of(3600) + 3600), 1.0),
+            begin(ordered, 10.0),
+            Change::Expire(id),
+            Change::InheritV2 { header: header(past, 1.0), ordered: true },
+            Change::Inherit(made_up.clone()),
+            Change::Close(made_up.key()),
         ];
-        let lies = Vec::from_iter(lies.map(|(change, witness)| Proposal { change, witness }));
+        let witnessed = |change: Change| {
+            [me, honest].map(|peer| Proposal { witness: Some(peer), ..change.clone().into() })
+        };
+        let lies = Vec::from_iter(lies.into_iter().flat_map(witnessed));
         for date_s in [now_s, past.0, retention.expiry_s(id)] {
             assert_eq!(seconded(&swarm, liar, date_s, lies.clone()).await, []);
         }
-        let truth = vec![Proposal { change: begin(ordered, 1.0), witness: None }];
+        for seal in false_seals(&swarm, liar, &made_up) {
+            let inherit = Proposal { seal: Some(seal), ..Change::Inherit(made_up.clone()).into() };
+            assert_eq!(seconded(&swarm, liar, now_s, vec![inherit]).await, []);
+        }
+        assert_eq!(seconded(&swarm, liar, now_s + 1000, vec![Change::Tick.into()]).await, []);
+        let truth = vec![begin(ordered, 1.0).into()];
         assert!(!seconded(&swarm, liar, now_s, truth).await.is_empty());
 
         let (scope, key) = (swarm.config.layout().scope(0, 0), swarm.life(liar).net.identity());
@@ -109,7 +100,9 @@ fn no_replica_seconds_a_false_change_of_the_catalog_and_no_leader_seconds_itself
         let made_up = sign(&Identity::from_seed([3; 32]));
         let commands = [vec![], vec![sign(key)], vec![sign(key); 2], vec![sign(key), made_up]].map(alone);
         swarm.machine(liar).run(usurper.propose(commands.into())).await;
-        assert_eq!(council_state(&swarm).catalog, before.catalog);
+        let after = council_state(&swarm).catalog;
+        assert!(after.entries().eq(before.catalog.entries()) && after.ended().eq(before.catalog.ended()));
+        assert_eq!(after.since_s(), before.catalog.since_s());
     });
 }
 
@@ -140,12 +133,12 @@ fn a_leader_can_finish_an_old_snapshot_neither_with_its_own_weights_nor_with_lat
             let items = Vec::from_iter(
                 checkpoints.into_iter().map(|(part, label, from)| (Item { id, part, label }, from)),
             );
-            let headers = vec![state.catalog.snapshots[&id].header.clone()];
-            claim_to_hold(&swarm, liar, headers.clone(), items.iter().map(|&(item, _)| item).collect());
-            call(&swarm, liar, honest, &Keep { headers, items: items.clone(), ..Keep::default() }).await;
+            let header = state.catalog.snapshots[&id].header.clone();
+            claim_to_hold(&swarm, liar, vec![manifest_of(header, items.iter().map(|&(item, _)| item))]);
+            call(&swarm, liar, honest, &Keep { items: items.clone(), ..Keep::default() }).await;
             let enter = |&(item, _): &(Item, _)| {
                 let witnesses = [me, swarm.life(honest).net.id()];
-                witnesses.map(|peer| Proposal { change: Change::Enter(item), witness: Some((peer, item)) })
+                witnesses.map(|peer| Proposal { witness: Some(peer), ..Change::Enter(item).into() })
             };
             assert_eq!(
                 seconded(&swarm, liar, now_s(&swarm), items.iter().flat_map(enter).collect()).await,
@@ -170,13 +163,13 @@ fn a_leader_cannot_use_up_the_room_for_snapshots_with_true_copies() {
         let (liar, _usurper) = usurp(&swarm).await;
         swarm.wait(15).await;
 
-        let listed = call(&swarm, liar, liar, &List { council: 0, locate: Some(first) }).await.unwrap();
+        let locate = council_state(&swarm).catalog.snapshots[&first].closed();
+        let listed = call(&swarm, liar, liar, &List { council: 0, locate }).await.unwrap();
         let item = |(part, copies): (PartId, Option<Copies>)| {
             copies.map(|Copies { label, holders }| (Item { id: first, part, label }, holders))
         };
-        let (headers, items) =
-            (vec![header(first, 1.0)], listed.located.into_iter().filter_map(item).collect());
-        let keep = Keep { headers, items, contacts: listed.contacts, ..Keep::default() };
+        let items = listed.located.into_iter().filter_map(item).collect();
+        let keep = Keep { items, contacts: listed.contacts, ..Keep::default() };
         for node in swarm.up() {
             while call(&swarm, liar, node, &keep).await.is_none_or(|kept| kept.has_room) {}
         }
@@ -207,8 +200,7 @@ fn a_leader_can_neither_hide_a_snapshot_nor_say_that_parts_have_gone_back() {
                 let (located, contacts) = Default::default();
                 let now_s = truth.now_s;
                 std::future::ready(Some(crate::snapshots::wire::Listed {
-                    reviewed_s: 0,
-                    closed: None,
+                    since_s: truth.since_s,
                     now_s,
                     summaries,
                     located,
@@ -236,7 +228,7 @@ fn a_leader_that_lets_no_later_snapshot_fill_cannot_have_the_last_complete_one_e
         swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(Some(0)));
         let (liar, _usurper) = usurp(&swarm).await;
         swarm.wait(250).await;
-        let expire = vec![Proposal { change: Change::Expire(id), witness: None }];
+        let expire = vec![Change::Expire(id).into()];
         assert_eq!(seconded(&swarm, liar, now_s(&swarm), expire).await, []);
         assert_eq!(export(&swarm, id).await, Ok(states));
     });
@@ -255,8 +247,7 @@ fn one_member_can_give_a_council_that_is_founded_anew_no_false_snapshot_and_no_f
         claim_to_hold(
             &swarm,
             liar,
-            vec![all_unsaved, header(past, 1.0)],
-            items(id).chain(items(past)).collect(),
+            vec![manifest_of(all_unsaved, items(id)), manifest_of(header(past, 1.0), items(past))],
         );
         // It also remembers a later save of one part, after a rollback that no order can outrank.
         let later = forgery(PartId(0), Version { step: 1 << 40, ..swarm.saved(PartId(0)).unwrap() });
@@ -290,7 +281,7 @@ fn voters_that_have_all_just_restarted_take_no_false_catalog_in_a_raft_snapshot(
         for &node in &others {
             swarm.restart(node).await;
         }
-        let lies = [Change::Expire(id), Change::Inherit { header: header(id, 10.0), ordered: true }];
+        let lies = [Change::Expire(id), Change::Inherit(manifest_of(header(id, 10.0), []))];
         for _ in 0..6 {
             swarm.machine(liar).run(usurper.send_false_catalog(&lies, certificate.clone())).await;
             swarm.wait(1).await;
@@ -325,8 +316,8 @@ fn a_council_that_is_founded_anew_takes_a_snapshots_last_copy_of_a_part_but_not_
             }
             left.extend(last.map(|_| part));
         }
-        let items = forgeries.values().map(|one| Item { id, part: one.part, label: one.label }).collect();
-        claim_to_hold(&swarm, liar, vec![header(id, 1.0)], items);
+        let items = forgeries.values().map(|one| Item { id, part: one.part, label: one.label });
+        claim_to_hold(&swarm, liar, vec![manifest_of(header(id, 1.0), items)]);
         for &node in &others {
             swarm.restart(node).await;
         }

@@ -26,7 +26,7 @@ pub use leave::LeftBehind;
 use self::starvation::Starvation;
 use crate::context::Context;
 use crate::holder::CopyHolder;
-use crate::limits::{CHECKPOINT_SLACK_BYTES, MEMBER_TICK};
+use crate::limits::MEMBER_TICK;
 use crate::membership::{CouncilMembership, Memberships};
 use crate::owner::PartOwner;
 use crate::replica::{COPIES_COUNTED_EVERY, LEADER_WATCHED_EVERY, Replica};
@@ -130,10 +130,10 @@ impl Member {
     async fn keep_planning_snapshots(self: Arc<Self>) {
         loop {
             self.world().sleep(SNAPSHOTS_PLANNED_EVERY).await;
-            let orders = *self.context.orders.lock();
+            let (orders, signed) = (*self.context.orders.lock(), self.context.signed_rollback.lock().clone());
             for replica in self.memberships.iter().filter_map(|membership| membership.replica()) {
                 replica.watch_saves();
-                replica.tend_snapshots(&self.context.config, orders);
+                replica.tend_snapshots(&self.context.config, orders, &signed);
             }
         }
     }
@@ -144,7 +144,7 @@ impl Member {
             self.world().sleep(LEADER_WATCHED_EVERY).await;
             let watch = async |replica: Arc<Replica>| {
                 let free_bytes = self.free_bytes(replica.council);
-                let (context, has_room) = (&self.context, self.has_room_for_snapshot());
+                let (context, has_room) = (&self.context, self.has_room_for_snapshot(replica.council));
                 let rules = (&context.config.retention, *context.orders.lock());
                 let snapshots = async { if has_room { replica.watch_snapshots(rules).await } else { None } };
                 join(replica.watch_leader(free_bytes), snapshots).await
@@ -158,27 +158,24 @@ impl Member {
         let mut short = BTreeMap::new();
         loop {
             self.world().sleep(COPIES_COUNTED_EVERY).await;
-            let Some(replica) = membership.replica().filter(|_| self.has_room_for_snapshot()) else {
+            let Some(replica) =
+                membership.replica().filter(|_| self.has_room_for_snapshot(membership.council))
+            else {
                 short.clear();
                 continue;
             };
             let own = self.holder.snapshots.items().into_iter().collect();
-            for (header, item, holders) in replica.find_unrepaired(&mut short, &own).await.unwrap_or_default()
-            {
-                if self.has_room_for_snapshot() {
-                    self.holder.keep_entered(header, item, holders).await;
+            let unrepaired = replica.find_unrepaired(&mut short, &own, &self.context.config.retention).await;
+            for (item, holders) in unrepaired.unwrap_or_default() {
+                if self.has_room_for_snapshot(membership.council) {
+                    self.holder.keep_entered(item, holders).await;
                 }
             }
         }
     }
 
-    fn has_room_for_snapshot(&self) -> bool {
-        let bytes = self.context.config.checkpoint_bytes;
-        !self.preferences.lock().is_leaving
-            && self
-                .context
-                .store
-                .has_room_for_snapshot((bytes.0.max(bytes.1) + CHECKPOINT_SLACK_BYTES) as u64)
+    fn has_room_for_snapshot(&self, council: u16) -> bool {
+        !self.preferences.lock().is_leaving && self.holder.has_room_for_snapshot(council)
     }
 
     /// Whether the council would miss this node. Until a leader has polled it, only its disk can say.

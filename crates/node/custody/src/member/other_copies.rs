@@ -21,8 +21,8 @@ pub struct OtherCopies {
     records: Vec<Recorded>,
     saves: BTreeMap<PartId, Vec<(PeerId, Label)>>,
     items: BTreeMap<Item, BTreeSet<PeerId>>,
-    /// The holders that have marked theirs as entered. A council that forgets the snapshot inherits no other copy.
-    marked: BTreeMap<Item, BTreeSet<PeerId>>,
+    /// The holders that have the manifest too. A council that loses its catalog needs one of those.
+    with_manifest: BTreeMap<Item, BTreeSet<PeerId>>,
 }
 
 impl HeldCopies {
@@ -46,14 +46,14 @@ impl OtherCopies {
     }
 
     /// Takes the answer of a member that stays.
-    pub fn add(&mut self, holder: PeerId, HeldCopies { saves, items, unentered }: HeldCopies) {
+    pub fn add(&mut self, holder: PeerId, HeldCopies { saves, items, unlisted }: HeldCopies) {
         // After a rollback, the recorded save is one that its holders have as a part of a snapshot.
         for (part, label) in saves.into_iter().chain(items.iter().map(|item| (item.part, item.label))) {
             self.saves.entry(part).or_default().push((holder, label));
         }
         for item in items {
             self.items.entry(item).or_default().insert(holder);
-            self.marked.entry(item).or_default().extend((!unentered.contains(&item)).then_some(holder));
+            self.with_manifest.entry(item).or_default().extend((!unlisted.contains(&item)).then_some(holder));
         }
     }
 
@@ -66,9 +66,9 @@ impl OtherCopies {
                 let current = held.filter(|(_, label)| label.version >= saved.label.version);
                 confirmed.extend(current.map(|&(holder, _)| (holder, part, None)));
             }
-            for (&(id, part), &(label, _)) in &recorded.items {
-                let holders = self.items.get(&Item { id, part, label }).into_iter().flatten();
-                confirmed.extend(holders.map(|&holder| (holder, part, Some(id))));
+            for item in recorded.items.keys() {
+                let holders = self.items.get(item).into_iter().flatten();
+                confirmed.extend(holders.map(|&holder| (holder, item.part, Some(item.id))));
             }
         }
         confirmed
@@ -83,13 +83,18 @@ impl OtherCopies {
                 || all_agree(&|recorded| self.has_replaced(recorded, part, label))
         };
         let is_kept = |item: &Item| {
-            let copies = if own.unentered.contains(item) { &self.items } else { &self.marked };
+            let copies = if own.unlisted.contains(item) { &self.items } else { &self.with_manifest };
             copies.get(item).is_some_and(|holders| holders.len() >= COPIES_MIN)
         };
-        // A leader that died while it took a snapshot may have left a copy that the snapshot doesn't use. But one that was
-        // once entered may be the true one, if the council has forgotten that.
-        let is_needless = |item: &Item, recorded: &Recorded| match recorded.items.get(&(item.id, item.part)) {
-            Some(&(label, _)) => own.unentered.contains(item) && is_kept(&Item { label, ..*item }),
+        // A leader that died while it took a snapshot may have left a copy that no manifest lists.
+        let is_needless = |item: &Item, recorded: &Recorded| match recorded
+            .items
+            .keys()
+            .find(|entered| (entered.id, entered.part) == (item.id, item.part))
+        {
+            Some(entered) => {
+                own.unlisted.contains(item) && !recorded.items.contains_key(item) && is_kept(entered)
+            }
             None => has_expired(item.id) && recorded.contents.is_done_with(item.id),
         };
         own.saves.iter().all(covers_save)
@@ -120,7 +125,7 @@ impl OtherCopies {
 impl Recorded {
     pub fn holders(&self) -> impl Iterator<Item = (PartId, PeerId)> {
         let saves = self.saves.iter().map(|(&part, (copies, _))| (part, &copies.holders));
-        let items = self.items.iter().map(|(&(_, part), (_, holders))| (part, holders));
+        let items = self.items.iter().map(|(item, holders)| (item.part, holders));
         saves.chain(items).flat_map(|(part, holders)| holders.iter().map(move |&holder| (part, holder)))
     }
 }
@@ -151,7 +156,7 @@ mod tests {
         let held = |label| HeldCopies {
             saves: vec![(PART, label); 3],
             items: Vec::new(),
-            unentered: BTreeSet::new(),
+            unlisted: BTreeSet::new(),
         };
         let mut found = OtherCopies::of(records);
         (1..).zip(others).for_each(|(number, &label)| found.add(PeerId([number; 32]), held(label)));

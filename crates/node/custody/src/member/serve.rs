@@ -11,7 +11,7 @@ use crate::membership::{CouncilMembership, ReplicaNews};
 use crate::opinions::Opinion;
 use crate::replica::Replica;
 use crate::snapshots::calendar::own_date_s;
-use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second};
+use crate::snapshots::wire::{AskContents, AskDate, CheckItems, CheckListing, List, Second, SignManifest};
 use crate::wire::{
     AskConfiguration, AskGiven, AskHeld, AskLaterSaves, AskRecorded, AskSaveStatus, Audit, Certify,
     CheckReplica, CheckSaves, Commit, CompareSnapshot, Complain, ConfirmOwner, Countersign, CreateReplica,
@@ -115,8 +115,12 @@ impl Member {
             let rules = (&member.context.config.retention, *member.context.orders.lock());
             member.replica_in(asked.council, asked.generation)?.second(from, asked, rules).await
         });
+        self.on(|member, _, asked: SignManifest| async move {
+            member.replica_in(asked.council, asked.generation)?.sign_manifest(asked.manifest).await
+        });
         self.on(|member, _, asked: CheckItems| async move {
-            member.replica_in(asked.council, asked.generation)?.check_items(asked).await
+            let rules = (&member.context.config.retention, *member.context.orders.lock());
+            member.replica_in(asked.council, asked.generation)?.check_items(asked.items, rules).await
         });
         self.on(|member, _, asked: CheckListing| async move {
             let Some(replica) = member.replica_in(asked.council, asked.generation) else {

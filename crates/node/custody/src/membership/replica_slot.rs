@@ -196,7 +196,6 @@ impl CouncilMembership {
             key.salt(council),
             layout.parts_of(council),
         );
-        state.catalog.require_seconding();
         // A later generation finds the imports in its census, unless they have been saved since.
         if key.generation() == 0 {
             state.name_imports(imports, me);

@@ -54,7 +54,8 @@ impl Replica {
         let records: Vec<_> = records.map(|(&part, record)| (part, record.clone())).collect();
         let ordered_back = |(part, record): &(PartId, PartRecord)| {
             let order = leader_state.snapshots.orders.rollback?;
-            let is_in_it = !council_state.catalog.snapshots.get(&order.snapshot)?.lacks(*part);
+            let is_in_it =
+                !council_state.catalog.find(order.snapshot, order.hash_for(self.council))?.lacks(*part);
             (is_in_it && record.rollback < order.number).then_some((*part, order.number))
         };
         (!records.is_empty()).then(|| OpenReview {

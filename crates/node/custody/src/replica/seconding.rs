@@ -1,5 +1,5 @@
 //! What any replica says about snapshots to those who won't take the leader's word alone: holders and readers. And its
-//! signature on a change of the catalog, without which the state machine makes none.
+//! signature on a manifest, or on a change of the catalog, without which the state machine makes none.
 //!
 //! A follower can't check such a change when it appends it, because what is true of a date or of a member's disk today
 //! is false when the next follower catches up. A signature stays valid.
@@ -15,11 +15,10 @@ use super::Replica;
 use super::snapshots::ELSEWHERE_ASKED_EVERY;
 use crate::limits::{MEMBERS_MAX, SAVE_BATCH_PARTS_MAX};
 use crate::opinions::Opinion;
+use crate::receipt::Voucher;
 use crate::snapshots::calendar::{DATE_SLACK_S, date_s_within, recent_date_s};
-use crate::snapshots::wire::{
-    CheckItems, CheckListing, Contents, Holdings, Proposal, Second, Seconded, Standing,
-};
-use crate::snapshots::{CHANGES_MAX, Change, Elsewhere, Item, Rules, statement};
+use crate::snapshots::wire::{CheckListing, Contents, Proposal, Second, Seconded, Standing};
+use crate::snapshots::{CHANGES_MAX, Change, Elsewhere, Item, ManifestId, Rules, statement};
 use crate::state_machine::CouncilState;
 use crate::wire::AskHeld;
 use crate::{Archive, Retention, SnapshotOrders};
@@ -48,40 +47,37 @@ impl Replica {
         let (is_the_date, holdings, elsewhere) =
             join3(self.is_the_date(now_s), self.ask_witnesses(&proposals), elsewhere).await;
         is_the_date.then_some(())?;
+        let is_sealed = |Proposal { change, seal, .. }: &Proposal| match (change, seal) {
+            (Change::Inherit(manifest), Some(seal)) => self.directory.is_sealed(self.council, manifest, seal),
+            _ => false,
+        };
+        // Checking one takes a whole chain, and an honest leader proposes one at a time.
+        let sealed =
+            proposals.iter().position(|one| one.seal.is_some()).filter(|&at| is_sealed(&proposals[at]));
         let state = self.state.lock();
         let (_, council_state) = state.raft.state()?;
         let rules = Rules { council_state, retention, orders, now_s };
-        // With one liar, either the leader or the witness is honest. An honest member holds only what was truly taken.
-        let has = |witness: Option<(PeerId, Item)>, header| {
-            witness.is_some_and(|(peer, item)| {
-                (peer != leader || council_state.inherits_from(peer, item.id))
-                    && holdings.get(&peer).is_some_and(|held| held.has(header, item))
-            })
-        };
         let is_right = |place: &usize| {
-            let Proposal { change, witness } = &proposals[*place];
+            let Proposal { change, witness, .. } = &proposals[*place];
             match change {
-                Change::Open { now_s: opened_s } | Change::Reopen { now_s: opened_s } => *opened_s == now_s,
+                Change::Tick => true,
+                _ if rules.needs_dating() => false,
                 Change::Begin { header, ordered } => rules.may_begin(header, *ordered),
-                Change::Inherit { header, ordered } => {
-                    *ordered == retention.is_ordered(header.id) && has(*witness, header)
-                }
-                Change::Enter(item) => {
-                    let manifest = council_state.catalog.snapshots.get(&item.id);
-                    let has_marked =
-                        |peer| holdings.get(&peer).is_some_and(|held| !held.unentered.contains(item));
-                    witness.is_some_and(|(peer, held)| {
-                        held == *item && (rules.may_enter_unmarked(item.id) || has_marked(peer))
-                    }) && manifest.is_some_and(|manifest| has(*witness, &manifest.header))
-                }
+                // With one liar, either the leader or the witness is honest. An honest member holds only what was truly taken.
+                Change::Enter(item) => witness.is_some_and(|peer| {
+                    peer != leader
+                        && holdings.get(&peer).is_some_and(|held| held.contains(item))
+                        && rules.catalog().snapshots.get(&item.id).is_some_and(|entry| rules.is_taking(entry))
+                }),
+                Change::Close(key) => rules.finished().any(|finished| finished == *key),
+                Change::Inherit(manifest) => sealed == Some(*place) && rules.may_inherit(manifest.key()),
                 Change::Expire(id) => {
                     rules.is_over(*id, elsewhere.as_ref(), rules.is_last_one_short())
                         && !rules.is_newest_full(*id)
                         && (is_alone
                             || elsewhere.as_ref().is_some_and(|all| !rules.is_newest_full_with(*id, all)))
                 }
-                Change::Close(id) => rules.order_to_close() == Some(*id),
-                Change::RollBack { .. } => false,
+                _ => false,
             }
         };
         let places: Vec<usize> = (0..proposals.len()).filter(is_right).collect();
@@ -114,10 +110,12 @@ impl Replica {
             || date_s_within(&self.directory, DATE_DOUBTED_EVERY).await.is_some_and(is_near)
     }
 
-    async fn ask_witnesses(&self, proposals: &[Proposal]) -> BTreeMap<PeerId, Holdings> {
+    async fn ask_witnesses(&self, proposals: &[Proposal]) -> BTreeMap<PeerId, Vec<Item>> {
         let mut questions = BTreeMap::<PeerId, BTreeSet<Item>>::new();
-        for (peer, item) in proposals.iter().filter_map(|proposal| proposal.witness) {
-            questions.entry(peer).or_default().insert(item);
+        for proposal in proposals {
+            if let (Change::Enter(item), Some(peer)) = (&proposal.change, proposal.witness) {
+                questions.entry(peer).or_default().insert(*item);
+            }
         }
         let ask = async |(peer, items)| {
             let held = self
@@ -125,13 +123,26 @@ impl Replica {
                 .call(peer, &AskHeld { items, ..AskHeld::default() }, WITNESS_AWAITED)
                 .await
                 .ok()?;
-            self.is_member(peer).then_some((peer, held.holdings))
+            self.is_member(peer).then_some((peer, held.holdings.items))
         };
         join_all(questions.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// How each item stands, for a holder that has been asked to keep or to drop it.
-    pub async fn check_items(&self, CheckItems { headers, items, .. }: CheckItems) -> Option<Vec<Standing>> {
+    /// This replica's half of a seal. The leader may have applied the closing a moment before it.
+    pub async fn sign_manifest(&self, key: ManifestId) -> Option<Voucher> {
+        let closed = |council_state: &CouncilState| {
+            Some(council_state.catalog.find(key.id, Some(key.hash))?.receipt_entry())
+        };
+        let entry = self.wait_for(|_, council_state| closed(council_state)).await?;
+        Some(Voucher::sign(&self.directory.net, vec![entry]))
+    }
+
+    /// How each item stands, for a holder that has been asked to keep it.
+    pub async fn check_items(
+        &self,
+        items: Vec<Item>,
+        (retention, orders): (&Retention, SnapshotOrders),
+    ) -> Option<Vec<Standing>> {
         (items.len() <= SAVE_BATCH_PARTS_MAX).then_some(())?;
         let standings = parking_lot::Mutex::new(vec![None; items.len()]);
         // It looks before it waits for the date, since the saves move on meanwhile. `None` if this replica is behind.
@@ -139,12 +150,14 @@ impl Replica {
             let manifest = council_state.catalog.snapshots.get(&item.id)?;
             let record = council_state.records.get(&item.part)?;
             let is_recent = [record.saved_digest(), record.previous].contains(&Some(item.label.digest));
-            match manifest.item(item.part) {
-                _ if !headers.contains(&manifest.header) => Some(Standing::Unknown),
-                Some(entered) if entered == item => Some(Standing::Entered),
-                Some(_) => Some(Standing::Stray),
-                None if manifest.lacks(item.part) && is_recent => Some(Standing::Wanted),
-                None => (record.saved_version() > Some(item.label.version)).then_some(Standing::Unknown),
+            if council_state.catalog.lists(&item) {
+                Some(Standing::Entered)
+            } else if manifest.hash.is_some() || !manifest.lacks(item.part) {
+                Some(Standing::Unknown)
+            } else if is_recent {
+                Some(Standing::Wanted)
+            } else {
+                (record.saved_version() > Some(item.label.version)).then_some(Standing::Unknown)
             }
         };
         let look = self.wait_for(|_, council_state| {
@@ -156,9 +169,12 @@ impl Replica {
         });
         let (_, now_s) = join(look, recent_date_s(&self.directory)).await;
         let state = self.state.lock();
-        let catalog = &state.raft.state()?.1.catalog;
+        let (_, council_state) = state.raft.state()?;
+        let rules = now_s.map(|now_s| Rules { council_state, retention, orders, now_s });
         let in_time = |(standing, item): (Option<Standing>, &Item)| {
-            let is_late = now_s.is_none_or(|now_s| !catalog.is_taking(item.id, now_s));
+            let taken = rules.zip(council_state.catalog.snapshots.get(&item.id));
+            let is_late = !council_state.catalog.lists(item)
+                && !taken.is_some_and(|(rules, entry)| rules.is_taking(entry));
             standing.filter(|&one| !(one == Standing::Wanted && is_late)).unwrap_or(Standing::Unknown)
         };
         Some(standings.into_inner().into_iter().zip(&items).map(in_time).collect())
@@ -167,18 +183,19 @@ impl Replica {
     pub fn contents(&self) -> Option<Contents> {
         let state = self.state.lock();
         let CouncilState { catalog, records, .. } = state.raft.state()?.1;
+        let is_full = |id| catalog.entries_of(id).any(|entry| entry.parts() >= records.len());
         Some(Contents {
-            is_full: catalog.snapshots.iter().map(|(&id, one)| (id, one.parts() >= records.len())).collect(),
+            is_full: catalog.snapshots.keys().map(|&id| (id, is_full(id))).collect(),
             ended: catalog.ended().collect(),
         })
     }
 
     /// Whether the leader has told a reader of the snapshots that there are, and of no more than is in them.
     pub async fn check_listing(&self, asked: CheckListing) -> Opinion {
-        let CheckListing { reviewed_s, summaries, locate, located, rolled_back, .. } = asked;
+        let CheckListing { since_s, summaries, locate, located, rolled_back, .. } = asked;
         self.opinion(|_, council_state| {
             let CouncilState { catalog, records, .. } = council_state;
-            let manifest = locate.and_then(|id| catalog.snapshots.get(&id));
+            let manifest = locate.and_then(|key| catalog.find(key.id, Some(key.hash)));
             let is_in_it = |&(part, label): &_| {
                 manifest.is_some_and(|one| !one.lacks(part) && one.labels.get(&part).copied() == label)
             };
@@ -187,11 +204,11 @@ impl Replica {
                 let back = records.values().filter(|record| !record.salvaged && record.rollback >= number);
                 number == 0 || claimed.sum::<u64>() <= back.count() as u64
             };
-            reviewed_s == council_state.reviewed_s()
-                && summaries.len() == catalog.snapshots.len()
-                && summaries.iter().zip(catalog.snapshots.values()).all(|(summary, manifest)| {
-                    (summary.id, summary.rate_scale.to_bits())
-                        == (manifest.header.id, manifest.header.rate_scale_bits)
+            Some(since_s) == catalog.since_s()
+                && summaries.len() == catalog.entries().count()
+                && summaries.iter().zip(catalog.entries()).all(|(summary, manifest)| {
+                    (summary.id, summary.hash, summary.rate_scale.to_bits())
+                        == (manifest.header.id, manifest.hash, manifest.header.rate_scale_bits)
                         && summary.parts as usize <= manifest.parts()
                 })
                 && located.iter().all(is_in_it)

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::join_all;
@@ -18,9 +19,10 @@ use crate::limits::{AUDIT_EVERY, SAVE_RETRY, SLOW_CALL_TIME};
 use crate::receipt::Voucher;
 use crate::retrieve::{Retriever, transfer_time};
 use crate::snapshots::calendar::recent_date_s;
-use crate::snapshots::wire::{Keep, Kept, List, Listed, Proposal, Second, Seconded};
+use crate::snapshots::wire::{Keep, Kept, List, Listed, Proposal, Second, Seconded, SignManifest};
 use crate::snapshots::{
-    Change, Elsewhere, Item, Planner, Rules, SNAPSHOT_COPIES, SnapshotOrders, View, statement,
+    Change, Elsewhere, Item, KeptOrder, ManifestId, Planner, Rules, SNAPSHOT_COPIES, Seal, SnapshotOrders,
+    View, statement,
 };
 use crate::state_machine::{Command, Copies, CouncilState};
 use crate::wire::{Challenge, Recorded};
@@ -43,8 +45,10 @@ pub struct Snapshots {
     pub orders: SnapshotOrders,
     /// The last proposal to roll back, which must be applied before the next is planned.
     proposed: Option<oneshot::Receiver<()>>,
-    /// These run while changes are seconded and committed, and while the other councils are asked.
+    /// These run while changes are seconded and committed, while manifests are sealed, and while the other councils
+    /// are asked.
     changing: Option<oneshot::Receiver<()>>,
+    sealing: Option<oneshot::Receiver<()>>,
     asking: Option<oneshot::Receiver<()>>,
     /// This runs during a challenge, and the pause after it.
     challenging: Option<oneshot::Receiver<()>>,
@@ -60,14 +64,18 @@ fn is_idle(task: &mut Option<oneshot::Receiver<()>>) -> bool {
 
 impl Replica {
     /// Does nothing unless this replica leads.
-    pub fn tend_snapshots(self: &Arc<Self>, config: &CustodyConfig, orders: SnapshotOrders) {
+    pub fn tend_snapshots(
+        self: &Arc<Self>,
+        config: &CustodyConfig,
+        orders: SnapshotOrders,
+        signed_rollback: &Bytes,
+    ) {
         let ReplicaState { raft, leader_state: Some(leader_state), .. } = &mut *self.state.lock() else {
             return;
         };
         let Some((configuration, council_state)) = raft.state() else { return };
         let (snapshots, now) = (&mut leader_state.snapshots, self.world().now());
         snapshots.orders = orders;
-        snapshots.planner.note_review(council_state, leader_state.scheduler.time_as_leader());
         if self.directory.calendar.is_due(self.world()) {
             let directory = self.directory.clone();
             self.world().spawn(async move { _ = recent_date_s(&directory).await });
@@ -82,36 +90,31 @@ impl Replica {
         snapshots.planner.observe(&leader_state.scheduler.member_statuses());
         leader_state.scheduler.set_dispensable(snapshots.planner.dispensable(council_state));
 
-        for call in snapshots.planner.plan_calls(&view, |part| config.checkpoint_bytes_of(part)) {
+        let term = leader_state.leader_certificate.term;
+        let manifest_bytes = self.directory.sealed_bytes(self.council, council_state.records.len());
+        for call in
+            snapshots.planner.plan_calls(&view, |part| config.checkpoint_bytes_of(part), manifest_bytes)
+        {
             let items = &call.keep.items;
-            let bytes = items.iter().map(|(item, _)| config.checkpoint_bytes_of(item.part)).sum();
+            let bytes = items.iter().map(|(item, _)| config.checkpoint_bytes_of(item.part)).sum::<usize>()
+                + (call.keep.manifests.len() + call.keep.wanted.len()) * manifest_bytes;
             let named = items.iter().chain(&call.keep.surplus).flat_map(|(_, peers)| peers);
             let mut sources: BTreeSet<_> = named.copied().collect();
-            if !(items.is_empty() && call.keep.surplus.is_empty() && call.keep.entered.is_empty()) {
+            if !items.is_empty() {
                 sources.extend(
                     self.directory.signers(self.council, &[view.me]).into_iter().take(REPLICAS_NAMED),
                 );
             }
-            let vouch = |item: &Item| {
-                let header = call.keep.headers.iter().find(|header| header.id == item.id)?;
-                let entry = match view.has_entered(item) {
-                    true => item.receipt_entry(header),
-                    false => item.unentered_receipt_entry(header),
-                };
-                Some(Voucher::sign(&self.directory.net, vec![entry]))
-            };
-            let vouched = items.iter().map(|(item, _)| item).chain(&call.keep.entered);
-            let (vouchers, contacts) =
-                (vouched.filter_map(vouch).collect(), self.directory.contacts(sources));
-            let keep = Keep { council: self.council, vouchers, contacts, ..call.keep };
+            let keep =
+                Keep { council: self.council, contacts: self.directory.contacts(sources), ..call.keep };
             let (replica, term) = (self.clone(), raft.established_term());
             self.world().spawn(async move {
-                let net = &replica.directory.net;
                 let mut reply =
                     replica.directory.call(call.peer, &keep, transfer_time(bytes)).await.ok().flatten();
-                if let Some(Kept { vouchers, .. }) = &mut reply {
-                    vouchers.truncate(keep.unproven.len());
-                    vouchers.retain(|one| one.receipt.holder != call.peer && one.is_from_a_member(net));
+                if let Some(Kept { manifests, .. }) = &mut reply {
+                    manifests.truncate(keep.wanted.len());
+                    manifests
+                        .retain(|one| replica.directory.is_sealed(keep.council, &one.manifest, &one.seal));
                 }
                 let ReplicaState { raft, leader_state, .. } = &mut *replica.state.lock();
                 if let Some(leader_state) = leader_state.as_mut().filter(|_| raft.established_term() == term)
@@ -125,7 +128,10 @@ impl Replica {
                 }
             });
         }
-        let term = leader_state.leader_certificate.term;
+        if is_idle(&mut snapshots.sealing) {
+            let keys = snapshots.planner.unsealed(&view, council_state.authority.chain.signers().number);
+            snapshots.sealing = (!keys.is_empty()).then(|| self.start(self.clone().seal_all(term, keys)));
+        }
         let has_expired = council_state.catalog.snapshots.keys().any(|&id| view.has_expired(id));
         if has_expired && view.councils > 1 && is_idle(&mut snapshots.asking) {
             snapshots.asking = Some(self.start(self.clone().ask_elsewhere(term)));
@@ -144,8 +150,12 @@ impl Replica {
                 .then(|| self.start(self.clone().change_catalog(term, view.now_s, proposals)));
         }
         if is_idle(&mut snapshots.proposed) {
-            let commands: Vec<_> =
-                snapshots.planner.plan_rollback(&view).into_iter().map(Command::Snapshots).collect();
+            let commands: Vec<_> = snapshots
+                .planner
+                .plan_rollback(&view, signed_rollback)
+                .into_iter()
+                .map(Command::Snapshots)
+                .collect();
             leader_state.snapshots.proposed = (!commands.is_empty()).then(|| leader_state.submit(commands));
         }
     }
@@ -226,6 +236,34 @@ impl Replica {
         self.world().sleep(ELSEWHERE_ASKED_EVERY).await;
     }
 
+    async fn seal_all(self: Arc<Self>, term: u64, keys: Vec<ManifestId>) {
+        join_all(keys.into_iter().map(|key| self.seal(term, key))).await;
+    }
+
+    async fn seal(self: &Arc<Self>, term: u64, key: ManifestId) -> Option<()> {
+        let (directory, council) = (&self.directory, self.council);
+        let (chain, manifest) = {
+            let state = self.state.lock();
+            let CouncilState { authority, catalog, .. } = state.raft.state()?.1;
+            (authority.chain.clone(), catalog.find(key.id, Some(key.hash))?.manifest.clone())
+        };
+        let own = Voucher::sign(&directory.net, vec![manifest.receipt_entry()]);
+        let accept = |_, second: Option<Voucher>| {
+            let seal = Seal { chain: chain.clone(), vouchers: [own.clone(), second?] };
+            directory.is_sealed(council, &manifest, &seal).then_some(seal)
+        };
+        let question = SignManifest { council, generation: self.generation, manifest: key };
+        let seal = directory
+            .ask_any(directory.signers(council, &[directory.net.id()]), 1, &question, accept)
+            .await?;
+        self.with_leader_state(term, |leader_state| leader_state.snapshots.planner.note_seal(key, seal))
+    }
+
+    /// The last rollback, as this replica has it.
+    pub fn kept_order(&self) -> Option<KeptOrder> {
+        self.state.lock().raft.state()?.1.catalog.order.clone()
+    }
+
     /// Commits those of the proposals that another replica seconds.
     async fn change_catalog(self: Arc<Self>, term: u64, now_s: u64, proposals: Vec<Proposal>) {
         let Some((changes, second)) = self.find_second(now_s, proposals).await else {
@@ -249,7 +287,7 @@ impl Replica {
         if directory.signs_alone(council, me) {
             return Some((proposals.into_iter().map(|proposal| proposal.change).collect(), None));
         }
-        let witnesses: BTreeSet<PeerId> = proposals.iter().filter_map(|one| Some(one.witness?.0)).collect();
+        let witnesses: BTreeSet<PeerId> = proposals.iter().filter_map(|one| one.witness).collect();
         let contacts = directory.contacts(witnesses);
         let request = Second { council, generation: self.generation, now_s, proposals, contacts };
         let accept = |signer, reply: Option<Seconded>| {
@@ -294,9 +332,9 @@ impl Replica {
             recorded.saves.extend(
                 record.saved.as_ref().map(|saved| (part, (with_spares(saved), record.lineage.clone()))),
             );
-            for item in council_state.catalog.snapshots.values().filter_map(|manifest| manifest.item(part)) {
+            for item in council_state.catalog.entries().filter_map(|manifest| manifest.item(part)) {
                 let holders = state.leader_state.iter().flat_map(|led| led.snapshots.planner.stayers(&item));
-                recorded.items.insert((item.id, part), (item.label, holders.take(SNAPSHOT_COPIES).collect()));
+                recorded.items.insert(item, holders.take(SNAPSHOT_COPIES).collect());
             }
         }
         let holders: BTreeSet<_> = recorded.holders().map(|(_, holder)| holder).collect();

@@ -11,8 +11,9 @@ use hivemesh_ids::PeerId;
 use rand::seq::IteratorRandom as _;
 
 use super::Replica;
+use crate::Retention;
 use crate::limits::{CALL_TIME, COPIES_MIN, MEMBERS_MAX};
-use crate::snapshots::{Header, Item, SNAPSHOT_COPIES};
+use crate::snapshots::{Item, SNAPSHOT_COPIES};
 use crate::wire::{AskHeld, AskRecorded};
 
 /// The pause between two calls of [`Replica::find_unrepaired`].
@@ -38,10 +39,11 @@ impl Replica {
         &self,
         short: &mut BTreeMap<Item, Shortage>,
         own: &BTreeSet<Item>,
-    ) -> Option<Vec<(Header, Item, Vec<PeerId>)>> {
+        retention: &Retention,
+    ) -> Option<Vec<(Item, Vec<PeerId>)>> {
         let mut before = std::mem::take(short);
-        let (leader, sample, members) = self.sample_copies(&before, own)?;
-        let named = self.ask_for_holders(leader, sample.keys()).await;
+        let (leader, sample, members) = self.sample_copies(&before, own, retention)?;
+        let named = self.ask_for_holders(leader, sample.iter()).await;
         let mut asked = named.clone();
         for (item, peers) in &mut asked {
             peers.extend(before.get(item).into_iter().flat_map(|shortage| &shortage.holders));
@@ -50,11 +52,11 @@ impl Replica {
         let found = |item| answers.iter().filter(|&(&(held, _), &has)| held == item && has).count();
         // A lone holder may be the leader, which needn't send what it has.
         let hidden =
-            sample.keys().filter(|&&item| found(item) < 2).map(|&item| (item, members.clone())).collect();
+            sample.iter().filter(|&&item| found(item) < 2).map(|&item| (item, members.clone())).collect();
         answers.extend(self.ask_who_holds(hidden).await);
 
         let mut overdue = Vec::new();
-        for (item, header) in sample {
+        for item in sample {
             let holding = answers.iter().filter(|&(&(held, _), &has)| held == item && has);
             let holders = BTreeSet::from_iter(holding.map(|(&(_, peer), _)| peer));
             // It may be only this node that can't reach them.
@@ -65,7 +67,7 @@ impl Replica {
                 continue;
             }
             let counts = before.remove(&item).unwrap_or_default().counts.saturating_add(1);
-            overdue.extend((counts >= COUNTS_MIN).then(|| (header, item, holders.iter().copied().collect())));
+            overdue.extend((counts >= COUNTS_MIN).then(|| (item, holders.iter().copied().collect())));
             short.insert(item, Shortage { counts, holders });
         }
         Some(overdue)
@@ -76,12 +78,15 @@ impl Replica {
         &self,
         short: &BTreeMap<Item, Shortage>,
         own: &BTreeSet<Item>,
-    ) -> Option<(PeerId, BTreeMap<Item, Header>, BTreeSet<PeerId>)> {
+        retention: &Retention,
+    ) -> Option<(PeerId, BTreeSet<Item>, BTreeSet<PeerId>)> {
         let state = self.state.lock();
         let (leader, (configuration, council_state)) = (self.followed(&state)?, state.raft.state()?);
-        let (records, snapshots) = (&council_state.records, &council_state.catalog.snapshots);
+        let (records, catalog) = (&council_state.records, &council_state.catalog);
         // One with holes may have to leave its room to the organiser's.
-        let kept = snapshots.values().filter(|one| one.ordered || one.parts() >= records.len());
+        let kept = catalog
+            .entries()
+            .filter(|one| retention.is_ordered(one.header.id) || one.parts() >= records.len());
         let lacked = kept.flat_map(|manifest| manifest.items()).filter(|item| !own.contains(item));
         let (mut items, others): (Vec<_>, Vec<_>) = lacked.partition(|item| short.contains_key(item));
         if items.is_empty() && others.is_empty() {
@@ -90,7 +95,7 @@ impl Replica {
         let (wanted, mut rng) =
             (if short.is_empty() { 1 } else { SAMPLE_MAX - items.len() }, self.world().rng());
         items.extend(others.into_iter().choose_multiple(&mut rng, wanted));
-        let sample = items.into_iter().map(|item| (item, snapshots[&item.id].header.clone())).collect();
+        let sample = items.into_iter().collect();
         let holders = records.values().flat_map(|record| &record.saved).flat_map(|saved| &saved.holders);
         let members =
             BTreeSet::from_iter(holders.copied().chain(configuration.voters().map(|(_, peer)| peer)));
@@ -117,8 +122,7 @@ impl Replica {
             .take(MEMBERS_MAX)
             .for_each(|contact| _ = self.directory.net.learn(contact));
         let named = |item: &Item| {
-            let holders =
-                recorded.items.get(&(item.id, item.part)).into_iter().flat_map(|(_, holders)| holders);
+            let holders = recorded.items.get(item).into_iter().flatten();
             (*item, holders.take(SNAPSHOT_COPIES).copied().collect())
         };
         items.map(named).collect()

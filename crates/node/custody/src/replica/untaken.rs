@@ -15,7 +15,7 @@ use crate::snapshots::{Rules, SnapshotId};
 use crate::state_machine::PartRecord;
 use crate::{Retention, SnapshotOrders};
 
-/// Three minutes' worth. That is longer than a leader waits after a review, and leaves the next one time to finish.
+/// Three minutes' worth. That is longer than a new leader waits for its members, and leaves the next one time to finish.
 const LOOKS_MIN: u32 = 12;
 
 impl Replica {
@@ -60,8 +60,9 @@ impl Replica {
         if rules.needs_dating() {
             return Some((SnapshotId(0), None));
         }
-        let due = rules.due().into_iter().filter(|&id| !rules.may_await_saves(id)).map(|id| (id, None));
-        let begun = council_state.catalog.snapshots.iter().filter(|(id, _)| rules.is_taking(**id));
+        let due = rules.due().into_iter().filter(|&id| !rules.may_await_saves(id));
+        let due = due.chain(rules.finished().map(|key| key.id)).map(|id| (id, None));
+        let begun = council_state.catalog.snapshots.iter().filter(|(_, entry)| rules.is_taking(entry));
         let short = begun.filter_map(|(&id, manifest)| {
             let lacked =
                 records.iter().filter(|&(&part, record)| manifest.lacks(part) && can_be_taken(record));

@@ -136,11 +136,7 @@ impl SearchResults {
             let is_chosen = |&holder: &PeerId| Some(holder) == founder || self.has_imported(holder);
             members.len() >= 2
                 || (label.version == IMPORTED && holders.iter().any(is_chosen))
-                || council_state
-                    .catalog
-                    .snapshots
-                    .values()
-                    .any(|manifest| manifest.labels.get(&part) == Some(label))
+                || council_state.catalog.entries().any(|manifest| manifest.labels.get(&part) == Some(label))
                 || voucher.is_some_and(|place| is_from_a_member(&self.vouchers[place]))
         };
         let mut newest_first: Vec<_> = self.parts.get(&part).into_iter().flatten().collect();

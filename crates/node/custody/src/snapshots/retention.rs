@@ -8,8 +8,6 @@ const HOUR_S: u64 = 3600;
 const DAY_S: u64 = 24 * HOUR_S;
 /// A snapshot takes some seconds to make, and should be of use for longer than that.
 const EVERY_S_MIN: u64 = 30;
-/// A swarm that is off every night may never run when a slower tier is due. Its stand-ins take these ids.
-const SPARE: Tier = Tier { every_s: HOUR_S, keep_s: HOUR_S };
 
 /// A snapshot's lifetime follows from this and its id alone, so no holder need believe anyone about it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +49,13 @@ impl Default for Retention {
     }
 }
 
+impl Tier {
+    /// The newest of its ids at this date.
+    pub(crate) fn due(&self, now_s: u64) -> SnapshotId {
+        SnapshotId(now_s - now_s % self.every_s)
+    }
+}
+
 impl Retention {
     pub fn validate(&self) -> Result<(), RetentionError> {
         if self.tiers.iter().any(|tier| tier.every_s < EVERY_S_MIN || tier.keep_s < tier.every_s) {
@@ -77,27 +82,23 @@ impl Retention {
         id
     }
 
-    /// In Unix seconds.
+    /// For how much running time it is kept.
+    pub(crate) fn keep_s(&self, id: SnapshotId) -> u64 {
+        self.tiers_of(id).map(|tier| tier.keep_s).max().unwrap_or(self.keep_ordered_s)
+    }
+
+    /// The earliest date at which it may go, in Unix seconds.
     pub fn expiry_s(&self, id: SnapshotId) -> u64 {
-        id.0.saturating_add(self.tiers_of(id).map(|tier| tier.keep_s).max().unwrap_or(self.keep_ordered_s))
+        id.0.saturating_add(self.keep_s(id))
     }
 
     /// The newest of each tier. One that was missed while the swarm was down is taken late.
     pub(crate) fn due(&self, now_s: u64) -> impl Iterator<Item = SnapshotId> {
-        self.tiers.iter().map(move |tier| SnapshotId(now_s - now_s % tier.every_s))
-    }
-
-    /// The newest id for a stand-in, in a run whose tiers are all slow.
-    pub(crate) fn spare_id(&self, now_s: u64) -> Option<SnapshotId> {
-        self.spare().map(|tier| SnapshotId(now_s - now_s % tier.every_s))
-    }
-
-    fn spare(&self) -> Option<&Tier> {
-        (self.tiers.iter().map(|tier| tier.every_s).min()? > SPARE.every_s).then_some(&SPARE)
+        self.tiers.iter().map(move |tier| tier.due(now_s))
     }
 
     fn tiers_of(&self, id: SnapshotId) -> impl Iterator<Item = &Tier> {
-        self.tiers.iter().chain(self.spare()).filter(move |tier| id.0.is_multiple_of(tier.every_s))
+        self.tiers.iter().filter(move |tier| id.0.is_multiple_of(tier.every_s))
     }
 }
 

@@ -1,9 +1,12 @@
-//! When a snapshot may begin, and when it may go. A leader plans by these rules, and another replica checks them
-//! against its own state, its own orders and its own reading of the date.
+//! When a snapshot may begin, close and go. A leader plans by these rules, and another replica checks them against its
+//! own state, its own orders and its own reading of the date.
 
 use super::calendar::DATE_SLACK_S;
-use super::catalog::Manifest;
-use super::{Elsewhere, Header, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders, TAKING_S};
+use super::catalog::{Entry, PLACES};
+use super::{
+    Catalog, Elsewhere, Header, Manifest, ManifestId, Retention, SNAPSHOTS_MAX, SnapshotId, SnapshotOrders,
+    TAKING_S, Tier,
+};
 use crate::state_machine::CouncilState;
 
 /// The run's last snapshot waits this long for steps that are not saved. An owner may claim to have some for ever.
@@ -19,166 +22,113 @@ pub struct Rules<'a> {
     pub now_s: u64,
 }
 
-impl CouncilState {
-    /// Nothing more is taken for ids up to this, since a review or a recovery came after them. Zero if there has been none.
-    pub fn reviewed_s(&self) -> u64 {
-        let recovered_s = self.catalog.since_s().filter(|_| self.generation() > 0);
-        self.catalog.reviewed_s().max(recovered_s.map(|date_s| date_s.saturating_sub(1))).unwrap_or(0)
+impl<'a> Rules<'a> {
+    pub fn catalog(&self) -> &'a Catalog {
+        &self.council_state.catalog
     }
-}
 
-impl Rules<'_> {
+    pub fn council(&self) -> u16 {
+        self.council_state.authority.chain.scope.council
+    }
+
+    fn age_s(&self, id: SnapshotId) -> u64 {
+        self.catalog().age_s(id, self.now_s)
+    }
+
+    pub fn is_ordered(&self, manifest: &Manifest) -> bool {
+        self.retention.is_ordered(manifest.header.id)
+    }
+
     /// Whether it bears a date that is yet to come. It was then taken while most calendars were wrong, or they are now.
     pub fn is_future(&self, id: SnapshotId) -> bool {
         id.0 > self.now_s.saturating_add(DATE_SLACK_S)
     }
 
+    /// Whether its date has passed, which may only mean that the swarm was off, or that most calendars are wrong.
     pub fn has_expired(&self, id: SnapshotId) -> bool {
-        // An earlier release let the organiser have the ids that are now kept for stand-ins.
-        let is_ordered = self.council_state.catalog.snapshots.get(&id).is_some_and(|one| one.ordered);
-        self.retention.expiry_s(id) <= self.now_s
-            && !self.orders.needs(id)
-            && !(is_ordered && self.now_s < id.0.saturating_add(self.retention.keep_ordered_s))
+        self.retention.expiry_s(id) <= self.now_s && !self.orders.needs(id)
     }
 
-    /// Whether its time is over, so that it may go if a later one can take its place. A stand-in gives up its room no sooner
-    /// than the snapshot that it stands in for would.
+    /// Whether the swarm has run for as long as it was to be kept, so that it may go if a later one can take its place.
+    /// If room is needed, the date alone decides.
     pub fn is_over(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>, is_room_needed: bool) -> bool {
-        let stands_in = || self.stands_in(id, None) || self.stands_in(id, elsewhere);
-        self.has_expired(id)
-            && (self.is_crowded_out(id) || ((self.is_outlived(id) || is_room_needed) && !stands_in()))
-    }
-
-    /// Whether the swarm has run for as long as the snapshot was to be kept.
-    ///
-    /// A date that has jumped looks just like a swarm that was off. Both leave a gap among the ids of the automatic
-    /// snapshots, so the time in such gaps doesn't count. A gap is forgotten with the snapshots around it. In a run that
-    /// takes none, a gap is a whole lifetime in which none was ordered.
-    fn is_outlived(&self, id: SnapshotId) -> bool {
-        let (catalog, tiers) = (&self.council_state.catalog, self.retention.tiers.iter());
-        let every_s = tiers.map(|tier| tier.every_s).min().unwrap_or(self.retention.keep_ordered_s);
-        let known = catalog.ended().chain(catalog.snapshots.keys().copied()).map(|other| other.0);
-        let mut dates_s: Vec<u64> = known.filter(|date_s| (id.0..=self.now_s).contains(date_s)).collect();
-        dates_s.push(self.now_s);
-        dates_s.sort_unstable();
-        // Those with longer lives expire out of turn, so the catalog knows of all only from the first of the shortest.
-        let past = catalog.ended().filter(|ended| catalog.has_forgotten() && ended.0 <= self.now_s);
-        let first_s = past.min_by_key(|&one| self.retention.expiry_s(one) - one.0).map_or(0, |first| first.0);
-        // A snapshot that is taken late bears a date from before the gap ended.
-        let gap_s = |pair: &[u64]| match pair[1] - pair[0] {
-            length_s if length_s > every_s && pair[0] >= first_s => length_s.saturating_add(every_s),
-            _ => 0,
+        let has_lived = |keep_s| is_room_needed || self.age_s(id) >= keep_s;
+        let has_served = |tier: &Tier| {
+            (tier.due(id.0).0.saturating_add(tier.keep_s) <= self.now_s && has_lived(tier.keep_s))
+                || !(self.stands_in(id, tier, None) || self.stands_in(id, tier, elsewhere))
         };
-        let gaps_s = dates_s.windows(2).map(gap_s).fold(0, u64::saturating_add);
-        self.retention.expiry_s(id).saturating_add(gaps_s) <= self.now_s
+        self.has_expired(id)
+            && (self.is_crowded_out(id)
+                || (has_lived(self.retention.keep_s(id)) && self.retention.tiers.iter().all(has_served)))
     }
 
-    /// Whether it is the first full snapshot since one that was to be kept for longer, and that was skipped or has holes.
+    /// Whether it is the first full snapshot since this tier's was due, as it is if that was skipped or has holes.
     /// With `elsewhere`, only those count that the other councils have filled too, and a doubt keeps this one.
-    fn stands_in(&self, id: SnapshotId, elsewhere: Option<&Elsewhere>) -> bool {
-        let catalog = &self.council_state.catalog;
-        let is_filled = |&(&other, one): &(&SnapshotId, &Manifest)| {
+    fn stands_in(&self, id: SnapshotId, tier: &Tier, elsewhere: Option<&Elsewhere>) -> bool {
+        let (catalog, due) = (self.catalog(), tier.due(id.0));
+        let is_filled = |&other: &SnapshotId| {
             let is_in =
                 |all: &Elsewhere| if other == id { &all.maybe_full } else { &all.full }.contains(&other);
-            self.is_full(one) && elsewhere.is_none_or(is_in)
+            self.has_full(other) && elsewhere.is_none_or(is_in)
         };
-        self.retention.tiers.iter().any(|tier| {
-            let due_s = id.0 - id.0 % tier.every_s;
-            let mut since = catalog.snapshots.range(SnapshotId(due_s)..);
-            catalog.since_s() <= Some(due_s)
-                && self.now_s < due_s.saturating_add(tier.keep_s)
-                && since.find(is_filled).is_some_and(|(&first, _)| first == id)
-        })
-    }
-
-    /// The id under which a stand-in is to be taken, if a review has left one wanting and the tiers give none soon.
-    fn stand_in_due(&self) -> Option<SnapshotId> {
-        let (catalog, spare) = (&self.council_state.catalog, self.retention.spare_id(self.now_s)?);
-        let is_wanting = |due: SnapshotId| {
-            catalog.since_s() <= Some(due.0)
-                && !catalog.snapshots.range(due..).any(|(&id, one)| self.is_full(one) && !self.is_future(id))
-        };
-        (catalog.reviewed_s().is_some() && self.retention.due(self.now_s).any(is_wanting)).then_some(spare)
+        catalog.since_s() <= Some(due.0)
+            && !catalog.has_ended(due)
+            && catalog.snapshots.range(due..).map(|(&other, _)| other).find(is_filled) == Some(id)
     }
 
     /// Whether the catalog needs the date before anything else can be done with it.
     pub fn needs_dating(&self) -> bool {
-        let (catalog, is_future) = (&self.council_state.catalog, |date_s| self.is_future(SnapshotId(date_s)));
-        catalog.since_s().is_none_or(is_future)
-            || catalog.reviewed_s().is_some_and(is_future)
-            || catalog.awaits_reopening()
-    }
-
-    /// Whether the organiser's snapshot was ordered before this council's last review or recovery, whatever their dates.
-    fn is_order_outdated(&self) -> bool {
-        let council = usize::from(self.council_state.authority.chain.scope.council);
-        self.orders.follows.0.get(council) != Some(&(self.council_state.reviewed_s() as u32))
-    }
-
-    /// An order from before a review whose id is later than that review's date. Most calendars were then behind, so the date
-    /// doesn't cover it, though it may have been taken and forgotten. Voters with old disks may hear of it only afterwards.
-    pub fn order_to_close(&self) -> Option<SnapshotId> {
-        let (catalog, id) = (&self.council_state.catalog, self.orders.snapshot?);
-        let is_recent = |date_s: u64| self.now_s < date_s.saturating_add(TAKING_S);
-        let is_ahead = (self.needs_dating() && id.0 > self.now_s)
-            || (catalog.reviewed_s().is_some_and(is_recent) && self.is_future(id))
-            || (!self.needs_dating() && self.is_order_outdated() && id.0 > self.council_state.reviewed_s());
-        (is_ahead && !catalog.is_spent(id)).then_some(id)
-    }
-
-    /// Whether a review has ended the taking of it. The run's last snapshot has no other id to move to, and nothing is
-    /// learned after it is due.
-    fn is_closed(&self, id: SnapshotId) -> bool {
-        self.orders.last != Some(id) && self.council_state.catalog.may_have_forgotten(id)
+        self.catalog().since_s().is_none_or(|since_s| self.is_future(SnapshotId(since_s)))
     }
 
     pub fn may_await_saves(&self, id: SnapshotId) -> bool {
         self.orders.last == Some(id) && self.now_s < id.0.saturating_add(LAST_SAVES_AWAITED_S)
     }
 
-    pub fn is_taking(&self, id: SnapshotId) -> bool {
-        let catalog = &self.council_state.catalog;
-        catalog.is_taking(id, self.now_s) && !catalog.awaits_reopening() && !self.is_closed(id)
+    /// Whether it still takes saves. Later ones would be of another time than its other parts.
+    pub fn is_taking(&self, entry: &Entry) -> bool {
+        entry.hash.is_none() && self.age_s(entry.header.id) < TAKING_S && !self.is_full(entry)
     }
 
-    /// Whether a copy may be entered although its holder has not marked it. Otherwise the council may have entered another
-    /// checkpoint, and forgotten that.
-    pub fn may_enter_unmarked(&self, id: SnapshotId) -> bool {
-        self.council_state.catalog.has_witnessed(id) || self.is_taking(id)
+    /// The manifests that are open, and take nothing more.
+    pub fn finished(&self) -> impl Iterator<Item = ManifestId> {
+        self.catalog().open().filter(|entry| !self.is_taking(entry)).map(|entry| entry.key())
+    }
+
+    fn has_had_half_its_time(&self, entry: &Entry) -> bool {
+        self.age_s(entry.header.id) >= TAKING_S / 2
     }
 
     /// Whether one of the organiser's has had half of its time, and is still being taken. Room is then made for it, which
     /// automatic ones must leave alone.
     pub fn is_ordered_one_late(&self) -> bool {
-        let (catalog, soon_s) = (&self.council_state.catalog, self.now_s.saturating_add(TAKING_S / 2));
-        self.later(SnapshotId(0)).any(|one| {
-            let id = one.header.id;
-            one.ordered && self.is_taking(id) && !catalog.is_taking(id, soon_s) && !self.is_full(one)
-        })
-    }
-
-    /// Whether keeping it could keep later ones from being taken, for want of places in the catalog.
-    fn is_crowded_out(&self, id: SnapshotId) -> bool {
-        let all = self.council_state.catalog.snapshots.keys();
-        let is_rival = |&&other: &&SnapshotId| {
-            other > id && self.retention.is_ordered(other) == self.retention.is_ordered(id)
-        };
-        all.filter(is_rival).count() >= SNAPSHOTS_MAX + SNAPSHOTS_MAX / 4
+        let mut all = self.later(SnapshotId(0));
+        all.any(|one| self.is_ordered(one) && self.is_taking(one) && self.has_had_half_its_time(one))
     }
 
     /// Whether the last snapshot that has had half of its time is the organiser's and lacks parts, as it does when the disks
     /// are full. An automatic one is not worth an older one that only a wrong date may have expired.
     pub fn is_last_one_short(&self) -> bool {
-        let (catalog, soon_s) = (&self.council_state.catalog, self.now_s.saturating_add(TAKING_S / 2));
-        let advanced = self.later(SnapshotId(0)).filter(|one| !catalog.is_taking(one.header.id, soon_s));
-        advanced.last().is_some_and(|manifest| manifest.ordered && !self.is_full(manifest))
+        let advanced = self.later(SnapshotId(0)).filter(|one| self.has_had_half_its_time(one));
+        advanced.max_by_key(|one| one.header.id).is_some_and(|one| self.is_ordered(one) && !self.is_full(one))
             || self.is_ordered_one_late()
     }
 
+    /// The snapshots that are of the same kind: ordered, or automatic. Each kind has places of its own, so that no number of
+    /// orders can stop the automatic ones.
+    fn of_its_kind(&self, id: SnapshotId) -> impl Iterator<Item = SnapshotId> {
+        let ids = self.catalog().entries().map(|entry| entry.header.id);
+        ids.filter(move |&other| self.retention.is_ordered(other) == self.retention.is_ordered(id))
+    }
+
+    /// Whether keeping it could keep later ones from being taken, for want of places in the catalog.
+    fn is_crowded_out(&self, id: SnapshotId) -> bool {
+        self.of_its_kind(id).filter(|&other| other > id).count() >= SNAPSHOTS_MAX + SNAPSHOTS_MAX / 4
+    }
+
     /// The snapshots that came after this one.
-    pub fn later(&self, id: SnapshotId) -> impl Iterator<Item = &Manifest> {
-        let all = self.council_state.catalog.snapshots.values();
-        all.filter(move |manifest| manifest.header.id > id && !self.is_future(manifest.header.id))
+    pub fn later(&self, id: SnapshotId) -> impl Iterator<Item = &'a Entry> {
+        self.catalog().entries().filter(move |one| one.header.id > id && !self.is_future(one.header.id))
     }
 
     /// Whether every part of the council has been entered.
@@ -186,14 +136,17 @@ impl Rules<'_> {
         manifest.parts() >= self.council_state.records.len()
     }
 
+    fn has_full(&self, id: SnapshotId) -> bool {
+        self.catalog().entries_of(id).any(|entry| self.is_full(entry))
+    }
+
     pub fn is_newest_full(&self, id: SnapshotId) -> bool {
-        self.council_state.catalog.snapshots.get(&id).is_some_and(|manifest| self.is_full(manifest))
-            && !self.later(id).any(|manifest| self.is_full(manifest))
+        self.has_full(id) && !self.later(id).any(|later| self.is_full(later))
     }
 
     /// Whether it is the newest that every council has filled. A doubt keeps it, since one replica elsewhere may lie.
     pub fn is_newest_full_with(&self, id: SnapshotId, elsewhere: &Elsewhere) -> bool {
-        self.council_state.catalog.snapshots.get(&id).is_some_and(|manifest| self.is_full(manifest))
+        self.has_full(id)
             && elsewhere.maybe_full.contains(&id)
             && !self.later(id).any(|later| self.is_full(later) && elsewhere.full.contains(&later.header.id))
     }
@@ -201,30 +154,21 @@ impl Rules<'_> {
     /// The snapshots that are due and may begin, oldest first.
     ///
     /// One that was missed while the council was down is taken late, unless a later snapshot shows that it was not down.
-    /// A council that has had a review takes none late, since its calendars may have been behind then. The run's last one
-    /// may wait for its saves.
+    /// The run's last one may wait for its saves.
     pub fn due(&self) -> Vec<SnapshotId> {
-        let (catalog, orders) = (&self.council_state.catalog, self.orders);
         let has_room = |id| {
-            let counts = |&&other: &&SnapshotId| {
-                self.retention.is_ordered(other) == self.retention.is_ordered(id)
-                    && !self.has_expired(other)
-                    && !self.is_future(other)
-            };
-            catalog.snapshots.keys().filter(counts).count() < SNAPSHOTS_MAX
+            self.of_its_kind(id).filter(|&one| !self.has_expired(one) && !self.is_future(one)).count()
+                < SNAPSHOTS_MAX
         };
-        let is_missed = |id: SnapshotId| {
-            let late = SnapshotId(id.0.saturating_add(TAKING_S));
-            self.later(late).next().is_some() || (catalog.reviewed_s().is_some() && self.now_s >= late.0)
-        };
-        let automatic = self.retention.due(self.now_s).chain(self.stand_in_due());
-        let ordered = orders.snapshot.filter(|_| !self.is_order_outdated());
-        let mut ids: Vec<_> = ordered.into_iter().chain(automatic).collect();
+        let is_missed =
+            |id: SnapshotId| self.later(SnapshotId(id.0.saturating_add(TAKING_S))).next().is_some();
+        let mut ids: Vec<_> =
+            self.orders.snapshot.into_iter().chain(self.retention.due(self.now_s)).collect();
         ids.retain(|&id| has_room(id) && !is_missed(id));
-        ids.extend(orders.last);
+        ids.extend(self.orders.last);
         ids.retain(|&id| {
-            catalog.may_begin(id, self.retention.is_ordered(id))
-                && !self.is_closed(id)
+            self.catalog().may_begin(id)
+                && self.of_its_kind(id).count() < PLACES
                 && id.0 <= self.now_s.saturating_add(DATE_SLACK_S / 2)
                 && self.now_s < self.retention.expiry_s(id)
         });
@@ -237,6 +181,13 @@ impl Rules<'_> {
         header.rate_scale_bits == self.orders.rate_scale.to_bits()
             && ordered == self.retention.is_ordered(header.id)
             && self.due().contains(&header.id)
+    }
+
+    /// Whether the catalog lacks the manifest, and wants it. It doesn't want one that the holders have only yet to drop.
+    pub fn may_inherit(&self, key: ManifestId) -> bool {
+        let is_replaced = self.has_expired(key.id) && self.later(key.id).any(|later| self.is_full(later));
+        !(self.catalog().has(key) || self.catalog().has_ended(key.id) || is_replaced)
+            && self.of_its_kind(key.id).count() < PLACES
     }
 }
 
@@ -253,8 +204,11 @@ mod tests {
     fn a_swarm_that_never_stops_keeps_no_snapshot_past_its_time() {
         let founding = FoundingKey::founding(&Identity::from_seed([9; 32])).found(0, 1, PeerId([1; 32]));
         let (mut state, retention) = (CouncilState::new(founding, 0, [].into_iter()), Retention::default());
-        state.catalog.apply_seconded(Change::Open { now_s: 0 }, 0, &mut state.records);
-        for now_s in (0..120 * 86_400).step_by(3600) {
+        for now_s in (0..120 * 86_400).step_by(60) {
+            state.catalog.apply_seconded(Change::Tick, now_s, &mut state.records);
+            if now_s % 3600 > 0 {
+                continue;
+            }
             // The organiser asks for one every ten days.
             let snapshot = (now_s % 864_000 == 0).then(|| retention.ordered_id(now_s));
             let orders = SnapshotOrders { snapshot, ..SnapshotOrders::default() };
@@ -272,6 +226,6 @@ mod tests {
                 state.catalog.apply_seconded(change, now_s, &mut state.records);
             }
         }
-        assert!(state.catalog.has_forgotten());
+        assert_eq!(state.catalog.ended().count(), 256);
     }
 }

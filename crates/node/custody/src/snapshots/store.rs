@@ -1,6 +1,6 @@
-//! The parts of snapshots on this node's disk, a file for each.
+//! The parts of snapshots on this node's disk, a file for each, and one for each manifest that lists any of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -11,92 +11,89 @@ use hivemesh_world::format::Format;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::wire::{Holdings, Standing};
-use super::{Header, Item};
+use super::wire::Holdings;
+use super::{Header, Item, Manifest, ManifestId, Sealed, SnapshotId};
 use crate::checkpoint::{Checkpoint, Digest, hashing};
 use crate::checkpoint_store::CheckpointStore;
 use crate::codec::{decode, encode};
-use crate::receipt::Voucher;
 
 const PREFIX: &str = "snapshot-";
-const FORMAT: Format<SnapshotFile> = Format::new("snapshot", 1);
-/// A copy that is made before its council has entered it ends in the first. Once it has, the leader's voucher for that
-/// and the second are appended. Any other ending counts as entered, since earlier releases wrote neither.
-const UNENTERED: &[u8] = b"entered?";
-const ENTERED: &[u8] = b"!";
+/// Version 1 has a header and a checkpoint, and may go on with notes that nothing needs any more.
+const FORMAT: Format<SnapshotFile> = Format::new("snapshot", 3).reading_older(|_, body| {
+    decode(body).map(|(header, checkpoint): (Header, _)| SnapshotFile::Copy(header.id, checkpoint))
+});
 
 pub struct SnapshotStore {
     world: World,
     /// It keeps account of the disk's limit, which saves and snapshots share.
     store: Arc<CheckpointStore>,
-    files: Mutex<BTreeMap<String, FileEntry>>,
+    /// Each with its size. No file is ever added to.
+    files: Mutex<BTreeMap<String, (u64, Content)>>,
 }
 
-struct FileEntry {
-    bytes: u64,
-    /// `None` while it is being written.
-    holds: Option<(Header, Item)>,
-    voucher: Option<Voucher>,
-    is_unentered: bool,
+enum Content {
+    BeingWritten,
+    Copy(Item),
+    Manifest(ManifestId, Manifest),
 }
 
 #[derive(Serialize, Deserialize)]
-struct SnapshotFile {
-    header: Header,
-    checkpoint: Checkpoint,
-    /// The word of the leader that asked for the copy, or for its mark. It follows the rest, and files of 1.0.0-rc.1 end without it.
-    #[serde(skip)]
-    voucher: Option<Voucher>,
-    #[serde(skip)]
-    is_unentered: bool,
+enum SnapshotFile {
+    Copy(SnapshotId, Checkpoint),
+    Manifest(Box<Sealed>),
 }
 
 pub fn is_snapshot_file(name: &str) -> bool {
     name.starts_with(PREFIX)
 }
 
-/// The checkpoint in a file of this name, if it is intact.
+/// The checkpoint in a file of this name, if it has one that is intact.
 pub fn read_snapshot_file(name: &str, content: &[u8]) -> Option<Checkpoint> {
-    Some(SnapshotFile::read(name, content)?.checkpoint)
+    SnapshotFile::read(name, content)?.into_checkpoint()
 }
 
 impl SnapshotFile {
     fn read(name: &str, content: &[u8]) -> Option<Self> {
-        let (version, body) = FORMAT.split(content).ok()?;
-        let parse = |body: &[u8]| {
-            let (file, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
-            let (first, marks) = match postcard::take_from_bytes(rest) {
-                Ok((voucher, marks)) if !rest.starts_with(UNENTERED) => (Some(voucher), marks),
-                _ => (None, rest),
-            };
-            let voucher = marks.strip_prefix(UNENTERED).and_then(decode).or(first);
-            Some(Self { voucher, is_unentered: rest.ends_with(UNENTERED), ..file })
-        };
-        let file = FORMAT.read_body(version, body, parse).ok();
-        file.filter(|file| file.name() == name && file.checkpoint.is_intact())
+        FORMAT.decode(content).ok().filter(|file| match file {
+            Self::Copy(id, checkpoint) => {
+                name.starts_with(&format!("{PREFIX}{id}-{}-", checkpoint.part.0)) && checkpoint.is_intact()
+            }
+            Self::Manifest(_) => name == file.name(),
+        })
     }
 
-    fn to_bytes(&self) -> Bytes {
-        let mut content = FORMAT.encode(self);
-        content.extend(self.voucher.iter().flat_map(encode));
-        content.extend(UNENTERED.iter().filter(|_| self.is_unentered));
-        content.into()
-    }
-
-    fn entry(&self, bytes: u64) -> FileEntry {
-        let (voucher, is_unentered) = (self.voucher.clone(), self.is_unentered);
-        FileEntry { bytes, holds: Some(self.summary()), voucher, is_unentered }
-    }
-
-    /// It ends in a hash, which vouches for the header as the digest does for the checkpoint.
+    /// A manifest's ends in a hash, which vouches for it and its seal as the digest does for a checkpoint.
     fn name(&self) -> String {
-        let hash = blake3::hash(&encode(&(&self.header, self.checkpoint.label)));
-        format!("{PREFIX}{}-{}-{}", self.header.id, self.checkpoint.part.0, &hash.to_hex()[..16])
+        let (id, what, hashed) = match self {
+            Self::Copy(id, checkpoint) => (*id, checkpoint.part.0.to_string(), encode(&checkpoint.label)),
+            Self::Manifest(sealed) => (sealed.manifest.header.id, "manifest".into(), encode(sealed)),
+        };
+        format!("{PREFIX}{id}-{what}-{}", &blake3::hash(&hashed).to_hex()[..16])
     }
 
-    fn summary(&self) -> (Header, Item) {
-        let Checkpoint { part, label, .. } = self.checkpoint;
-        (self.header.clone(), Item { id: self.header.id, part, label })
+    fn content(&self) -> Content {
+        match self {
+            &Self::Copy(id, Checkpoint { part, label, .. }) => Content::Copy(Item { id, part, label }),
+            Self::Manifest(sealed) => Content::Manifest(sealed.manifest.key(), sealed.manifest.clone()),
+        }
+    }
+
+    fn into_checkpoint(self) -> Option<Checkpoint> {
+        if let Self::Copy(_, checkpoint) = self { Some(checkpoint) } else { None }
+    }
+}
+
+impl Content {
+    fn item(&self) -> Option<Item> {
+        if let Self::Copy(item) = self { Some(*item) } else { None }
+    }
+
+    fn manifest(&self) -> Option<(ManifestId, &Manifest)> {
+        if let Self::Manifest(key, manifest) = self { Some((*key, manifest)) } else { None }
+    }
+
+    fn is_copy_of(&self, part: PartId, digest: Digest) -> bool {
+        self.item().is_some_and(|item| (item.part, item.label.digest) == (part, digest))
     }
 }
 
@@ -106,106 +103,101 @@ impl SnapshotStore {
         let store = Self { world, store, files: Mutex::default() };
         let (world, opened) = (&store.world, &store);
         let read = |name: String| async move { opened.verify(&name).await };
+        world.disk().remove_drafts(PREFIX).await;
         store.store.read_failures.read_all(world, PREFIX, read).await?;
         Ok(store)
     }
 
     pub fn items(&self) -> Vec<Item> {
-        self.files.lock().values().filter_map(|entry| Some(entry.holds.as_ref()?.1)).collect()
+        self.files.lock().values().filter_map(|(_, content)| content.item()).collect()
     }
 
     pub fn holds_any(&self, is_wanted: impl Fn(PartId) -> bool) -> bool {
-        self.files.lock().values().flat_map(|entry| &entry.holds).any(|(_, item)| is_wanted(item.part))
+        self.files.lock().values().filter_map(|(_, content)| content.item()).any(|item| is_wanted(item.part))
     }
 
-    pub fn holdings(&self, wanted: impl Fn(PartId) -> bool) -> Holdings {
-        self.holdings_of(|item| wanted(item.part))
+    /// The copies that are wanted, and the manifests that list any of them.
+    pub fn holdings(&self, is_wanted: impl Fn(&Item) -> bool) -> Holdings {
+        let items: Vec<_> = self.items().into_iter().filter(is_wanted).collect();
+        let files = self.files.lock();
+        let manifests = files.values().filter_map(|(_, content)| content.manifest());
+        let listing = manifests.filter(|(_, manifest)| items.iter().any(|item| manifest.lists(item)));
+        Holdings { manifests: listing.map(|(key, _)| key).collect(), items }
     }
 
-    pub fn holdings_of(&self, wanted: impl Fn(&Item) -> bool) -> Holdings {
-        let mut holdings = Holdings::default();
-        for FileEntry { holds, is_unentered, .. } in self.files.lock().values() {
-            if let Some((header, item)) = holds.as_ref().filter(|(_, item)| wanted(item)) {
-                holdings.items.push(*item);
-                holdings.unentered.extend(is_unentered.then_some(*item));
-                if !holdings.headers.contains(header) {
-                    holdings.headers.push(header.clone());
-                }
-            }
+    /// The copies that no manifest on this disk lists. Mostly that is because their snapshot is still being taken.
+    pub fn unlisted(&self) -> BTreeSet<Item> {
+        let files = self.files.lock();
+        let manifests: Vec<_> = files.values().filter_map(|(_, content)| content.manifest()).collect();
+        let items = files.values().filter_map(|(_, content)| content.item());
+        items.filter(|item| !manifests.iter().any(|(_, manifest)| manifest.lists(item))).collect()
+    }
+
+    /// Syncs a checkpoint, which must be intact, if that leaves room for `spare_bytes`.
+    pub async fn put(&self, id: SnapshotId, checkpoint: Checkpoint, spare_bytes: u64) {
+        if !self.items().contains(&Item { id, part: checkpoint.part, label: checkpoint.label }) {
+            self.write(SnapshotFile::Copy(id, checkpoint), spare_bytes).await;
         }
-        holdings
     }
 
-    pub fn vouchers(&self, wanted: &[Item]) -> Vec<Voucher> {
-        let is_wanted =
-            |entry: &&FileEntry| entry.holds.as_ref().is_some_and(|(_, item)| wanted.contains(item));
-        self.files.lock().values().filter(is_wanted).filter_map(|entry| entry.voucher.clone()).collect()
+    /// Syncs a manifest, whose seal must have been checked, if it lists a copy that is here and there is room for it.
+    pub async fn put_manifest(&self, sealed: Sealed) {
+        let held = self.holdings(|item| sealed.manifest.lists(item));
+        if !held.items.is_empty() && !held.manifests.contains(&sealed.manifest.key()) {
+            self.write(SnapshotFile::Manifest(Box::new(sealed)), 0).await;
+        }
     }
 
-    /// Syncs a checkpoint, which must be intact, if there is room for it.
-    pub async fn put(
-        &self,
-        header: Header,
-        checkpoint: Checkpoint,
-        voucher: Option<Voucher>,
-        standing: Standing,
-    ) {
-        let file = SnapshotFile { header, checkpoint, voucher, is_unentered: standing != Standing::Entered };
-        let (name, content) = (file.name(), file.to_bytes());
+    async fn write(&self, file: SnapshotFile, spare_bytes: u64) {
+        let (name, content) = (file.name(), Bytes::from(FORMAT.encode(&file)));
         let bytes = content.len() as u64;
-        if self.files.lock().contains_key(&name) || !self.store.has_room_for_snapshot(bytes) {
-            return;
+        {
+            // Its room is taken before the write, since several may be under way.
+            let files = &mut *self.files.lock();
+            if files.contains_key(&name) || !self.store.has_room_for_snapshot(bytes + spare_bytes) {
+                return;
+            }
+            files.insert(name.clone(), (bytes, Content::BeingWritten));
+            self.count(files);
         }
-        // Its room is taken before the write, since several may be under way.
-        self.enter(name.clone(), Some(FileEntry { bytes, holds: None, voucher: None, is_unentered: true }));
         match self.world.disk().replace(&name, content).await {
-            Ok(()) => self.enter(name, Some(file.entry(bytes))),
+            Ok(()) => self.enter(name, Some((bytes, file.content()))),
             Err(error) => {
                 tracing::info!(%error, "can't write a part of a snapshot");
                 self.store.note_failure();
+                self.world.disk().remove_drafts(&name).await;
                 self.enter(name, None);
             }
         }
     }
 
-    /// Notes on the disk that the council has entered this copy.
-    pub async fn mark(&self, entered: Item, voucher: Option<&Voucher>) {
-        let disk = self.world.disk();
-        let mark = Bytes::from_iter(voucher.into_iter().flat_map(encode).chain(ENTERED.iter().copied()));
-        for name in self.names(|entry, item| entry.is_unentered && *item == entered) {
-            let is_marked = disk.append(&name, mark.clone()).await.is_ok() && disk.sync(&name).await.is_ok();
-            if let Some(entry) = self.files.lock().get_mut(&name) {
-                if is_marked {
-                    entry.is_unentered = false;
-                    entry.bytes += mark.len() as u64;
-                    entry.voucher = voucher.cloned().or(entry.voucher.take());
-                }
-                continue;
-            }
-            // It was dropped meanwhile, so the append may have begun a new file.
-            if disk.read(&name).await.is_ok_and(|content| content.as_ref() == Some(&mark)) {
-                disk.remove(&name).await.unwrap_or_default();
-            }
-        }
-    }
-
-    fn names(&self, is_wanted: impl Fn(&FileEntry, &Item) -> bool) -> Vec<String> {
-        let fits = |entry: &FileEntry| entry.holds.as_ref().is_some_and(|(_, item)| is_wanted(entry, item));
-        self.files.lock().iter().filter(|(_, entry)| fits(entry)).map(|(name, _)| name.clone()).collect()
+    fn names(&self, is_wanted: impl Fn(&Content) -> bool) -> Vec<String> {
+        let files = self.files.lock();
+        files.iter().filter(|(_, (_, content))| is_wanted(content)).map(|(name, _)| name.clone()).collect()
     }
 
     pub fn has(&self, part: PartId, digest: Digest) -> bool {
-        self.name_of(part, digest).is_some()
+        !self.names(|content| content.is_copy_of(part, digest)).is_empty()
     }
 
     /// The checkpoint's bytes, checked just now.
     pub async fn fetch(&self, part: PartId, digest: Digest) -> Option<Bytes> {
-        Some(self.verify(&self.name_of(part, digest)?).await?.checkpoint.bytes)
+        let names = self.names(|content| content.is_copy_of(part, digest));
+        Some(self.verify(names.first()?).await?.into_checkpoint()?.bytes)
+    }
+
+    pub async fn fetch_manifest(&self, wanted: ManifestId) -> Option<Sealed> {
+        let names = self.names(|content| content.manifest().is_some_and(|(key, _)| key == wanted));
+        if let SnapshotFile::Manifest(sealed) = self.verify(names.first()?).await? {
+            Some(*sealed)
+        } else {
+            None
+        }
     }
 
     /// Checks each file that has this checkpoint, since several snapshots may.
     pub async fn check(&self, part: PartId, digest: Digest) {
-        for name in self.names(|_, item| (item.part, item.label.digest) == (part, digest)) {
+        for name in self.names(|content| content.is_copy_of(part, digest)) {
             self.verify(&name).await;
         }
     }
@@ -214,36 +206,48 @@ impl SnapshotStore {
     pub async fn scrub_after(&self, last: &str) -> Option<(String, u64)> {
         let (name, bytes) = {
             let files = self.files.lock();
-            let mut intact = files.iter().filter(|(_, entry)| entry.holds.is_some());
+            let mut intact =
+                files.iter().filter(|(_, (_, content))| !matches!(content, Content::BeingWritten));
             let next = intact.clone().find(|(name, _)| name.as_str() > last).or_else(|| intact.next());
-            next.map(|(name, entry)| (name.clone(), entry.bytes))?
+            next.map(|(name, (bytes, _))| (name.clone(), *bytes))?
         };
         self.verify(&name).await;
         Some((name, bytes))
     }
 
     pub async fn remove(&self, may_go: impl Fn(&Item) -> bool) {
-        for name in self.names(|_, item| may_go(item)) {
+        self.remove_files(|content| content.item().is_some_and(|item| may_go(&item))).await;
+        self.remove_idle_manifests().await;
+    }
+
+    /// A manifest goes with the last copy that it lists. A file that fails to read may be one.
+    pub async fn remove_idle_manifests(&self) {
+        if self.store.read_failures.names(PREFIX).is_empty() {
+            let needed = self.holdings(|_| true).manifests;
+            self.remove_files(|content| content.manifest().is_some_and(|(key, _)| !needed.contains(&key)))
+                .await;
+        }
+    }
+
+    async fn remove_files(&self, may_go: impl Fn(&Content) -> bool) {
+        for name in self.names(may_go) {
             if self.world.disk().remove(&name).await.is_ok() {
                 self.enter(name, None);
             }
         }
     }
 
-    fn enter(&self, name: String, entry: Option<FileEntry>) {
+    fn enter(&self, name: String, entry: Option<(u64, Content)>) {
         let files = &mut *self.files.lock();
         match entry {
             Some(entry) => files.insert(name, entry),
             None => files.remove(&name),
         };
-        self.store.set_snapshot_bytes(files.values().map(|entry| entry.bytes).sum());
+        self.count(files);
     }
 
-    fn name_of(&self, part: PartId, digest: Digest) -> Option<String> {
-        let holds_it = |entry: &FileEntry| {
-            entry.holds.as_ref().is_some_and(|(_, item)| (item.part, item.label.digest) == (part, digest))
-        };
-        self.files.lock().iter().find(|(_, entry)| holds_it(entry)).map(|(name, _)| name.clone())
+    fn count(&self, files: &BTreeMap<String, (u64, Content)>) {
+        self.store.set_snapshot_bytes(files.values().map(|(bytes, _)| bytes).sum());
     }
 
     pub async fn retry_failed_reads(&self) {
@@ -265,7 +269,7 @@ impl SnapshotStore {
         let file =
             hashing(&self.world, content.len(), move || SnapshotFile::read(&owned_name, &checked)).await;
         if let (true, Some(file)) = (self.store.read_failures.clear(name), &file) {
-            let entry = file.entry(content.len() as u64);
+            let entry = (content.len() as u64, file.content());
             self.enter(name.into(), Some(entry));
         } else if file.is_none() {
             self.enter(name.into(), None);

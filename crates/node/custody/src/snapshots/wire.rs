@@ -6,9 +6,8 @@ use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::{Contact, Signature};
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Header, Item, SnapshotId};
+use super::{Change, Item, ManifestId, Seal, Sealed, SnapshotId};
 use crate::checkpoint::Label;
-use crate::receipt::Voucher;
 use crate::state_machine::Copies;
 
 /// Anyone to anyone: the date by your calendar, in Unix seconds.
@@ -19,16 +18,13 @@ pub struct AskDate;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Keep {
     pub council: u16,
-    pub headers: Vec<Header>,
     /// Each with the peers to fetch it from, unless it is on the member's own disk.
     pub items: Vec<(Item, Vec<PeerId>)>,
-    /// The leader's, one for each item and for each that is entered.
-    pub vouchers: Vec<Voucher>,
-    /// Copies that the member has yet to mark as entered, and may now.
-    pub entered: Vec<Item>,
-    /// Copies that no other member has. The member is to show their vouchers.
-    pub unproven: Vec<Item>,
-    /// Copies that the member could do without: strays, and if it has no room, those that others hold, each with those.
+    /// Those that it lacks for the copies that it has.
+    pub manifests: Vec<Sealed>,
+    /// Those that it has and the catalog lacks.
+    pub wanted: Vec<ManifestId>,
+    /// If it has no room: copies that it could do without, each with the others that hold it.
     pub surplus: Vec<(Item, Vec<PeerId>)>,
     pub contacts: Vec<Contact>,
     /// A hash of the holdings that the leader knows of, so that they needn't be sent again.
@@ -40,25 +36,20 @@ pub struct Kept {
     pub has_room: bool,
     /// Left out if they are as the leader knows them.
     pub holdings: Option<Holdings>,
-    pub vouchers: Vec<Voucher>,
+    /// Those that were wanted.
+    pub manifests: Vec<Sealed>,
 }
 
 /// What one member has synced for one council.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Holdings {
-    pub headers: Vec<Header>,
     pub items: Vec<Item>,
-    /// Those of which it has yet to hear that the council has entered them. They may be strays.
-    pub unentered: BTreeSet<Item>,
+    pub manifests: BTreeSet<ManifestId>,
 }
 
 impl Holdings {
-    pub fn has(&self, header: &Header, item: Item) -> bool {
-        header.id == item.id && self.headers.contains(header) && self.items.contains(&item)
-    }
-
     pub fn hash(&self) -> [u8; 16] {
-        let hash = blake3::hash(&crate::codec::encode(&(&self.items, &self.unentered)));
+        let hash = blake3::hash(&crate::codec::encode(self));
         std::array::from_fn(|byte| hash.as_bytes()[byte])
     }
 }
@@ -67,20 +58,17 @@ impl Holdings {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct List {
     pub council: u16,
-    pub locate: Option<SnapshotId>,
+    pub locate: Option<ManifestId>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Listed {
     /// A snapshot that is ordered with this id or a later one will be taken.
     pub now_s: u64,
-    /// Nothing more is taken for ids up to this. Zero if there has been no review or recovery. It may lie ahead for a moment,
-    /// if most calendars have just been put back.
-    pub reviewed_s: u64,
-    /// The organiser's last snapshot, if nothing more is taken for it whatever its date.
-    pub closed: Option<SnapshotId>,
+    /// None with an earlier id will, since the council was founded then.
+    pub since_s: u64,
     pub summaries: Vec<Summary>,
-    /// `None` for a part at its initial weights. One that has yet to be taken is left out.
+    /// `None` for a part at its initial weights. One that was never taken is left out.
     pub located: Vec<(PartId, Option<Copies>)>,
     pub contacts: Vec<Contact>,
     /// For each rollback, how many parts have been saved as it left them, or since.
@@ -91,6 +79,8 @@ pub struct Listed {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Summary {
     pub id: SnapshotId,
+    /// That of its manifest. `None` while it is being taken, and no part counts until then.
+    pub hash: Option<u64>,
     pub rate_scale: f32,
     /// The parts that can be had now.
     pub parts: u32,
@@ -103,9 +93,9 @@ pub struct Summary {
 pub struct CheckListing {
     pub council: u16,
     pub generation: u32,
-    pub reviewed_s: u64,
+    pub since_s: u64,
     pub summaries: Vec<Summary>,
-    pub locate: Option<SnapshotId>,
+    pub locate: Option<ManifestId>,
     pub located: Vec<(PartId, Option<Label>)>,
     pub rolled_back: Vec<(u64, u32)>,
 }
@@ -123,8 +113,16 @@ pub struct Second {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
     pub change: Change,
-    /// A member that holds what is to be entered, or a part of what is to be inherited.
-    pub witness: Option<(PeerId, Item)>,
+    /// A member that holds what is to be entered.
+    pub witness: Option<PeerId>,
+    /// That of a manifest that is to be inherited.
+    pub seal: Option<Seal>,
+}
+
+impl From<Change> for Proposal {
+    fn from(change: Change) -> Self {
+        Self { change, witness: None, seal: None }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,12 +132,19 @@ pub struct Seconded {
     pub signature: Signature,
 }
 
-/// Holder to another replica than the leader's, before it keeps or drops these.
+/// Leader to another replica: sign this manifest, if your catalog has it as closed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SignManifest {
+    pub council: u16,
+    pub generation: u32,
+    pub manifest: ManifestId,
+}
+
+/// Holder to another replica than the leader's, before it keeps these.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CheckItems {
     pub council: u16,
     pub generation: u32,
-    pub headers: Vec<Header>,
     pub items: Vec<Item>,
 }
 
@@ -149,8 +154,6 @@ pub enum Standing {
     Entered,
     /// The snapshot lacks the part, and may take this save.
     Wanted,
-    /// The snapshot has another checkpoint of the part.
-    Stray,
     Unknown,
 }
 

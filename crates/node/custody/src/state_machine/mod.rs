@@ -24,7 +24,7 @@ pub use signed::SignedCommand;
 use crate::checkpoint::{Digest, Label};
 use crate::consensus::StateMachine;
 use crate::limits::{COPIES_MIN, HOLDERS_MAX};
-use crate::snapshots::{Catalog, Change, SnapshotId};
+use crate::snapshots::{Catalog, Change};
 use crate::wire::{Discard, GiveUp, SaveStatus};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -434,28 +434,14 @@ impl StateMachine for CouncilState {
 }
 
 impl CouncilState {
-    /// Whether the parts that a snapshot's header calls unsaved really are. That can't be checked for an earlier
-    /// generation's snapshot.
+    /// Whether the parts that a new snapshot's header calls unsaved really are.
     fn is_true(&self, change: &Change) -> bool {
-        let (header, is_inherited) = match change {
-            Change::Begin { header, .. } => (header, self.is_inherited(header.id)),
-            Change::Inherit { header, .. } => (header, true),
-            _ => return true,
-        };
+        let Change::Begin { header, .. } = change else { return true };
+        // The first release began again what it inherited.
+        let is_inherited = self.generation() > 0 && self.catalog.is_before_founding(header.id);
         let is_unsaved =
             |part| self.records.get(part).is_some_and(|record| is_inherited || record.saved.is_none());
         header.unsaved.is_sorted_by(|a, b| a < b) && header.unsaved.iter().all(is_unsaved)
-    }
-
-    /// Whether only an earlier generation can have taken it.
-    pub fn is_inherited(&self, id: SnapshotId) -> bool {
-        self.generation() > 0 && Some(id.0) < self.catalog.since_s()
-    }
-
-    /// Whether this member's word is enough for what such a snapshot holds. The organiser chose it to found the
-    /// council anew, and it may be the only survivor.
-    pub fn inherits_from(&self, member: PeerId, id: SnapshotId) -> bool {
-        self.is_inherited(id) && self.authority.chain.founder() == Some(member)
     }
 
     /// `grant` names the leader and the new owner, if there is to be one.
@@ -591,7 +577,7 @@ impl CouncilState {
                 let is_signed = self.authority.has_enough_signers(&endorsements)
                     || self.authority.chain.signers().are_met_by(&endorsements);
                 for change in changes.into_iter().filter(|_| is_signed) {
-                    if self.is_true(&change) && !matches!(change, Change::RollBack { .. }) {
+                    if self.is_true(&change) {
                         self.catalog.apply_seconded(change, now_s, &mut self.records);
                     }
                 }

@@ -112,7 +112,6 @@ impl CouncilState {
         for record in self.records.values_mut() {
             (record.epoch, record.serial, record.in_census) = (epoch, 0, true);
         }
-        self.catalog.begin_review();
     }
 
     pub(super) fn end_review(

@@ -56,6 +56,11 @@ impl Command {
                     *number < order.number || (*number == order.number && is_as_ordered)
                 })
             }
+            Self::Snapshots(Change::Order(kept)) => orders.rollback.is_some_and(|order| {
+                let is_as_ordered =
+                    (kept.snapshot, kept.hash) == (order.snapshot, order.hash_for(scope.council));
+                kept.number < order.number || (kept.number == order.number && is_as_ordered)
+            }),
             _ => true,
         }
     }

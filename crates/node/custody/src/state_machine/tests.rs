@@ -2,6 +2,7 @@ use hivemesh_net::Identity;
 use hivemesh_trust::{FoundingKey, Signers, Statement};
 
 use super::*;
+use crate::SnapshotId;
 
 const PART: PartId = PartId(0);
 const ANN: Owner = Owner { peer: PeerId([1; 32]), life: 1 };
@@ -163,8 +164,9 @@ fn with_snapshot(id: SnapshotId) -> (CouncilState, Copies) {
     let mut council_state = anns_state();
     assert!(save(&mut council_state, ANN, (1, 5), 1, &[0, 1, 2]));
     let saved = council_state.records[&PART].saved.clone().unwrap();
+    council_state.catalog = crate::codec::decode(&[0, 0]).unwrap();
     let header = crate::snapshots::Header { id, rate_scale_bits: 0, unsaved: Vec::new() };
-    change(&mut council_state, Change::Open { now_s: 1 });
+    change(&mut council_state, Change::OpenV2 { now_s: 1 });
     change(&mut council_state, Change::Begin { header, ordered: true });
     change(&mut council_state, Change::Enter(crate::snapshots::Item { id, part: PART, label: saved.label }));
     (council_state, saved)
@@ -178,11 +180,12 @@ fn a_catalog_of_the_first_release_is_kept_and_then_takes_only_what_is_seconded()
         signer: ANN.peer,
         signature: Identity::from_seed([1; 32]).sign("verified before it is applied", &[]),
     }];
-    let changes = vec![Change::Open { now_s: 9 }];
+    let changes = vec![Change::Tick];
     council_state.execute(Command::Seconded { now_s: 9, changes, endorsements }, &mut Vec::new());
     change(&mut council_state, Change::Expire(id));
     assert_eq!(council_state.catalog.snapshots[&id].labels[&PART], saved.label);
     assert_eq!(council_state.catalog.since_s(), Some(1));
+    assert!(council_state.catalog.snapshots[&id].closed().is_some());
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A snapshot's id gives the same bytes for ever, of about its own time, and the newest complete one stays.
+//! A snapshot's name gives the same bytes for ever, of about its own time, and the newest complete one stays.
 
 use hivemesh_custody::{Retention, SNAPSHOTS_MAX, Tier, council_of};
 use hivemesh_testbed::run;
@@ -12,15 +12,15 @@ impl Swarm {
         nodes.into_iter().for_each(|node| self.machine(node).set_clock(ahead_s, 0.0));
     }
 
-    /// A swarm that takes a snapshot every 30 s, and so forgets a jump of the date within hours.
-    pub async fn forgetful(bed: hivemesh_testbed::Testbed) -> Self {
+    /// A swarm that takes a snapshot every 30 s, and keeps the organiser's for this long.
+    pub async fn forgetful(bed: hivemesh_testbed::Testbed, keep_ordered_s: u64) -> Self {
         let mut swarm = Self::new(bed, 8);
-        swarm.config.retention.tiers = vec![Tier { every_s: 30, keep_s: 30 }];
+        swarm.config.retention = Retention { tiers: vec![Tier { every_s: 30, keep_s: 30 }], keep_ordered_s };
         swarm.trained_by(7).await
     }
 
     /// A catalog remembers the last 256 snapshots that have expired. The swarm rests meanwhile, to save the test's time.
-    pub async fn come_to_believe_the_date(&self) {
+    async fn outlast_the_catalogs_memory(&self) {
         self.save_all(30).await;
         self.rest().await;
         self.wait(260 * 30).await;
@@ -42,38 +42,26 @@ impl Swarm {
 
 /// No disk or clock shows that the swarm wasn't off for that year.
 #[test]
-#[should_panic(expected = "a wrong date has expired a snapshot")]
-fn known_bug_no_snapshot_is_lost_however_long_every_calendar_is_a_year_ahead() {
-    run(411, async |bed| {
-        let mut swarm = Swarm::forgetful(bed).await;
-        let (id, _) = swarm.take_snapshot().await;
-        swarm.set_clocks(0..7, YEAR_S);
-        swarm.come_to_believe_the_date().await;
-        swarm.wait(200).await;
-        swarm.set_clocks(0..7, 0.0);
-        swarm.wait(200).await;
-        assert!(swarm.snapshots().await.get(id).is_some(), "a wrong date has expired a snapshot");
-    });
+fn no_snapshot_is_lost_however_long_every_calendar_is_a_year_ahead() {
+    keep_through_a_wrong_date(411, 7);
 }
 
 #[test]
-fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_the_others() {
-    run(410, async |bed| {
-        let mut swarm = Swarm::forgetful(bed).await;
+fn a_snapshot_that_most_calendars_call_expired_stays_whole() {
+    keep_through_a_wrong_date(410, 4);
+}
+
+fn keep_through_a_wrong_date(seed: u64, wrong: usize) {
+    run(seed, async |bed| {
+        let mut swarm = Swarm::forgetful(bed, Retention::default().keep_ordered_s).await;
         let (id, states) = swarm.take_snapshot().await;
-        swarm.set_clocks(0..4, YEAR_S);
-        swarm.come_to_believe_the_date().await;
-        swarm.wait(200).await;
-        assert_eq!(swarm.snapshots().await.get(id), None);
-        swarm.set_clocks(0..4, 0.0);
-        swarm.wait(200).await;
-        // A part of which no copy is left stays out, and is not taken anew.
-        let node = swarm.up()[0];
-        let reader =
-            swarm.machine(node).run(swarm.life(node).archive.open_snapshot(id)).await.unwrap().unwrap();
-        for (&part, state) in &states {
-            let fetched = swarm.machine(node).run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
-            assert_eq!(fetched.as_ref(), (!swarm.snapshot_holders(id, part).is_empty()).then_some(state));
+        swarm.set_clocks(0..wrong, YEAR_S);
+        swarm.outlast_the_catalogs_memory().await;
+        for _ in 0..2 {
+            swarm.wait(200).await;
+            assert!(swarm.snapshots().await.get(id).is_some(), "a wrong date has expired a snapshot");
+            assert_eq!(swarm.read_snapshot(id).await, states);
+            swarm.set_clocks(0..wrong, 0.0);
         }
         swarm.take_snapshot().await;
     });
@@ -82,12 +70,11 @@ fn a_snapshot_that_most_calendars_called_expired_comes_back_from_the_disks_of_th
 #[test]
 fn an_id_whose_copies_have_all_expired_is_not_taken_again_when_the_date_goes_back() {
     run(411, async |bed| {
-        let mut swarm = Swarm::forgetful(bed).await;
+        let mut swarm = Swarm::forgetful(bed, 600).await;
         let (id, _) = swarm.take_snapshot().await;
-        swarm.set_clocks(0..7, YEAR_S);
-        swarm.come_to_believe_the_date().await;
-        swarm.wait(150).await;
-        swarm.set_clocks(0..7, 0.0);
+        swarm.wait(750).await;
+        assert!(swarm.parts().all(|part| swarm.snapshot_holders(id, part).is_empty()));
+        swarm.set_clocks(0..7, -740.0);
         swarm.wait(150).await;
         assert_eq!(swarm.snapshots().await.get(id), None);
         swarm.take_snapshot().await;

@@ -1,6 +1,6 @@
 //! A swarm is switched off while a snapshot is due, or comes back with calendars that are behind.
 
-use hivemesh_custody::{SnapshotId, Tier};
+use hivemesh_custody::{ArchiveError, SnapshotId, SnapshotName, Tier};
 use hivemesh_testbed::{Testbed, run};
 
 use crate::stale::{OldDisks, copy_disks, forget_all_since, go_back, last_saves};
@@ -54,7 +54,9 @@ fn a_swarm_that_is_off_every_night_has_a_snapshot_of_each_day() {
                     swarm.switch_off_until(hour_s - 100).await;
                     swarm.wait(160).await;
                 }
-                assert!(swarm.has_complete(nine_s).await && swarm.has_complete(first_s).await);
+                // The day's is taken late, and bears the date of midnight.
+                assert!(swarm.has_complete(nine_s - 9 * HOUR_S).await);
+                assert!(swarm.has_complete(first_s - 9 * HOUR_S).await);
                 assert_eq!(swarm.has_complete(nine_s + HOUR_S).await, tiers.len() == 2);
             }
         });
@@ -65,23 +67,32 @@ fn a_swarm_that_is_off_every_night_has_a_snapshot_of_each_day() {
 fn a_stand_in_is_not_dropped_to_make_room_for_an_ordered_snapshot() {
     run(461, async |bed| {
         let mut swarm = resting(bed, &[(60, 60), (DAY_S, DAY_S)]).await;
-        swarm.switch_off_until(swarm.date_s().next_multiple_of(DAY_S) + HOUR_S).await;
+        let limit_disks = |swarm: &Swarm, bytes| {
+            swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(bytes));
+        };
+        // The day's snapshot finds no room.
+        let midnight_s = swarm.date_s().next_multiple_of(DAY_S);
+        limit_disks(&swarm, Some(0));
+        swarm.set_date(midnight_s - 30);
+        swarm.wait(700).await;
+        limit_disks(&swarm, None);
         swarm.wait(300).await;
-        let stand_in =
-            swarm.snapshots().await.snapshots.into_iter().find(|one| swarm.date_s() - one.id.0 < 300);
-        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(Some(0)));
+        let mut kept = swarm.snapshots().await.snapshots.into_iter();
+        let stand_in = kept.find(|one| one.id.0 >= midnight_s && one.is_complete());
+        assert!(stand_in.is_some_and(|one| (midnight_s + 1..swarm.date_s() - 200).contains(&one.id.0)));
+        limit_disks(&swarm, Some(0));
         swarm.order_snapshot().await;
         swarm.wait(400).await;
         assert!(swarm.has_complete(stand_in.unwrap().id.0).await);
     });
 }
 
-/// Every disk forgets a snapshot, and the calendars are set back by this much. Returns its id and the true date.
+/// Every disk forgets a snapshot, and the calendars are set back by this much. Returns its name and the true date.
 async fn forget_with_calendars_behind(
     swarm: &mut Swarm,
     is_ordered: bool,
     behind_s: u64,
-) -> (SnapshotId, u64) {
+) -> (SnapshotName, u64) {
     let (disks, saves) = (copy_disks(swarm, &swarm.up()), last_saves(swarm));
     swarm.train(true);
     swarm.save_all(30).await;
@@ -91,24 +102,29 @@ async fn forget_with_calendars_behind(
     if is_ordered {
         id = swarm.order_snapshot().await;
     }
-    swarm.fill_snapshot(id, 60).await;
+    let name = swarm.fill_snapshot(id, 60).await.name.unwrap();
     swarm.rest().await;
     forget_all_since(swarm, &saves);
     let true_s = swarm.date_s();
     swarm.come_back(&disks, true_s - behind_s).await;
-    (id, true_s)
+    (name, true_s)
+}
+
+/// Its weights are on no disk, so whatever the name gave would be others.
+async fn assert_is_refused(swarm: &Swarm, name: SnapshotName) {
+    assert_eq!(swarm.try_reading(name).await, Err(ArchiveError::NoSuchSnapshot(name)));
 }
 
 #[test]
-fn a_forgotten_id_is_not_taken_again_when_calendars_that_were_behind_in_the_review_are_put_right() {
+fn a_forgotten_name_is_not_given_again_when_calendars_that_were_behind_in_the_review_are_put_right() {
     for (is_ordered, later_s) in [(true, 60), (false, 900)] {
         run(462, async |bed| {
             let mut swarm = resting(bed, &[(HOUR_S, HOUR_S)]).await;
-            let (id, true_s) = forget_with_calendars_behind(&mut swarm, is_ordered, 600).await;
+            let (name, true_s) = forget_with_calendars_behind(&mut swarm, is_ordered, 600).await;
             swarm.wait(60).await;
             swarm.set_date(true_s + later_s);
             swarm.wait(150).await;
-            assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
+            assert_is_refused(&swarm, name).await;
             swarm.take_snapshot().await;
         });
     }
@@ -116,27 +132,27 @@ fn a_forgotten_id_is_not_taken_again_when_calendars_that_were_behind_in_the_revi
 
 /// No disk, order or calendar shows that the date has come before.
 #[test]
-#[should_panic(expected = "the id gives other weights")]
-fn known_bug_a_forgotten_id_is_not_taken_again_when_its_date_comes_a_second_time() {
+fn a_forgotten_name_is_not_given_again_when_its_date_comes_a_second_time() {
     run(463, async |bed| {
         let mut swarm = resting(bed, &[(HOUR_S, HOUR_S)]).await;
-        let (id, _) = forget_with_calendars_behind(&mut swarm, false, 200).await;
+        let (name, _) = forget_with_calendars_behind(&mut swarm, false, 200).await;
         swarm.wait(300).await;
-        assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
+        assert!(swarm.has_complete(name.id.0).await, "the date has not come twice");
+        assert_is_refused(&swarm, name).await;
     });
 }
 
-/// The old disks lack the order too. It is heard of once the review is dated, when its date is that of one just given.
+/// The old disks lack the order too. It is heard of after the restart, when its date is that of one just given.
 #[test]
-fn a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_taken_again() {
+fn a_forgotten_order_that_is_heard_of_just_before_its_date_is_not_given_the_same_name() {
     run(464, async |bed| {
         let mut swarm = resting(bed, &[(HOUR_S, HOUR_S)]).await;
-        let (id, _) = forget_with_calendars_behind(&mut swarm, true, 0).await;
+        let (name, _) = forget_with_calendars_behind(&mut swarm, true, 0).await;
         let (disks, orders) = (copy_disks(&swarm, &swarm.up()), std::mem::take(&mut swarm.orders));
-        swarm.come_back(&disks, id.0 - 55).await;
+        swarm.come_back(&disks, name.id.0 - 55).await;
         swarm.wait(35).await;
         swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_orders(orders));
         swarm.wait(150).await;
-        assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
+        assert_is_refused(&swarm, name).await;
     });
 }

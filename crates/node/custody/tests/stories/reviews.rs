@@ -112,7 +112,6 @@ fn no_snapshot_takes_the_recorded_save_of_a_part_that_waits_for_a_later_one() {
             let (mut swarm, part, saved, away) = remembered_by_one(bed, false).await;
             let list = swarm.snapshots().await;
             let id = swarm.config.retention.ordered_id(list.now_s);
-            swarm.orders.follows = list.reviews;
             *if is_last { &mut swarm.orders.last } else { &mut swarm.orders.snapshot } = Some(id);
             swarm.spread_orders();
             swarm.wait(if is_last { 630 } else { 60 }).await;

@@ -22,7 +22,7 @@ impl Swarm {
     /// No node has heard of it yet.
     pub fn sign_rollback(&mut self, (id, states): &Snapshot, partial: bool) {
         let number = self.orders.rollback.map_or(1, |last| last.number + 1);
-        self.orders.rollback = Some(Rollback { number, snapshot: *id, partial });
+        self.orders.rollback = Some(Rollback { number, snapshot: *id, manifests: None, partial });
         for (part, history) in self.histories.lock().iter_mut() {
             history.ordered_back_to = Some(states[part].version);
         }
@@ -238,10 +238,14 @@ fn a_council_that_hears_of_it_late_goes_back_then_and_the_other_does_not_again()
     });
 }
 
+/// Custody never reads an order.
+const SIGNED: &str = "the order and its signature";
+
 /// The councils' logs have the rollback, but after a blackout no node has the order.
 async fn without_the_order(bed: Testbed) -> Swarm {
     let (mut swarm, snapshot) = ruined(bed, 10).await;
     swarm.sign_rollback(&snapshot, false);
+    swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_signed_rollback(SIGNED.into()));
     swarm.spread_orders();
     swarm.all_go_back(1, 20).await;
     let (everyone, orders) = (swarm.up(), std::mem::take(&mut swarm.orders));
@@ -269,11 +273,19 @@ fn owners_that_lack_the_order_of_a_rollback_say_so_and_go_on_when_it_is_given_ag
     });
 }
 
-/// Only the order has the rate at which those weights may be trained.
+/// Only the order has the rate at which those weights may be trained. A node gossips what its replica has, which the
+/// `node` crate tests.
 #[test]
-#[should_panic(expected = "the owners wait for the order")]
-fn known_bug_owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost() {
+fn owners_go_on_when_every_copy_of_a_rollbacks_order_is_lost() {
     run(168, async |bed| {
-        assert!(!without_the_order(bed).await.served().is_empty(), "the owners wait for the order");
+        let swarm = without_the_order(bed).await;
+        for voter in swarm.voters() {
+            assert_eq!(swarm.life(voter).custody.unheard_rollbacks(), [SIGNED]);
+        }
+        swarm.spread_orders();
+        swarm.serve_all(30).await;
+        swarm.save_all(30).await;
+        assert!(swarm.rollbacks().iter().all(|&times| times == 1));
+        assert!(swarm.up().into_iter().all(|node| swarm.life(node).custody.unheard_rollbacks().is_empty()));
     });
 }

@@ -2,10 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_custody::{PartState, Retention, SnapshotId, SnapshotInfo, SnapshotList, Tier};
+use hivemesh_custody::{
+    ArchiveError, PartState, Retention, SnapshotId, SnapshotInfo, SnapshotList, SnapshotName, Tier,
+};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
 use hivemesh_trust::FoundingKey;
+use hivemesh_world::Disk as _;
 
 use crate::swarm::Swarm;
 
@@ -25,16 +28,16 @@ impl Swarm {
     pub async fn order_snapshot(&mut self) -> SnapshotId {
         let list = self.snapshots().await;
         let id = self.config.retention.ordered_id(list.now_s);
-        (self.orders.snapshot, self.orders.follows) = (Some(id), list.reviews);
+        self.orders.snapshot = Some(id);
         self.spread_orders();
         id
     }
 
     /// Waits until every part of it is on five running peers.
-    pub async fn fill_snapshot(&self, id: SnapshotId, limit_s: u64) -> SnapshotInfo {
-        let began = self.bed.now();
+    pub async fn fill_snapshot(&self, name: impl Into<SnapshotName>, limit_s: u64) -> SnapshotInfo {
+        let (began, name) = (self.bed.now(), name.into());
         loop {
-            let snapshot = self.snapshots().await.get(id);
+            let snapshot = self.snapshots().await.get(name);
             if let Some(snapshot) = snapshot.filter(|one| one.is_complete() && one.copies >= 5) {
                 return snapshot;
             }
@@ -43,15 +46,22 @@ impl Swarm {
         }
     }
 
-    pub async fn read_snapshot(&self, id: SnapshotId) -> BTreeMap<PartId, PartState> {
+    pub async fn name_of(&self, id: SnapshotId) -> SnapshotName {
+        self.snapshots().await.resolve(id.into()).unwrap().0
+    }
+
+    pub async fn read_snapshot(&self, name: impl Into<SnapshotName>) -> BTreeMap<PartId, PartState> {
+        self.try_reading(name.into()).await.unwrap()
+    }
+
+    pub async fn try_reading(&self, name: SnapshotName) -> Result<BTreeMap<PartId, PartState>, ArchiveError> {
         let node = *self.up().last().unwrap();
         let read = async {
-            let (reader, mut states) =
-                (self.life(node).archive.open_snapshot(id).await.unwrap(), BTreeMap::new());
+            let (reader, mut states) = (self.life(node).archive.open_snapshot(name).await?, BTreeMap::new());
             for part in self.parts() {
-                states.insert(part, reader.fetch(part, 2000).await.unwrap().unwrap());
+                states.insert(part, reader.fetch(part, 2000).await?.unwrap());
             }
-            states
+            Ok(states)
         };
         self.machine(node).run(read).await.unwrap()
     }
@@ -227,12 +237,13 @@ fn no_one_machines_calendar_destroys_a_snapshot_or_stops_the_next() {
 #[test]
 fn a_holder_keeps_its_copy_though_the_council_and_all_its_peers_say_that_it_has_expired() {
     run(137, async |bed| {
-        let mut swarm = Swarm::forgetful(bed).await;
+        let mut swarm = Swarm::forgetful(bed, 600).await;
         let (id, _) = swarm.take_snapshot().await;
         let honest = swarm.snapshot_holders(id, PartId(0))[0];
         (0..7).filter(|&node| node != honest).for_each(|node| swarm.machine(node).set_clock(YEAR_S, 0.0));
-        swarm.come_to_believe_the_date().await;
-        swarm.wait(130).await;
+        // Running time passes for everyone, so it is only by its date that this holder disagrees.
+        swarm.machine(honest).set_clock(-YEAR_S, 0.0);
+        swarm.wait(600 + 130).await;
         assert_eq!(swarm.snapshots().await.get(id), None);
         assert_eq!(swarm.snapshot_holders(id, PartId(0)), [honest]);
     });
@@ -255,6 +266,32 @@ fn snapshots_leave_half_of_a_small_disk_to_saves() {
         }
         assert!(!swarm.snapshots().await.snapshots.last().unwrap().is_complete());
         assert_eq!(swarm.read_snapshot(first).await, states);
+    });
+}
+
+/// Whatever is kept with the copies counts too. The limits differ by less than a copy, so some disk ends just at its own.
+#[test]
+fn snapshots_never_pass_their_half_of_a_disk_by_a_byte() {
+    run(142, async |bed| {
+        let mut swarm = Swarm::training(bed, 12, 24).await;
+        let limit = |node: usize| 200_001 + 350 * node as u64;
+        swarm.up().into_iter().for_each(|node| swarm.life(node).custody.set_disk_limit(Some(limit(node))));
+        let mut is_full = false;
+        for second in 0..240 {
+            if second % 20 == 0 {
+                swarm.order_snapshot().await;
+            }
+            swarm.wait(1).await;
+            for node in swarm.up() {
+                let (disk, mut bytes) = (swarm.machine(node).disk(), 0);
+                for name in disk.names("snapshot-") {
+                    bytes += disk.read(&name).await.unwrap().unwrap().len() as u64;
+                }
+                assert!(2 * bytes <= limit(node), "{bytes} of {} after {second} s", limit(node));
+                is_full |= 2 * (bytes + 20_000) > limit(node);
+            }
+        }
+        assert!(is_full && !swarm.snapshots().await.snapshots.last().unwrap().is_complete());
     });
 }
 
@@ -284,11 +321,13 @@ fn a_council_that_is_founded_anew_finds_the_same_snapshots() {
         let mut swarm = Swarm::training(bed, 14, 16).await;
         swarm.orders.rate_scale = 0.5;
         let (id, states) = swarm.take_snapshot().await;
+        let name = swarm.name_of(id).await;
         swarm.orders.rate_scale = 2.0;
         swarm.spread_orders();
         swarm.lose_and_recover_council(1).await;
         swarm.serve_all(90).await;
         assert_eq!(swarm.fill_snapshot(id, 30).await.rate_scale, 0.5);
+        assert_eq!(swarm.name_of(id).await, name);
         assert_eq!(swarm.read_snapshot(id).await, states);
     });
 }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use hivemesh_custody::{PartState, SnapshotId, SnapshotList, Tier};
+use hivemesh_custody::{ArchiveError, PartState, Rollback, SnapshotId, SnapshotList, Tier};
 use hivemesh_ids::PartId;
 use hivemesh_testbed::run;
+use hivemesh_world::Disk as _;
 
 use crate::stale::{copy_disks, forget_all_since, go_back, last_saves};
 use crate::swarm::Swarm;
@@ -140,16 +141,18 @@ fn a_half_forgotten_snapshot_keeps_the_weights_of_a_part_whose_only_holder_is_aw
 }
 
 #[test]
-fn an_id_that_every_disk_has_forgotten_is_not_taken_again() {
+fn a_name_that_every_disk_has_forgotten_gives_no_other_weights() {
     run(234, async |bed| {
         let mut swarm = Swarm::training(bed, 7, 8).await;
         swarm.rest().await;
         let disks = copy_disks(&swarm, &swarm.up());
-        let (id, _) = swarm.take_snapshot().await;
+        let (id, before) = swarm.take_snapshot().await;
+        let name = swarm.name_of(id).await;
         go_back(&mut swarm, &disks).await;
         swarm.train(true);
         swarm.wait(150).await;
-        assert_eq!(swarm.snapshots().await.get(id), None, "the id gives other weights");
+        let after = swarm.try_reading(name).await;
+        assert!(after == Err(ArchiveError::NoSuchSnapshot(name)) || after == Ok(before), "other weights");
         swarm.take_snapshot().await;
     });
 }
@@ -163,6 +166,7 @@ fn a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_
         let voters = swarm.voters();
         let disks = copy_disks(&swarm, &voters);
         let (id, before) = swarm.take_snapshot().await;
+        let name = swarm.name_of(id).await;
         let others = Vec::from_iter(swarm.up().into_iter().filter(|node| !voters.contains(node)));
         let is_outside = |part| swarm.snapshot_holders(id, part).iter().any(|node| others.contains(node));
         let surviving = Vec::from_iter(swarm.parts().filter(|&part| is_outside(part)));
@@ -175,9 +179,10 @@ fn a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_
             swarm.restart(node).await;
         }
         swarm.until("another leads", 60, |swarm| !swarm.leaders().is_empty()).await;
-        assert!(swarm.snapshots().await.get(id).is_some(), "it is not listed");
+        assert!(swarm.snapshots().await.get(name).is_some(), "it is not listed");
         swarm.wait(90).await;
-        let reader = swarm.machine(11).run(swarm.life(11).archive.open_snapshot(id)).await.unwrap().unwrap();
+        let reader =
+            swarm.machine(11).run(swarm.life(11).archive.open_snapshot(name)).await.unwrap().unwrap();
         for part in swarm.parts() {
             let fetched = swarm.machine(11).run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
             let expected = surviving.contains(&part).then(|| before[&part].version);
@@ -380,8 +385,7 @@ fn a_review_passes_over_no_save_after_a_give_up_and_a_leap_of_which_only_newcome
 
 /// Every member works its id out from the curve, so a council can't move it to another.
 #[test]
-#[should_panic(expected = "the id gives other weights")]
-fn known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgotten_with_it() {
+fn the_last_snapshots_name_gives_no_other_weights_when_the_last_saves_are_forgotten_with_it() {
     run(238, async |bed| {
         let mut swarm = Swarm::training(bed, 7, 8).await;
         swarm.rest().await;
@@ -393,11 +397,60 @@ fn known_bug_the_last_snapshot_keeps_its_weights_when_the_last_saves_are_forgott
         swarm.orders.last = Some(id);
         swarm.spread_orders();
         swarm.fill_snapshot(id, 60).await;
-        let before = swarm.read_snapshot(id).await;
+        let (name, before) = (swarm.name_of(id).await, swarm.read_snapshot(id).await);
         forget_all_since(&swarm, &saves);
         go_back(&mut swarm, &disks).await;
         swarm.wait(150).await;
-        let is_listed = swarm.snapshots().await.get(id).is_some();
-        assert!(!is_listed || swarm.read_snapshot(id).await == before, "the id gives other weights");
+        assert_eq!(swarm.try_reading(name).await, Err(ArchiveError::NoSuchSnapshot(name)));
+        assert!(swarm.read_snapshot(id).await != before, "the date has not come twice");
+    });
+}
+
+/// The council is founded anew while the calendars are behind and the snapshot's copies are away, and takes its date again.
+#[test]
+fn two_snapshots_of_one_date_are_both_kept_and_only_their_names_tell_them_apart() {
+    run(239, async |bed| {
+        let mut swarm = Swarm::training(bed, 14, 16).await;
+        let (id, first) = swarm.take_snapshot().await;
+        let (first_name, everyone) = (swarm.name_of(id).await, swarm.up());
+        swarm.save_all(30).await;
+        let mut hidden = Vec::new();
+        swarm.kill(&everyone);
+        for &node in &everyone {
+            let disk = swarm.machine(node).disk();
+            for name in disk.names("snapshot-") {
+                hidden.push((node, disk.read(&name).await.unwrap().unwrap(), name));
+            }
+            disk.remove_where(|name| name.starts_with("snapshot-") || name.starts_with("council-"));
+            swarm.machine(node).set_clock(-200.0, 0.0);
+            swarm.restart(node).await;
+        }
+        swarm.recover(13, &swarm.organiser, 1).await.unwrap();
+        swarm.wait(200).await;
+        let second_name = swarm.fill_snapshot(id, 60).await.name.unwrap();
+        let second = swarm.read_snapshot(id).await;
+        assert!(first != second && first_name != second_name);
+        assert_eq!(swarm.try_reading(first_name).await, Err(ArchiveError::NoSuchSnapshot(first_name)));
+
+        for &node in &everyone {
+            swarm.kill(&[node]);
+            for (_, content, name) in hidden.iter().filter(|file| file.0 == node) {
+                swarm.machine(node).disk().replace(name, content.clone()).await.unwrap();
+            }
+            swarm.restart(node).await;
+            swarm.wait(20).await;
+        }
+        assert_eq!(swarm.try_reading(id.into()).await, Err(ArchiveError::AmbiguousSnapshot(id)));
+        for (times, (name, states)) in (1..).zip([(first_name, first), (second_name, second)]) {
+            let manifests = Some(swarm.fill_snapshot(name, 60).await.manifests);
+            assert_eq!(swarm.read_snapshot(name).await, states);
+            // The checker lets each part go back only to these weights.
+            swarm.sign_rollback(&(id, states), false);
+            swarm.orders.rollback = swarm.orders.rollback.map(|order| Rollback { manifests, ..order });
+            swarm.spread_orders();
+            let are_back = |swarm: &Swarm| swarm.parts().all(|part| swarm.history(part).rollbacks == times);
+            swarm.until("every part has gone back", 40, are_back).await;
+            swarm.save_all(40).await;
+        }
     });
 }

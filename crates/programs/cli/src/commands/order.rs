@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hivemesh_custody::SnapshotId;
+use hivemesh_custody::SnapshotName;
 use hivemesh_ids::PeerId;
 use hivemesh_net::{DialError, Identity};
 use hivemesh_node::{Guest, JoinError, OrderError};
@@ -59,11 +59,12 @@ enum OrderCommand {
     Unban { peer: String },
     /// Make a new organiser's key and void the old one, with the recovery key
     ReplaceKey(key::ReplaceArgs),
-    /// Keep the model as it is now, to export or roll back to. Prints the snapshot's id
+    /// Keep the model as it is now, to export or roll back to. Prints the snapshot's id and name
     Snapshot,
     /// Take the weights, the rate, the mix and the schedule back to a snapshot. `hivemesh snapshots` lists them
     Rollback {
-        snapshot: u64,
+        /// Its name, or its bare id if no other snapshot has that
+        snapshot: SnapshotName,
         /// Accept an incomplete snapshot. The parts that it lacks stay as they are
         #[arg(long)]
         partial: bool,
@@ -141,7 +142,7 @@ pub fn main(args: Args) -> Result<()> {
         }
         OrderCommand::Rollback { snapshot, partial } => {
             return visit(&folder, &args.target, async |guest| {
-                snapshots::roll_back(guest, &folder, SnapshotId(snapshot), partial).await
+                snapshots::roll_back(guest, &folder, snapshot, partial).await
             });
         }
         OrderCommand::GiveUp { ref parts, all } => {

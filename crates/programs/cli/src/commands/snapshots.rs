@@ -1,7 +1,7 @@
 //! `hivemesh snapshots`, and the two orders about them.
 
 use anyhow::{Context, Result};
-use hivemesh_custody::{SnapshotId, SnapshotInfo};
+use hivemesh_custody::{SnapshotInfo, SnapshotName};
 use hivemesh_node::Guest;
 use hivemesh_run::Organiser;
 use serde_json::json;
@@ -33,6 +33,7 @@ pub fn list(args: Args) -> Result<()> {
         let describe = |snapshot: &SnapshotInfo| {
             json!({
                 "id": snapshot.id,
+                "name": snapshot.name.map(|name| name.to_string()),
                 "complete": snapshot.is_complete(),
                 "missing": snapshot.missing,
                 "copies": snapshot.copies,
@@ -45,34 +46,43 @@ pub fn list(args: Args) -> Result<()> {
     } else if list.snapshots.is_empty() {
         println!("There is no snapshot yet. The organiser can take one with `hivemesh order snapshot`.");
     } else {
-        println!("{:<12}{:<10}{:<10}{:<11}{:<6}state", "id", "age", "expires", "kind", "rate");
+        println!("{:<12}{:<10}{:<10}{:<11}{:<6}{:<29}state", "id", "age", "expires", "kind", "rate", "name");
         for snapshot in &list.snapshots {
-            let SnapshotInfo { id, rate_scale, missing, copies } = *snapshot;
+            let SnapshotInfo { id, name, rate_scale, missing, copies, .. } = *snapshot;
             let age = roughly(list.now_s.saturating_sub(id.0));
             let left = roughly(retention.expiry_s(id).saturating_sub(list.now_s));
             let kind = if retention.is_ordered(id) { "ordered" } else { "automatic" };
             let state = match missing {
                 0 => format!("complete, each part on at least {}", words::plural(copies as usize, "peer")),
+                _ if name.is_none() => "incomplete: still being taken".into(),
                 _ => format!("incomplete: {} out of reach", words::plural(missing as usize, "part")),
             };
-            println!("{id:<12}{age:<10}{left:<10}{kind:<11}{rate_scale:<6}{state}");
+            let name = name.map_or("-".into(), |name| name.to_string());
+            println!("{id:<12}{age:<10}{left:<10}{kind:<11}{rate_scale:<6}{name:<29}{state}");
         }
     }
     Ok(())
 }
 
 pub async fn take(guest: &Guest, organiser: &Organiser) -> Result<()> {
-    let SnapshotInfo { id, copies, .. } = guest.take_snapshot(organiser).await?;
+    let SnapshotInfo { id, manifests, copies, .. } = guest.take_snapshot(organiser).await?;
     println!("Snapshot {id} is complete, with each part on at least {copies} peers.");
+    println!("Its name is {}", manifests.name(id));
     Ok(())
 }
 
-pub async fn roll_back(guest: &Guest, folder: &OrganiserFolder, id: SnapshotId, partial: bool) -> Result<()> {
+pub async fn roll_back(
+    guest: &Guest,
+    folder: &OrganiserFolder,
+    name: SnapshotName,
+    partial: bool,
+) -> Result<()> {
     guest.repeat_orders().await;
     mix::date_last_addition(guest, folder).await?;
     let mix_before = guest.mix();
-    let SnapshotInfo { rate_scale, missing, .. } = guest.roll_back(folder.organiser()?, id, partial).await?;
-    println!("The swarm goes on from snapshot {id}, at a rate of {rate_scale}.");
+    let SnapshotInfo { id, manifests, rate_scale, missing, .. } =
+        guest.roll_back(folder.organiser()?, name, partial).await?;
+    println!("The swarm goes on from snapshot {}, at a rate of {rate_scale}.", manifests.name(id));
     if missing > 0 {
         println!("It lacked {}, left unchanged.", words::plural(missing as usize, "part"));
     }

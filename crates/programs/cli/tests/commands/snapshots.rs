@@ -25,6 +25,15 @@ fn a_rollback_restores_a_snapshots_weights_and_rate() {
     assert_eq!(ordered["complete"], true);
     let id = &ordered["id"];
     let before = exported(&workspace, "before", &format!("--snapshot {id}"));
+    let name = ordered["name"].as_str().unwrap();
+    assert!(
+        name.starts_with(&format!("{id}-"))
+            && exported(&workspace, "named", &format!("--snapshot {name}")) == before
+    );
+    assert_eq!(
+        fs::read_to_string(workspace.path("before/snapshot.json")).unwrap(),
+        format!(r#"{{"name":"{name}"}}"#)
+    );
     let old_loss = bits_per_byte("before");
 
     workspace.run("order --key run rate 2");
@@ -35,7 +44,8 @@ fn a_rollback_restores_a_snapshots_weights_and_rate() {
     nodes.iter().for_each(|node| node.until("it rests", |status| status["state"] == "hosting"));
     workspace.refuses("order --key run rollback 12", "no snapshot 12");
     workspace.refuses("export none --dir v0 --snapshot 12", "no snapshot 12");
-    workspace.run(&format!("order --key run rollback {id}"));
+    workspace.refuses(&format!("order --key run rollback {id}-0123456789abcdef"), "no snapshot");
+    assert!(workspace.run(&format!("order --key run rollback {id}")).contains(name));
 
     nodes.iter().for_each(|node| node.until("it obeys", |status| status["node"]["rate_scale"] == 0.5));
     assert_eq!(saved_bits_per_byte(&workspace, &nodes[1]), old_loss);
@@ -46,6 +56,8 @@ fn a_rollback_restores_a_snapshots_weights_and_rate() {
     fs::write(&contributors, "[]").unwrap();
     workspace.run(&format!("export after --dir v0 --snapshot {id}"));
     assert_eq!(fs::read_to_string(contributors).unwrap(), "[]");
+    workspace.run("export after --dir v0");
+    assert!(!workspace.path("after/snapshot.json").exists());
 }
 
 #[cfg(unix)]

@@ -36,7 +36,7 @@ impl Planner {
             self.members.iter().filter(|&(&peer, one)| !one.items().is_empty() && self.is_reliable(peer));
         let peer = fresh.or_else(|| holders.map(|(&peer, _)| peer).choose(rng))?;
         let items = self.members.get(&peer)?.items().iter();
-        let &item = items.filter(|item| view.has_entered(item) && self.counts(peer, item)).choose(rng)?;
+        let &item = items.filter(|item| view.catalog().lists(item) && self.counts(peer, item)).choose(rng)?;
         Some((item, self.holders_of(&item).collect()))
     }
 

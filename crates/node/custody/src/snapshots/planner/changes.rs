@@ -1,60 +1,58 @@
-//! What a leader proposes to its council: to begin, fill and forget snapshots, and to roll parts back.
+//! What a leader proposes to its council: to begin, fill, close and forget snapshots, and to roll parts back.
 
+use bytes::Bytes;
 use hivemesh_ids::PartId;
 
-use super::inheriting::SURVIVORS_KNOWN_AFTER;
 use super::{Planner, View};
 use crate::snapshots::catalog::Target;
 use crate::snapshots::wire::Proposal;
-use crate::snapshots::{CHANGES_MAX, Change, Header, Item, Rollback, SnapshotId};
+use crate::snapshots::{CHANGES_MAX, Change, Header, Item, KeptOrder, Rollback, SnapshotId};
 use crate::state_machine::{Copies, PartRecord};
 
 impl Planner {
     /// The changes of the catalog that are due. Another replica must second them.
     pub fn plan_changes(&self, view: &View<'_>) -> Vec<Proposal> {
-        let unwitnessed = |change| Proposal { change, witness: None };
-        let (closed, now_s) = (view.order_to_close().map(Change::Close).into_iter(), view.now_s);
         if view.needs_dating() {
-            return closed
-                .chain([Change::Reopen { now_s }, Change::Open { now_s }])
-                .map(unwitnessed)
-                .collect();
+            return vec![Change::Tick.into()];
         }
-        let ended = closed.chain(self.expired(view).into_iter().map(Change::Expire));
-        let mut proposals: Vec<_> = ended.chain(self.begun(view)).map(unwitnessed).collect();
+        let mut changes = Vec::from_iter(view.catalog().is_tick_due(view.now_s).then_some(Change::Tick));
+        changes.extend(self.expired(view).into_iter().map(Change::Expire));
+        // A date is not taken again if a member can show its manifest.
+        if self.has_found_all(view) {
+            changes.extend(view.finished().map(Change::Close).chain(self.begun(view)));
+        }
+        let mut proposals: Vec<_> =
+            changes.into_iter().map(Proposal::from).chain(self.inherited(view)).collect();
         let asked = self.asked.iter().map(|(&(id, part), &label)| Item { id, part, label });
         proposals.extend(asked.filter(|item| view.lacks(item)).filter_map(|item| self.entry(view, item)));
-        let is_asked = |one: &Proposal| matches!(one.change, Change::Enter(item) if self.asked.contains_key(&(item.id, item.part)));
-        proposals.extend(self.inherited(view).into_iter().filter(|one| !is_asked(one)));
         proposals.truncate(CHANGES_MAX);
         proposals
     }
 
-    pub fn plan_rollback(&self, view: &View<'_>) -> Vec<Change> {
+    /// `signed` is the order as the organiser gave it.
+    pub fn plan_rollback(&self, view: &View<'_>, signed: &Bytes) -> Vec<Change> {
         let Some(rollback) = view.orders.rollback else { return Vec::new() };
         let (number, snapshot, records) = (rollback.number, rollback.snapshot, &view.council_state.records);
-        // A snapshot that is still being pieced together would seem to lack parts that it has.
-        let is_about_it = |one: &Proposal| one.witness.is_some_and(|(_, item)| item.id == snapshot);
-        let may_skip = rollback.partial
-            && records.values().any(|record| record.rollback < number)
-            && view.knows_members()
-            && !self.is_in_doubt(view)
-            && view.catalog().since_s().is_some()
-            && (view.council_state.generation() == 0 || view.time_as_leader >= SURVIVORS_KNOWN_AFTER)
-            && !self.plan_changes(view).iter().any(is_about_it);
+        let order =
+            KeptOrder { number, snapshot, hash: rollback.hash_for(view.council()), signed: signed.clone() };
+        let kept = view.catalog().order.as_ref();
+        if kept.is_some_and(|kept| kept.number > number) {
+            return Vec::new();
+        }
+        let order = (kept != Some(&order)).then_some(Change::Order(order));
+        // A snapshot that is yet to be inherited would seem to lack parts that it has.
+        let may_skip =
+            rollback.partial && view.knows_members() && !view.needs_dating() && self.has_found_all(view);
         let changes = records.iter().filter(|(_, record)| !record.in_census).filter_map(|(&part, record)| {
             let to = self.target(view, rollback, part, record);
             let to = to.or((may_skip && record.rollback < number).then_some(Target::Unchanged))?;
             Some(Change::RollBack { number, snapshot, part, to })
         });
-        changes.take(CHANGES_MAX).collect()
+        order.into_iter().chain(changes).take(CHANGES_MAX).collect()
     }
 
     /// The snapshots to take next.
     fn begun(&self, view: &View<'_>) -> Vec<Change> {
-        if self.is_in_doubt(view) {
-            return Vec::new();
-        }
         let records = &view.council_state.records;
         // Before the first save, an automatic one would only fill the disks with initial weights.
         let has_saved = records.values().any(|record| record.saved.is_some());
@@ -71,12 +69,10 @@ impl Planner {
             let ordered = view.retention.is_ordered(id);
             let unsaved = records.iter().filter(|(_, record)| is_unsaved(record)).map(|(&part, _)| part);
             let rate_scale_bits = view.orders.rate_scale.to_bits();
-            ((ordered || has_saved) && !awaits_saves(id) && !self.held_headers(view).contains_key(&id)).then(
-                || Change::Begin {
-                    header: Header { id, rate_scale_bits, unsaved: unsaved.collect() },
-                    ordered,
-                },
-            )
+            ((ordered || has_saved) && !awaits_saves(id)).then(|| Change::Begin {
+                header: Header { id, rate_scale_bits, unsaved: unsaved.collect() },
+                ordered,
+            })
         };
         view.due().into_iter().filter_map(begin).collect()
     }
@@ -97,7 +93,7 @@ impl Planner {
         part: PartId,
         record: &PartRecord,
     ) -> Option<Target> {
-        let manifest = view.council_state.catalog.snapshots.get(&rollback.snapshot)?;
+        let manifest = view.catalog().find(rollback.snapshot, rollback.hash_for(view.council()))?;
         let is_due = record.rollback < rollback.number;
         if manifest.is_unsaved(part) {
             return is_due.then_some(Target::Initial);

@@ -1,15 +1,14 @@
 //! Which members are asked to keep which parts of a snapshot: first the holders of each save, then others until there
 //! are five copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use hivemesh_ids::{PartId, PeerId, Version};
+use hivemesh_ids::{PartId, PeerId};
 
 use super::{Planner, SnapshotHolder, View};
 use crate::limits::{AUDIT_EVERY, BUNDLE_BYTES_MAX, BUNDLE_PARTS_MAX, SAVE_BATCH_PARTS_MAX, SAVE_RETRY};
 use crate::snapshots::wire::Keep;
 use crate::snapshots::{Item, SNAPSHOT_COPIES};
-use crate::state_machine::PartRecord;
 
 /// A call that is due.
 pub struct DueCall {
@@ -57,17 +56,14 @@ impl CallPlan {
 
 impl Planner {
     /// Each call must be answered with [`Planner::on_reply`]. `bytes_of` is the size of a part's checkpoint.
-    pub fn plan_calls(&mut self, view: &View<'_>, bytes_of: impl Fn(PartId) -> usize) -> Vec<DueCall> {
-        let catalog = &view.council_state.catalog;
-        self.settle_doubt(view);
-        // Only a record that has never been founded anew or reviewed can't have forgotten a snapshot.
-        let has_branched =
-            |record: &PartRecord| record.in_census || record.lineage.since > Version::default();
-        if catalog.snapshots.is_empty()
-            && catalog.ended().next().is_none()
-            && view.council_state.generation() == 0
-            && !view.council_state.records.values().any(has_branched)
-        {
+    pub fn plan_calls(
+        &mut self,
+        view: &View<'_>,
+        bytes_of: impl Fn(PartId) -> usize,
+        manifest_bytes: usize,
+    ) -> Vec<DueCall> {
+        let catalog = view.catalog();
+        if catalog.snapshots.is_empty() && catalog.ended().next().is_none() && !view.may_have_lost_some() {
             return Vec::new();
         }
         let mut plan = CallPlan::default();
@@ -78,9 +74,7 @@ impl Planner {
                 .flatten()
                 .for_each(|&item| plan.expected.entry(item).or_default().push(peer));
         }
-        if !self.is_in_doubt(view) {
-            self.take(view, &mut plan);
-        }
+        self.take(view, &mut plan);
         if view.knows_members() {
             self.repair(view, &mut plan, bytes_of);
         }
@@ -91,34 +85,28 @@ impl Planner {
         let due = self.members.iter().filter(|(_, one)| one.pending.is_none() && is_due(one));
         let mut surplus: BTreeMap<_, _> =
             due.map(|(&peer, one)| (peer, self.surplus(view, peer, one))).collect();
-        let mut unproven = self.unproven(view);
+        let (mut wanted, mut manifests) =
+            (self.wanted_manifests(view), self.manifests_to_send(view, manifest_bytes));
         let call = |(&peer, holder): (&PeerId, &mut SnapshotHolder)| {
-            let items = plan.requests.remove(&peer).unwrap_or_default().items;
-            let surplus = surplus.remove(&peer).unwrap_or_default();
-            let unproven = unproven.remove(&peer).unwrap_or_default();
-            let is_rested =
-                holder.answered.is_none_or(|answered| view.time_as_leader >= answered + SAVE_RETRY);
-            let entered = holder.unentered().filter(|item| view.has_entered(item));
-            // Each goes with a voucher, as the items do.
-            let entered: Vec<_> = entered.take(SAVE_BATCH_PARTS_MAX.saturating_sub(items.len())).collect();
-            let is_wanted = !items.is_empty()
-                || is_due(holder)
-                || (is_rested && !(unproven.is_empty() && entered.is_empty()));
-            if holder.pending.is_some() || !is_wanted {
+            let keep = Keep {
+                items: plan.requests.remove(&peer).unwrap_or_default().items,
+                manifests: manifests.remove(&peer).unwrap_or_default(),
+                wanted: wanted.remove(&peer).unwrap_or_default(),
+                surplus: surplus.remove(&peer).unwrap_or_default(),
+                known: holder.holdings.as_ref().map(|&(_, hash)| hash),
+                ..Keep::default()
+            };
+            let is_empty = keep.items.is_empty() && keep.manifests.is_empty() && keep.wanted.is_empty();
+            if holder.pending.is_some() || (is_empty && !is_due(holder)) {
                 return None;
             }
-            holder.unproven.clone_from(&unproven);
-            holder.pending = Some(items.iter().map(|&(item, _)| item).collect());
-            let named = items.iter().chain(&surplus).map(|(item, _)| item).chain(&entered);
-            let ids: BTreeSet<_> = named.map(|item| item.id).collect();
-            let headers =
-                ids.iter().filter_map(|id| Some(catalog.snapshots.get(id)?.header.clone())).collect();
-            let known = holder.holdings.as_ref().map(|&(_, hash)| hash);
-            Some(DueCall {
-                peer,
-                life: holder.status.life,
-                keep: Keep { headers, items, entered, unproven, surplus, known, ..Keep::default() },
-            })
+            if is_due(holder) {
+                holder.offered.clear();
+            }
+            holder.offered.extend(keep.manifests.iter().map(|sealed| sealed.manifest.key()));
+            holder.wanted.clone_from(&keep.wanted);
+            holder.pending = Some(keep.items.iter().map(|&(item, _)| item).collect());
+            Some(DueCall { peer, life: holder.status.life, keep })
         };
         self.members.iter_mut().filter_map(call).collect()
     }
@@ -134,8 +122,8 @@ impl Planner {
         });
         self.asked = asked;
         let only_ordered = view.is_ordered_one_late();
-        let taken = catalog.snapshots.iter().filter(|(id, _)| view.is_taking(**id));
-        for (&id, manifest) in taken.filter(|(_, manifest)| manifest.ordered || !only_ordered) {
+        let taken = catalog.snapshots.iter().filter(|(_, entry)| view.is_taking(entry));
+        for (&id, manifest) in taken.filter(|(_, manifest)| view.is_ordered(manifest) || !only_ordered) {
             for (&part, record) in records.iter().filter(|&(&part, _)| manifest.lacks(part)) {
                 // Only the founder has an import, and its uplink is needed for the owners' fetches. The part is taken
                 // once its first owner has saved it. One that is in review may have a later save than the record's.
@@ -151,15 +139,15 @@ impl Planner {
                 let mut sources = Vec::new();
                 // Its holders may have room for saves and none for snapshots, or may all be leaving the council.
                 let could_keep = |peer: &PeerId| {
-                    view.may_witness(*peer, id)
+                    view.may_witness(*peer)
                         && self.members.get(peer).is_some_and(|one| one.has_room && !one.status.leaving)
                 };
                 if !saved.holders.iter().any(could_keep) {
-                    let me = Vec::from_iter(Some(view.me).filter(|&me| !view.may_witness(me, id)));
+                    let me = Vec::from_iter(Some(view.me).filter(|&me| !view.may_witness(me)));
                     sources.extend(saved.holders.iter().filter(|peer| self.members.contains_key(peer)));
                     holders.extend(self.choose(view, plan, &item, &me).filter(|_| !sources.is_empty()));
                 }
-                if !holders.iter().any(|&peer| view.may_witness(peer, id)) {
+                if !holders.iter().any(|&peer| view.may_witness(peer)) {
                     continue;
                 }
                 for peer in holders.into_iter().take(SNAPSHOT_COPIES) {
@@ -170,15 +158,10 @@ impl Planner {
         }
     }
 
-    /// The member's copies that no snapshot needs. A lying leader may have filled every disk with them. One that has room
-    /// drops only strays, which a council that forgot the snapshot would take for its parts.
+    /// The copies that a member without room could do without. A lying leader may have filled every disk with them.
     fn surplus(&self, view: &View<'_>, peer: PeerId, holder: &SnapshotHolder) -> Vec<(Item, Vec<PeerId>)> {
         let spare = |&item: &Item| {
-            if view.catalog().snapshots.get(&item.id)?.item(item.part)? != item {
-                return (!holder.has_room || view.catalog().has_witnessed(item.id))
-                    .then(|| (item, Vec::new()));
-            }
-            (!holder.has_room).then_some(())?;
+            (!holder.has_room && view.catalog().lists(&item)).then_some(())?;
             let mut before: Vec<_> = self.stayers(&item).collect();
             before.sort_by_cached_key(|&other| item.rank(other));
             before.truncate(SNAPSHOT_COPIES);
@@ -192,12 +175,13 @@ impl Planner {
     /// Copies go from holder to holder, the scarcest first. The part's owner has no share in it.
     fn repair(&self, view: &View<'_>, plan: &mut CallPlan, bytes_of: impl Fn(PartId) -> usize) {
         let is_room_needed = view.is_ordered_one_late();
-        let manifests = view.council_state.catalog.snapshots.values();
-        let manifests = manifests.filter(|one| !is_room_needed || one.ordered || view.is_full(one));
+        let manifests = view.catalog().entries();
+        let manifests = manifests.filter(|one| !is_room_needed || view.is_ordered(one) || view.is_full(one));
         let items = manifests.flat_map(|manifest| manifest.items());
         let mut short: Vec<(usize, Item)> = items.map(|item| (self.staying_copies(&item), item)).collect();
         short.retain(|(copies, item)| *copies < SNAPSHOT_COPIES && self.holders.contains_key(item));
         short.sort_unstable();
+        short.dedup();
         for (copies, item) in short {
             let mut sources: Vec<PeerId> = self.holders_of(&item).collect();
             let mut taken = sources.clone();

@@ -3,8 +3,8 @@
 use hivemesh_ids::PartId;
 
 use super::{Planner, View};
-use crate::snapshots::SnapshotId;
-use crate::snapshots::catalog::Manifest;
+use crate::snapshots::catalog::Entry;
+use crate::snapshots::{Manifest, SnapshotId};
 
 impl Planner {
     pub(super) fn expired(&self, view: &View<'_>) -> Vec<SnapshotId> {
@@ -21,8 +21,10 @@ impl Planner {
                 && view.elsewhere.is_none_or(|all| all.complete.contains(&manifest.header.id))
         };
         // A lone holder may be lying.
-        let is_successor = |manifest: &Manifest| {
-            is_complete(manifest) && manifest.items().all(|item| self.sure_holders(&item).count() >= 2)
+        let is_successor = |entry: &Entry| {
+            entry.hash.is_some()
+                && is_complete(entry)
+                && entry.items().all(|item| self.holders_of(&item).count() >= 2)
         };
         let is_out_of_reach = |part: &PartId| {
             let mut holders =
@@ -30,21 +32,20 @@ impl Planner {
             !holders.any(|holder| self.members.contains_key(holder))
         };
         let is_room_needed = view.is_last_one_short() && self.members.values().any(|one| !one.has_room);
-        let may_go = |&(&id, manifest): &(&SnapshotId, &Manifest)| {
-            let has_last_copies = || {
+        let may_go = |&id: &SnapshotId| {
+            let has_last_copies = |manifest: &Manifest| {
                 let mut waiting = manifest.labels.keys().filter(|part| is_out_of_reach(part));
                 waiting.any(|&part| has(manifest, part) && !view.later(id).any(|later| has(later, part)))
             };
             // The newest that is full may be complete again as soon as a holder returns.
             let is_needed = || {
-                is_complete(manifest)
+                catalog.entries_of(id).any(|entry| is_complete(entry) || has_last_copies(entry))
                     || view.elsewhere.is_some_and(|all| view.is_newest_full_with(id, all))
                     || view.is_newest_full(id)
-                    || has_last_copies()
             };
             view.is_over(id, view.elsewhere, is_room_needed)
                 && (view.later(id).any(is_successor) || (view.knows_members() && !is_needed()))
         };
-        catalog.snapshots.iter().filter(may_go).map(|(&id, _)| id).collect()
+        catalog.snapshots.keys().copied().filter(may_go).collect()
     }
 }

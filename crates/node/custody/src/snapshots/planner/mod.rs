@@ -4,10 +4,10 @@
 mod challenges;
 mod changes;
 mod copying;
-mod doubt;
 mod expiry;
 mod inheriting;
 mod listing;
+mod sealing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -16,13 +16,15 @@ use std::time::Duration;
 use hivemesh_ids::{PartId, PeerId};
 
 use super::wire::{Holdings, Kept, Proposal};
-use super::{Catalog, Change, Elsewhere, Header, Item, Rules, SNAPSHOT_COPIES, SnapshotId};
+use super::{Change, Elsewhere, Item, ManifestId, Rules, SNAPSHOT_COPIES, Seal, Sealed, SnapshotId};
 use crate::checkpoint::Label;
 use crate::limits::{COPIES_MIN, LEADER_MISSED, MEMBER_AWAITED};
 use crate::state_machine::CouncilState;
 
 /// By then every running member has missed the last leader, found this one and said what it holds.
 const MEMBERS_KNOWN_AFTER: Duration = LEADER_MISSED.saturating_add(MEMBER_AWAITED);
+/// By then a new generation's census has begun, and what the survivors hold has been inherited.
+const SURVIVORS_KNOWN_AFTER: Duration = Duration::from_secs(35);
 /// A member that failed to fetch is passed over for this long, so that another is tried.
 const FETCHER_BACKOFF: Duration = Duration::from_secs(10);
 
@@ -33,7 +35,10 @@ pub struct Planner {
     holders: BTreeMap<Item, BTreeSet<PeerId>>,
     /// Saves that their holders have been asked to keep, and that the catalog doesn't have yet.
     asked: BTreeMap<(SnapshotId, PartId), Label>,
-    doubt: doubt::Doubt,
+    /// For the catalog's manifests, as members have needed them.
+    seals: BTreeMap<ManifestId, Seal>,
+    /// Those that members have shown, and the catalog lacks.
+    found: BTreeMap<ManifestId, Sealed>,
     /// It outlasts a member's restart.
     failures: BTreeMap<PeerId, challenges::Failures>,
 }
@@ -71,24 +76,19 @@ impl View<'_> {
         self.time_as_leader >= MEMBERS_KNOWN_AFTER
     }
 
-    fn catalog(&self) -> &Catalog {
-        &self.council_state.catalog
+    fn has_waited_for_survivors(&self) -> bool {
+        self.time_as_leader >= SURVIVORS_KNOWN_AFTER
     }
 
+    /// Whether its snapshot is being taken, and has yet to take the part.
     fn lacks(&self, item: &Item) -> bool {
-        self.council_state.records.contains_key(&item.part)
-            && self.catalog().snapshots.get(&item.id).is_some_and(|manifest| manifest.lacks(item.part))
-    }
-
-    pub fn has_entered(&self, item: &Item) -> bool {
-        self.catalog().snapshots.get(&item.id).and_then(|manifest| manifest.item(item.part)) == Some(*item)
+        let entry = self.catalog().snapshots.get(&item.id);
+        entry.is_some_and(|entry| self.is_taking(entry) && entry.lacks(item.part))
     }
 
     /// Whether another replica would take this member's word that it has a copy. The leader's own would be no second.
-    fn may_witness(&self, peer: PeerId, id: SnapshotId) -> bool {
-        peer != self.me
-            || self.council_state.authority.chain.signers().sole.contains(&peer)
-            || self.council_state.inherits_from(peer, id)
+    fn may_witness(&self, peer: PeerId) -> bool {
+        peer != self.me || self.council_state.authority.chain.signers().sole.contains(&peer)
     }
 
     /// Witnesses take turns, since one may say to a replica that it lacks what it told the leader it has.
@@ -106,12 +106,11 @@ struct SnapshotHolder {
     has_room: bool,
     /// While a call is under way: what it asks for.
     pending: Option<Vec<Item>>,
-    /// The copies whose vouchers the last call asked for.
-    unproven: Vec<Item>,
-    /// Those that it has answered for, each with the header under which another member has vouched for it, if one has.
-    vouched: BTreeMap<Item, Option<Header>>,
-    /// Those whose vouchers say that they were entered.
-    vouched_as_entered: BTreeSet<Item>,
+    /// The manifests that this call asks for, and those for which it has answered before.
+    wanted: Vec<ManifestId>,
+    shown: BTreeSet<ManifestId>,
+    /// Those that it has been sent since its last audit.
+    offered: BTreeSet<ManifestId>,
     /// When a call last ended, and when one last ended without all that it asked for.
     answered: Option<Duration>,
     failed: Option<Duration>,
@@ -122,12 +121,12 @@ impl SnapshotHolder {
         self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.items)
     }
 
-    fn unentered(&self) -> impl Iterator<Item = Item> {
-        self.holdings.iter().flat_map(|(holdings, _)| &holdings.unentered).copied()
+    fn manifests(&self) -> impl Iterator<Item = ManifestId> {
+        self.holdings.iter().flat_map(|(holdings, _)| &holdings.manifests).copied()
     }
 
-    fn headers(&self) -> &[Header] {
-        self.holdings.as_ref().map_or(&[], |(holdings, _)| &holdings.headers)
+    fn keeps(&self, key: ManifestId) -> bool {
+        self.holdings.as_ref().is_some_and(|(holdings, _)| holdings.manifests.contains(&key))
     }
 
     fn is_past_backoff(&self, now: Duration) -> bool {
@@ -151,9 +150,9 @@ impl Planner {
                 holdings: None,
                 has_room: true,
                 pending: None,
-                unproven: Vec::new(),
-                vouched: BTreeMap::new(),
-                vouched_as_entered: BTreeSet::new(),
+                wanted: Vec::new(),
+                shown: BTreeSet::new(),
+                offered: BTreeSet::new(),
                 answered: None,
                 failed: None,
             };
@@ -161,26 +160,19 @@ impl Planner {
         }
     }
 
-    /// Takes the result of a call that [`Planner::plan_calls`] asked for.
+    /// Takes the result of a call that [`Planner::plan_calls`] asked for. The seals in it must have been checked.
     pub fn on_reply(&mut self, peer: PeerId, life: u64, reply: Option<Kept>, now: Duration) {
         let Some(holder) = self.members.get_mut(&peer).filter(|holder| holder.status.life == life) else {
             return;
         };
         let asked = holder.pending.take().unwrap_or_default();
         holder.answered = Some(now);
-        if let Some(Kept { has_room, holdings, vouchers }) = reply {
-            let entries: Vec<_> = vouchers.into_iter().flat_map(|voucher| voucher.receipt.entries).collect();
-            for item in std::mem::take(&mut holder.unproven) {
-                let mut headers = holder.headers().iter().filter(|header| header.id == item.id);
-                let is_entered = |header: &Header| entries.contains(&item.receipt_entry(header));
-                let header = headers
-                    .find(|header| {
-                        is_entered(header) || entries.contains(&item.unentered_receipt_entry(header))
-                    })
-                    .cloned();
-                holder.vouched_as_entered.extend(header.as_ref().is_some_and(is_entered).then_some(item));
-                holder.vouched.insert(item, header);
-            }
+        holder.shown.extend(std::mem::take(&mut holder.wanted));
+        if reply.is_none() {
+            (holder.shown, holder.offered) = Default::default();
+        }
+        if let Some(Kept { has_room, holdings, manifests }) = reply {
+            self.found.extend(manifests.into_iter().map(|sealed| (sealed.manifest.key(), sealed)));
             holder.has_room = has_room;
             if let Some(holdings) = holdings {
                 self.forgive_reported(peer, &holdings.items.iter().collect());
@@ -196,9 +188,7 @@ impl Planner {
     pub fn dispensable(&self, council_state: &CouncilState) -> BTreeSet<PeerId> {
         let able = self.members.values().filter(|holder| !holder.status.leaving && holder.has_room).count();
         let is_short = |item: &Item| {
-            let manifest = council_state.catalog.snapshots.get(&item.id);
-            manifest.and_then(|manifest| manifest.item(item.part)) == Some(*item)
-                && self.staying_copies(item) < COPIES_MIN.min(able)
+            council_state.catalog.lists(item) && self.staying_copies(item) < COPIES_MIN.min(able)
         };
         let leaving =
             self.members.iter().filter(|(_, holder)| holder.status.leaving && holder.holdings.is_some());
@@ -207,29 +197,13 @@ impl Planner {
 
     /// The proposal to enter the item, if it has a holder that another replica would believe.
     fn entry(&self, view: &View<'_>, item: Item) -> Option<Proposal> {
-        let mut witnesses: Vec<_> = match view.may_enter_unmarked(item.id) {
-            true => self.holders_of(&item).collect(),
-            false => self.sure_holders(&item).collect(),
-        };
-        witnesses.retain(|&peer| view.may_witness(peer, item.id));
+        let witnesses: Vec<_> = self.holders_of(&item).filter(|&peer| view.may_witness(peer)).collect();
         let &witness = witnesses.get(view.turn(witnesses.len()))?;
-        Some(Proposal { change: Change::Enter(item), witness: Some((witness, item)) })
+        Some(Proposal { change: Change::Enter(item), witness: Some(witness), seal: None })
     }
 
     fn holders_of(&self, item: &Item) -> impl Iterator<Item = PeerId> {
         self.holders.get(item).into_iter().flatten().copied()
-    }
-
-    /// The holders whose disks say that the council has entered it. Only their copies would outlast a loss of the catalog.
-    fn sure_holders(&self, item: &Item) -> impl Iterator<Item = PeerId> {
-        self.holders_of(item).filter(move |peer| {
-            let holdings = self.members.get(peer).and_then(|holder| holder.holdings.as_ref());
-            holdings.is_some_and(|(holdings, _)| !holdings.unentered.contains(item))
-        })
-    }
-
-    fn is_surely_held(&self, item: &Item) -> bool {
-        self.sure_holders(item).next().is_some()
     }
 
     /// As many as a reader or an owner is told of.
@@ -260,9 +234,7 @@ impl Planner {
         for &item in &holdings.items {
             self.holders.entry(item).or_default().insert(peer);
         }
-        let held: BTreeSet<_> = holdings.items.iter().collect();
-        holder.vouched.retain(|item, _| held.contains(item));
-        holder.vouched_as_entered.retain(|item| held.contains(item));
+        holder.shown.retain(|key| holdings.manifests.contains(key));
         let hash = holdings.hash();
         holder.holdings = Some((holdings, hash));
     }

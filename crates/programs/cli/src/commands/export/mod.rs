@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
-use hivemesh_custody::SnapshotId;
+use hivemesh_custody::SnapshotName;
 use hivemesh_ids::PartId;
 use hivemesh_model::files::{ExportWriter, FileError, FloatType, Storage, is_free_for_export};
 use hivemesh_node::Guest;
@@ -33,6 +33,7 @@ use source::{ExportSource, Fetched, SnapshotSource, SwarmSource};
 
 /// Parts are fetched concurrently, so that the round trips of small ones overlap. Large ones wait their turn in the archive.
 const EXPORT_PARTS_AT_ONCE: usize = 128;
+const SNAPSHOT_FILE: &str = "snapshot.json";
 /// How often an export begins, if rollbacks keep coming.
 const BEGINNINGS_MAX: usize = 3;
 
@@ -50,9 +51,9 @@ pub struct Args {
     /// Read the folders of stopped nodes, and ask no swarm. They are left as they are
     #[arg(long, value_name = "DIR", num_args = 1..)]
     from_folders: Vec<PathBuf>,
-    /// Export this snapshot, and not the last saves. `hivemesh snapshots` lists them
-    #[arg(long, value_name = "ID", conflicts_with = "from_folders")]
-    snapshot: Option<u64>,
+    /// Export this snapshot, and not the last saves. `hivemesh snapshots` lists their names and ids
+    #[arg(long, value_name = "NAME", conflicts_with = "from_folders")]
+    snapshot: Option<SnapshotName>,
     /// Put older saves or initial weights in place of parts that can't be had, instead of failing
     #[arg(long)]
     partial: bool,
@@ -73,6 +74,8 @@ pub struct Args {
 #[derive(Default, Serialize)]
 struct Outcome {
     out: PathBuf,
+    /// The whole name, if it is a snapshot.
+    snapshot: Option<String>,
     parts: usize,
     /// How many are last saves, and how many of those were there from an attempt that was cut off.
     saved: usize,
@@ -101,7 +104,7 @@ pub fn main(args: Args) -> Result<()> {
     }?;
     match args.json {
         true => println!("{}", serde_json::to_string(&outcome)?),
-        false => outcome.explain(args.snapshot),
+        false => outcome.explain(),
     }
     Ok(())
 }
@@ -119,8 +122,8 @@ impl Args {
 
 async fn export_from_swarm(guest: &Guest, invite: &Invite, args: &Args) -> Result<Outcome> {
     args.download_mbps.into_iter().for_each(|mbps| guest.net.assume_downlink(f64::from(mbps) * 1e6 / 8.0));
-    if let Some(id) = args.snapshot {
-        return export(&SnapshotSource::open(guest, invite, SnapshotId(id)).await?, args).await;
+    if let Some(name) = args.snapshot {
+        return export(&SnapshotSource::open(guest, invite, name).await?, args).await;
     }
     for _ in 0..BEGINNINGS_MAX {
         match export(&SwarmSource::open(guest, invite, args.partial).await?, args).await {
@@ -143,6 +146,7 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     let storage = Storage { float_type, file_bytes_max: (args.file_mb * 1e6) as u64 };
     let writer = ExportWriter::open(&args.out, spec, storage, source.identity().as_deref())?;
     let mut outcome = Outcome { out: args.out.clone(), parts: spec.parts() as usize, ..Outcome::default() };
+    outcome.snapshot = source.snapshot().map(|name| name.to_string());
     let shared = Arc::new(Mutex::new(writer));
     let fetched = fetch_into(&shared, source, args.partial, &mut outcome).await;
     let mut writer = Arc::into_inner(shared).context("a part is still being written")?.into_inner();
@@ -178,6 +182,9 @@ async fn export(source: &impl ExportSource, args: &Args) -> Result<Outcome> {
     let list = contributors::to_json(&all);
     let mut files = [&attachments.files()[..], &[(CONTRIBUTORS_FILE, list.as_bytes())]].concat();
     files.retain(|(name, _)| !kept.contains(name));
+    // It is empty for the last saves, which removes an earlier export's.
+    let origin = outcome.snapshot.as_ref().map(|name| serde_json::json!({ "name": name }).to_string());
+    files.push((SNAPSHOT_FILE, origin.as_deref().unwrap_or_default().as_bytes()));
     outcome.saved = writer.finish(&files)?.len() - outcome.older.len();
     Ok(outcome)
 }
@@ -237,9 +244,9 @@ async fn fetch_into(
 }
 
 impl Outcome {
-    fn explain(&self, snapshot: Option<u64>) {
-        let Self { out, parts, saved, resumed, older, missed, contributors } = self;
-        let source = snapshot.map_or("their last saves".into(), |id| format!("snapshot {id}"));
+    fn explain(&self) {
+        let Self { out, snapshot, parts, saved, resumed, older, missed, contributors } = self;
+        let source = snapshot.as_ref().map_or("their last saves".into(), |name| format!("snapshot {name}"));
         println!("Wrote {}: {saved} of {parts} parts from {source}.", out.display());
         match contributors {
             0 if snapshot.is_some() => println!("Only an export of the last saves lists contributors."),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use hivemesh_corpus::Digest;
-use hivemesh_custody::{ArchiveError, PartState, SnapshotId, SnapshotReader};
+use hivemesh_custody::{ArchiveError, PartState, SnapshotName, SnapshotReader};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_node::{Credit, Guest, RollbackState};
 use hivemesh_run::{Invite, RunFile};
@@ -30,6 +30,11 @@ pub trait ExportSource {
 
     /// An export that was cut off is resumed only from a source with the same identity.
     fn identity(&self) -> Option<String>;
+
+    /// The whole name, if it is a snapshot.
+    fn snapshot(&self) -> Option<SnapshotName> {
+        None
+    }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched>;
 
@@ -173,13 +178,12 @@ impl ExportSource for SwarmSource<'_> {
 pub struct SnapshotSource<'a> {
     guest: &'a Guest,
     invite: &'a Invite,
-    id: SnapshotId,
     reader: SnapshotReader,
 }
 
 impl<'a> SnapshotSource<'a> {
-    pub async fn open(guest: &'a Guest, invite: &'a Invite, id: SnapshotId) -> Result<Self> {
-        Ok(Self { reader: guest.archive.open_snapshot(id).await?, guest, invite, id })
+    pub async fn open(guest: &'a Guest, invite: &'a Invite, name: SnapshotName) -> Result<Self> {
+        Ok(Self { reader: guest.archive.open_snapshot(name).await?, guest, invite })
     }
 }
 
@@ -189,7 +193,11 @@ impl ExportSource for SnapshotSource<'_> {
     }
 
     fn identity(&self) -> Option<String> {
-        Some(format!("snapshot {} of {}", self.id, self.invite.organiser()))
+        Some(format!("snapshot {} of {}", self.reader.name, self.invite.organiser()))
+    }
+
+    fn snapshot(&self) -> Option<SnapshotName> {
+        Some(self.reader.name)
     }
 
     async fn fetch(&self, part: PartId) -> Result<Fetched> {
