@@ -45,7 +45,7 @@ class Rollback(Organised):
     def snapshot(self):
         self.order("snapshot")
         listed = json.loads(self.command("snapshots", "--json").stdout)
-        self.snapshots.append(str([snapshot["id"] for snapshot in listed if snapshot["ordered"]][-1]))
+        self.snapshots.append([snapshot["name"] for snapshot in listed if snapshot["ordered"]][-1])
         self.take("--midway", "--snapshot", self.snapshots[-1])
 
     def roll_back(self, faults, **fields):

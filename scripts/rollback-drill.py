@@ -87,7 +87,7 @@ def drill(swarm, options):
     swarm.watch(30)
 
     swarm.order("snapshot")
-    snapshot = [listed["id"] for listed in json.loads(swarm.ask("snapshots", "--json")) if listed["ordered"]][-1]
+    snapshot = [listed["name"] for listed in json.loads(swarm.ask("snapshots", "--json")) if listed["ordered"]][-1]
     old_loss, old_versions, before = swarm.export("before", "--snapshot", snapshot)
     swarm.say(f"the snapshot scores {old_loss:.3f}")
     swarm.order("rate", 10)

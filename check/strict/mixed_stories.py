@@ -33,7 +33,7 @@ def _leaves_copies(rig, victims, spare):
     """Of each last save, by its list of holders, and of each snapshot's part, by the names of the files."""
 
     def kept(nodes):
-        return Counter(path.name for node in nodes for path in node.folder.glob("store/snapshot-*"))
+        return Counter(path.name for node in nodes for path in node.folder.glob("store/snapshot-*-[0-9]*-*"))
 
     sound = [node for node in rig.nodes if node.exists and node not in victims]
     ids, left = {node.id for node in sound}, kept(sound)

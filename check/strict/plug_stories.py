@@ -60,7 +60,7 @@ def plug(rig, rounds="3", planted=""):
         if turn == 0:
             rig.count_text("safe_to_leave", but=[rig.founder])
         elif turn == 1:
-            names = Counter(name for node in living for name in node.files(f"snapshot-{snapshot}-*"))
+            names = Counter(name for node in living for name in node.files(f"snapshot-{snapshot}-[0-9]*"))
             rig.log.write("snapshot_synced", parts=len(rig.saves), copies=list(names.values()))
         each(lambda node: node.start(), living)
         recover_if_stuck(rig, "a power cut")

@@ -157,7 +157,7 @@ def counting(rig):
     at_rest("the snapshot")
     snapshot = take_snapshot(rig)
     time.sleep(15)
-    names = [name for node in rig.running() for name in node.files(f"snapshot-{snapshot}-*")]
+    names = [name for node in rig.running() for name in node.files(f"snapshot-{snapshot}-[0-9]*")]
     copies = [sum(name.split("-")[2] == str(number) for name in names) for number in range(len(rig.saves))]
     rig.log.write("snapshot_copies", copies=copies)
     each(lambda node: node.restart(rig.random.uniform(1, 6)), rig.running())
