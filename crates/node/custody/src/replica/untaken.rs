@@ -69,6 +69,12 @@ impl Replica {
             let (_, record) = lacked.choose(&mut self.world().rng())?;
             Some((id, Some(record.saved.as_ref()?.holders.clone())))
         });
-        due.chain(short).min_by_key(|&(id, _)| (!retention.is_ordered(id), id))
+        let (id, holders) = due.chain(short).min_by_key(|&(id, _)| (!retention.is_ordered(id), id))?;
+        // A fast tier has a new id due before the looks add up, so those count as the one after the last that was begun.
+        let is_automatic = |one: &SnapshotId| !retention.is_ordered(*one);
+        let snapshots = &council_state.catalog.snapshots;
+        let last = snapshots.range(..id).map(|(&one, _)| one).rfind(is_automatic).map_or(0, |last| last.0);
+        let is_unbegun = is_automatic(&id) && !snapshots.contains_key(&id);
+        Some((if is_unbegun { SnapshotId(last + 1) } else { id }, holders))
     }
 }
