@@ -185,8 +185,9 @@ fn a_leader_that_takes_over_just_after_a_review_lists_a_forgotten_snapshot_with_
             swarm.machine(11).run(swarm.life(11).archive.open_snapshot(name)).await.unwrap().unwrap();
         for part in swarm.parts() {
             let fetched = swarm.machine(11).run(reader.fetch(part, 2000)).await.unwrap().ok().flatten();
-            let expected = surviving.contains(&part).then(|| before[&part].version);
-            assert_eq!(fetched.map(|state| state.version), expected, "the id gives other weights");
+            // The council takes the date again, and if it takes the same saves, the name is the same and has them all.
+            let is_lost = fetched.is_none() && !surviving.contains(&part);
+            assert!(is_lost || fetched.as_ref() == Some(&before[&part]), "the name gives other weights");
         }
     });
 }
