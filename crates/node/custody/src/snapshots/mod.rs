@@ -43,7 +43,7 @@ pub const SNAPSHOTS_MAX: usize = 16;
 const TAKING_S: u64 = 600;
 /// Keeps a proposal to a quarter of what one entry of the log may hold. The rest follow in the next.
 pub const CHANGES_MAX: usize = 512;
-/// With their seals, these take a third of a call at most.
+/// Fewer are sent if their seals have a long chain.
 pub const MANIFESTS_PER_CALL: usize = 4;
 
 /// When the snapshot was due, in Unix seconds by the swarm's calendar.

@@ -7,7 +7,7 @@ use hivemesh_ids::{PeerId, Version};
 
 use super::{Planner, SnapshotHolder, View};
 use crate::snapshots::wire::Proposal;
-use crate::snapshots::{Change, MANIFESTS_PER_CALL, ManifestId};
+use crate::snapshots::{Change, ManifestId};
 use crate::state_machine::PartRecord;
 
 impl View<'_> {
@@ -27,14 +27,14 @@ impl SnapshotHolder {
 }
 
 impl Planner {
-    /// Whom to ask for which. Each is asked of one member at a time.
+    /// Whom to ask for which. Each is asked of one member at a time, and alone, since its seal may be large.
     pub(super) fn wanted_manifests(&mut self, view: &View<'_>) -> BTreeMap<PeerId, Vec<ManifestId>> {
         self.found.retain(|&key, _| view.may_inherit(key));
         let awaited = self.members.values().flat_map(|holder| &holder.wanted);
         let mut asked: BTreeSet<_> = awaited.chain(self.found.keys()).copied().collect();
         let of = |(&peer, holder): (&PeerId, &SnapshotHolder)| {
             let unasked = holder.unshown(view).filter(|&key| asked.insert(key));
-            (peer, unasked.take(MANIFESTS_PER_CALL).collect())
+            (peer, unasked.take(1).collect())
         };
         self.members.iter().filter(|(_, holder)| holder.pending.is_none()).map(of).collect()
     }
