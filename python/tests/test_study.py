@@ -12,6 +12,8 @@ from hivemesh.torch.exported import ExportedModel
 from study.device import CUDA
 from study.layout import active_weights
 from study.model import Model
+from study.report import bytes_per_token, with_tokens_needed
+from study.settings import PLAN as PLAN_PATH
 from study.settings import Settings, read_plan
 from study.train import score, train
 from study.wire import Pusher, follow, quantized
@@ -169,7 +171,17 @@ def test_a_delta_moves_its_share_of_the_weights():
     assert master[moved].abs().min() > 1.8
 
 
-def test_no_run_of_the_plan_has_a_thinner_model_than_the_baseline_of_its_width():
-    baselines = {PLAN[name].width: active_weights(PLAN[name]) for name in ("loom", "wide")}
-    for name, s in PLAN.items():
+@pytest.mark.parametrize("file", ["plan.toml", "plan-small.toml"])
+def test_no_run_has_a_thinner_model_than_the_baseline_of_its_width(file):
+    plan = read_plan(PLAN_PATH.with_name(file))
+    baselines = {plan[name].width: active_weights(plan[name]) for name in ("loom", "wide") if name in plan}
+    for name, s in plan.items():
         assert 1 <= active_weights(s) / baselines[s.width] < 1.02, name
+
+
+def test_the_report_gives_tokens_for_the_same_loss_and_the_bytes_of_loom():
+    losses = {"loom": 3.0, "half": 3.4, "taxed": 3.2, "dense": 3.5}
+    assert with_tokens_needed("taxed", losses, PLAN) == "3.200 | 1.41"
+    assert with_tokens_needed("dense", losses, PLAN) == "3.500 |"
+    calls = [bytes_per_token(PLAN[name])[0] for name in ("loom", "hosts4", "narrow")]
+    assert calls == pytest.approx([32 * 512 * 9 / 8, 16 * 512 * 9 / 8, 32 * 256 * 9 / 8])

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import numpy as np
 
-from .layout import active_weights, kinds
+from .layout import kinds
 from .settings import PLAN, Settings, read_plan
 
 # The runs that differ from the baseline only in length, from the longest.
@@ -38,12 +38,13 @@ def bytes_per_token(s: Settings) -> tuple[float, float, float]:
     return calls, pushes / LOOM_CONTEXT, deltas / LOOM_CONTEXT
 
 
-def tokens_needed(loss: float, tokens: int, curve: list[tuple[float, int]]) -> float | None:
-    """A run's tokens over those that the baseline needs for the same loss, if its own runs span that loss."""
-    losses, lengths = zip(*curve, strict=True)
-    if not losses[0] <= loss <= losses[-1]:
-        return None
-    return tokens / math.exp(np.interp(loss, losses, np.log(lengths)))
+def with_tokens_needed(name: str, losses: dict[str, float], plan: dict[str, Settings]) -> str:
+    """A run's loss, and its tokens over those that the baseline needs for that loss, if its runs span it."""
+    loss, known = losses[name], sorted((losses[run], plan[run].tokens) for run in LENGTHS if run in losses)
+    if not known or plan[name].width != plan["loom"].width or not known[0][0] <= loss <= known[-1][0]:
+        return f"{loss:.3f} |"
+    known_losses, lengths = zip(*known, strict=True)
+    return f"{loss:.3f} | {plan[name].tokens / math.exp(np.interp(loss, known_losses, np.log(lengths))):.2f}"
 
 
 def main() -> None:
@@ -52,20 +53,17 @@ def main() -> None:
     parser.add_argument("--plan", type=Path, default=PLAN)
     given = parser.parse_args()
     plan = read_plan(given.plan)
-    losses = {line["name"]: line["loss"] for line in map(json.loads, given.results.read_text().splitlines())}
-    curve = sorted((losses[name], plan[name].tokens) for name in LENGTHS if name in losses)
-    print("| run | active weights | loss | tokens needed | KB a token: calls; pushes; deltas |")
-    print("| --- | --- | --- | --- | --- |")
+    lines = [json.loads(line) for line in given.results.read_text().splitlines()]
+    held_out = {line["name"]: line["loss"] for line in lines}
+    # No token is trained on twice, so this too is a loss on unseen text.
+    last_eighth = {line["name"]: line["curve"][-1] for line in lines}
+    print("| run | held out | tokens needed | last eighth | tokens needed | KB: calls; pushes; deltas |")
+    print("| --- " * 6 + "|")
     for name, s in plan.items():
-        if name in losses:
-            ratio = (
-                tokens_needed(losses[name], s.tokens, curve)
-                if curve and s.width == plan["loom"].width
-                else None
-            )
-            needed = f"{ratio:.2f}" if ratio else ""
+        if name in held_out:
+            scores = " | ".join(with_tokens_needed(name, losses, plan) for losses in (held_out, last_eighth))
             costs = "; ".join(f"{part / 1000:.1f}" for part in bytes_per_token(s)) if s.experts else ""
-            print(f"| `{name}` | {active_weights(s) / 1e6:.1f}M | {losses[name]:.3f} | {needed} | {costs} |")
+            print(f"| `{name}` | {scores} | {costs} |")
 
 
 if __name__ == "__main__":
