@@ -45,6 +45,7 @@ into incomplete ones.
 ## What it gave
 
 - The four tests and the one of the lost order pass, as tests of the name.
+- The drill that fills the disks ends at 4,484,852 bytes of the 4,500,000. The release before it ends at 4,502,159 again.
 - Five nodes' folders from 1.0.0-rc.1 (one council) and from 1.0.0-rc.2 (two) were killed just after a snapshot and started
   again. Each listed its five snapshots as complete within 22 and 27 s. The four that the old release had exported gave the same
   weights and versions, by id and by name. After every log was deleted and the councils founded anew, the two ordered ones
