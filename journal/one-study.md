@@ -6,7 +6,7 @@ no graphics card could be had, so its CUDA path has never run, and every figure 
 
 **Result, at width 128 and 1.3M tokens.** The experts could not be told from a dense model with the same active
 weights. The swarm's delays and compressions together need 2.2 to 2.8 times the tokens. The form that stock programs
-load needs about 1.7 times, and 1.3 to 1.4 times with one short convolution.
+load needs about 1.7 times, and 1.1 to 1.25 times with four short convolutions.
 
 ## The problem
 
@@ -30,7 +30,7 @@ The tests failed when we changed ALiBi's slopes, cut the gate's gradient, ranked
 
 [`plan-small.toml`](../scripts/study/plan-small.toml): width 128, 8 layers in 4 rounds, 128 experts of 64 × 352 × 64,
 a context of 128, a BPE vocabulary of 4,096, and 160 turnarounds of 8,192 tokens. Every run has 2.3M active weights,
-and none fewer than `loom`. A run took 15 to 32 minutes on a share of one core of a crowded machine.
+and none fewer than `loom`. A run took about 15 to 30 minutes on a share of one core of a crowded machine.
 
 Losses are nats a token. "Tokens needed" is a run's tokens over those with which `loom` reaches the same loss, by
 interpolating between `quarter`, `half` and `loom`. Bytes are calculated for the same shape at width 1,024. They are
@@ -45,8 +45,12 @@ for 8 layers, so the real `loom`'s calls are twice these: it has 18.4, 1.0 and 5
 | `dense` | 2.642 | 1.06 | 3.824 | 1.03 |  |
 | `dense-faster` | 2.708 | 1.20 | 3.938 | 1.28 |  |
 | `taxed` | 3.012 | 2.19 | 4.394 | 2.75 | 9.2; 0.8; 4.4 |
+| `taxed-rank8` | 2.928 | 1.84 | 4.228 | 2.17 | 9.2; 3.1; 4.4 |
+| `ends` | 2.591 | | 3.791 | | 9.2; 0.8; 4.4 |
 | `stock` | 2.875 | 1.66 | 4.103 | 1.76 | 9.2; 0.8; 4.4 |
 | `stock-conv1` | 2.757 | 1.32 | 3.982 | 1.39 | 9.2; 0.8; 4.4 |
+| `stock-conv4` | 2.659 | 1.09 | 3.924 | 1.25 | 9.2; 0.8; 4.4 |
+| `hosts2` | 2.766 | 1.34 | 4.003 | 1.45 | 4.6; 0.8; 4.4 |
 | `loom` | 2.614 | 1.00 | 3.810 | 1.00 | 9.2; 0.8; 4.4 |
 
 | run | how it differs from `loom` |
@@ -54,6 +58,7 @@ for 8 layers, so the real `loom`'s calls are twice these: it has 18.4, 1.0 and 5
 | `-faster`; `-seed2` | twice the learning rates; other initial weights and order of text |
 | `dense` | a local feed-forward block in every layer, in place of experts; the same optimizer, on whole matrices |
 | `taxed` | gradients a turnaround late, calls at 3, 3, 2 and 1 bits, a tenth of calls lost each way, pushes of rank 2, and 2.8% of the trunk changing in a turnaround |
+| `-rank8` | pushes of rank 8 |
 | `ends` | experts only at the 4 round ends, top-4 of 32, beside a small local block |
 | `stock` | `ends` with sigmoid scores, no head bias and no positions, as `nemotron_h` |
 | `-conv1`; `-conv4` | `stock` with one convolution of width 128; with four of width 48 |
@@ -73,22 +78,29 @@ unseen too. That one is unfair to `taxed`, whose calls are lossy there and whose
   to 0.11. Half was not run. With half a token for each active weight, a model has no use for more weights, so this is
   no evidence for the experts or against them.
 - **The swarm's costs** are far larger than that lead. They were not run one at a time here.
-- **The stock form** lost 0.26 to 0.29, and one convolution won back 0.12 of that for no more weights.
+- **Pushes of rank 8** won back 0.08 to 0.17 of those costs: 16 to 21% fewer tokens, for 16% more bytes here, and 12% more
+  in `loom`, saves aside.
+- **Experts only at the round ends** cost nothing: they led by 0.02.
+- **The stock form** lost 0.28 to 0.31 against `ends`. For no more weights, one convolution won back 0.12 of that, and four
+  narrow ones 0.18 to 0.22. So we blame the missing positions, though sigmoid scores and the head's bias changed with them.
+- **Two experts to a visit** halved the calls' bytes and cost 0.01 to 0.02, which is noise. But a toy that gains nothing
+  from its experts flatters every cut to them.
 
 ## Recommendation
 
-This is argued, and only the first point rests on these runs.
+The toy suggests these, and the rest is argument.
 
-1. **Don't adopt the stock form without a source of positions.** It is over the 10% that we would pay for it. Some of
-   the gap may close in a longer run, but at width 512 rotary positions were still a third of a bit behind ALiBi after
-   20M tokens ([word tokens](word-tokens.md#at-width-512-and-1024)). Try a convolution before every attention block
-   (`stock-conv16`), and then a Mamba block whose state is used, since its decay is much like ALiBi's.
-2. **Make the architecture a description** with sites, positions, convolutions and groups as separate settings. Then
-   ours and the stock form are two values of it, and the choice can wait for the card.
-3. **For fewer bytes, try narrower inputs and groups together with the round ends.** Either halves the calls. A group
-   must live on one host, though: with groups of 16, only 256 of 4,000 volunteers would host, each with 16 times the
-   traffic. Narrower inputs change nothing about placement, so they win a tie.
-4. **Buy the trunk's rank before its deltas.** Rank 8 adds 3 KB a token to `loom`'s 25, and four times the share adds 13.
+1. **Build the stock form, with experts at the round ends and several convolutions.** Four leave it at or above the 10% that
+   we would pay for it, and more helped, so try one before every attention block (`stock-conv16`). Then try a Mamba block
+   whose state is used, since its decay is much like ALiBi's. A context of 128 may flatter it: at 1,024, even rotary
+   positions were a third of a bit behind ALiBi ([word tokens](word-tokens.md#at-width-512-and-1024)).
+2. **The second to build is `ends` with ALiBi.** Make sites, positions, convolutions and groups separate settings of one
+   description. Then the two are values of it, and the choice can wait for a card.
+3. **Halve the calls' bytes,** by groups or by narrower inputs, which were not run. A group must live on one host: with
+   groups of 16, only 256 of 4,000 volunteers would host, each with 16 times the rows. Narrower inputs change nothing about
+   placement, so they win a tie.
+4. **Try rank 8 for pushes first,** which adds 3 KB a token to `loom`'s 25. Four times the deltas' share would add 13, and
+   its gain is unknown. The toy overstates what a low rank costs if a real swarm's many trainers average the error away.
 
 ## Not run
 
