@@ -31,5 +31,14 @@ are bit for bit those of the earlier code, and greedy, beam and assisted generat
 export of 1.0.0-rc.2, the accumulated loss went from 18.713 to the one batch's 2.339, its gradient norm from 7.082 to
 0.885, and a packed example's largest error from 2.48 to 0.000001.
 
+**Found by a second reader,** with other collators and `Trainer` settings:
+
+- With `label_smoothing_factor`, `Trainer` shifts the labels only for classes in its own table of causal models. Ours was
+  not there, so it was silently taught to copy its input: a loss of 4.466 where the right one is 4.281. It now enters itself.
+- Under autocast, as with `bf16=True`, a model with narrower experts crashed, and any other chose experts by 16-bit scores.
+- Examples with padding between them and positions that start at 2 saw each other, with logits up to 5.1 off.
+
+Padding with four kinds of position, beam, prompt-lookup and chunked generation, and LoRA with accumulation were right.
+
 **Still refused:** attention weights, router logits, 4D masks and the static cache. An export carries its own code, so an
 older one is mended by exporting again, or by copying in the two Python files.

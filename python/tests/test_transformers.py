@@ -122,3 +122,26 @@ def test_the_usual_arguments_work(model):
 def test_any_other_argument_is_refused_by_name(name, value):
     with pytest.raises((TypeError, ValueError), match=name):
         random_model()(FIRST, **{name: value})
+
+
+def test_label_smoothing_scores_each_token_against_the_next(tmp_path):
+    model, data = random_model(), [dict(input_ids=FIRST[0], labels=FIRST[0])]
+    loss = torch.nn.functional.cross_entropy(model(FIRST).logits[0, :-1], FIRST[0, 1:], label_smoothing=0.1)
+    trainer = Trainer(model, TrainingArguments(tmp_path, use_cpu=True, label_smoothing_factor=0.1))
+    assert trainer.evaluate(data)["eval_loss"] == pytest.approx(loss.item(), rel=1e-4)
+
+
+def test_mixed_precision_trains_and_routes_in_32_bits(model, monkeypatch):
+    layer, expected = model.model.layers[0], model(FIRST, labels=FIRST).loss.item()
+    route, gates = layer.route, []
+    monkeypatch.setattr(layer, "route", lambda gate, bias: gates.append(gate.dtype) or route(gate, bias))
+    with torch.autocast("cpu", torch.bfloat16):
+        loss = model(FIRST, labels=FIRST).loss
+    loss.backward()
+    assert loss.item() == pytest.approx(expected, rel=0.05) and gates == [torch.float32]
+
+
+def test_padding_may_part_examples_whose_positions_start_above_zero(model):
+    tokens, positions = torch.tensor([[5, 9, 2, 0, 0, 11, 3]]), torch.tensor([[2, 3, 4, 1, 1, 2, 3]])
+    logits = model(tokens, (tokens != 0).long(), position_ids=positions).logits
+    assert_close(logits[tokens != 0], alone(model, [5, 9, 2], [11, 3]))

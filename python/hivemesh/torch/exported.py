@@ -230,11 +230,12 @@ class Layer(nn.Module):
         """The stream after attention, and the experts' reply to it; both `[B, T, W]`."""
         h = h + self.attend(rms_norm(h), attention_bias, cache)
         x = rms_norm(h).flatten(0, 1)
-        chosen, scores = self.route(
-            functional.linear(x.float(), self.gate.float()), routing_bias[self.slab].flatten()
-        )
+        # Rounded scores would choose other experts.
+        with torch.autocast(x.device.type, enabled=False):
+            gate = functional.linear(x.float(), self.gate.float())
+        chosen, scores = self.route(gate, routing_bias[self.slab].flatten())
         x, weights = project(x, self.down), scores.softmax(1).to(x.dtype)
-        mixed = torch.zeros_like(x)  # [N, E]
+        mixed = torch.zeros_like(x, dtype=weights.dtype)  # [N, E]
         for expert in chosen.unique().tolist():
             rows, ranks = (chosen == expert).nonzero(as_tuple=True)
             reply = experts.get_submodule(self.expert_names[expert])(x[rows])

@@ -16,9 +16,13 @@ from transformers import Cache, DynamicCache, GenerationMixin, PretrainedConfig,
 from transformers.cache_utils import DynamicLayer
 from transformers.masking_utils import find_packed_sequence_indices
 from transformers.modeling_outputs import CausalLMOutputWithPast
+from transformers.models.auto.modeling_auto import MODEL_FOR_CAUSAL_LM_MAPPING_NAMES
 from transformers.utils import can_return_tuple
 
-from .exported import REPLACED, ExportedModel, identity_of, no_cache, rms_norm
+from .exported import REPLACED, ExportedModel, identity_of, no_cache, previous_places, rms_norm
+
+# With label smoothing, `Trainer` shifts the labels only for models in this table, and others learn to copy.
+MODEL_FOR_CAUSAL_LM_MAPPING_NAMES["hivemesh"] = "HivemeshForCausalLM"
 
 # Arguments of `transformers`' own loss.
 LOSS_OPTIONS = ("num_items_in_batch", "ignore_index", "shift_labels")
@@ -179,6 +183,10 @@ def packed_examples(
         if (indices := find_packed_sequence_indices(position_ids)) is not None:
             # The positions of padding are arbitrary, so a jump from there means nothing.
             new_starts[:, 1:] |= (indices.diff() != 0) & new_is_token[:, :-1]
+            # But across padding, only a new example's position fails to rise.
+            places = torch.arange(1, 1 + length, device=is_token.device).expand_as(new_is_token)
+            previous, positions = previous_places(places, new_is_token, None), position_ids.expand_as(places)
+            new_starts |= (previous > 0) & (positions <= positions.gather(1, (previous - 1).clamp(min=0)))
     if seq_idx is not None:
         new_starts[:, 1:] |= seq_idx.diff() != 0
     if ends is not None:
