@@ -211,13 +211,14 @@ def test_an_export_that_is_replaced_between_two_of_its_files_is_refused(
     assert not any(weights.any() for weights in load(folder).parameters())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its code is in its own folder")
-def test_known_bug_an_older_exports_code_notices_that_it_is_replaced(exported, tmp_path, monkeypatch):
+def test_our_loader_refuses_a_replaced_export_whose_own_code_would_not(exported, tmp_path, monkeypatch):
     older = shutil.copytree(exported[0].with_name("compact"), tmp_path / "older/compact")
     with open(older / "modeling_hivemesh.py", "a") as code:
         code.write("del HivemeshForCausalLM.from_pretrained\n")
+    with open(older / "exported.py", "a") as code:
+        code.write("identity_of = lambda folder: []\n")
     test_an_export_that_is_replaced_between_two_of_its_files_is_refused(
-        [older], tmp_path, monkeypatch, "transformers"
+        [older], tmp_path, monkeypatch, "load_export"
     )
 
 
