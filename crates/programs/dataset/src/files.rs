@@ -1,5 +1,7 @@
 //! Which files of a folder are its data.
 
+use std::borrow::Cow;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -15,12 +17,16 @@ const METADATA: [&str; 5] =
 const TRAINING_SPLITS: [&str; 2] = ["train", "training"];
 const SCORING_SPLITS: [&str; 8] =
     ["dev", "eval", "evaluation", "test", "testing", "val", "valid", "validation"];
+/// Words that may stand beside a split's name, as in `test-00001-of-00008` or `training_set`.
+const FILLERS: [&str; 5] = ["data", "of", "set", "shard", "split"];
 
 #[derive(Debug)]
 pub(crate) struct DataFile {
     pub path: PathBuf,
     pub bytes: u64,
     pub modified: SystemTime,
+    /// Prose is then given byte for byte, with no end after it.
+    pub is_verbatim: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,6 +42,14 @@ pub(crate) enum TableFormat {
 enum Split {
     Training,
     Scoring,
+}
+
+impl Split {
+    /// A name with both kinds of word, such as `train_val`, is for training.
+    fn among(words: &[String]) -> Option<Self> {
+        let has = |names: &[&str]| words.iter().any(|word| names.contains(&word.as_str()));
+        has(&TRAINING_SPLITS).then_some(Self::Training).or(has(&SCORING_SPLITS).then_some(Self::Scoring))
+    }
 }
 
 /// The files to read, in order of their names, and those that are left out.
@@ -60,14 +74,23 @@ impl DataFile {
         self.path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
     }
 
-    /// Hugging Face finds a split by a word in a file's path, as in `test/0.parquet` or `c4-train.01.json.gz`.
-    /// Of several, as in `train_test_split/test.csv`, the last counts.
-    fn split(&self, root: &Path) -> Option<Split> {
-        let path = self.path.strip_prefix(root).unwrap_or(&self.path).to_string_lossy().to_ascii_lowercase();
-        path.rsplit(|letter: char| !letter.is_ascii_alphabetic()).find_map(|word| {
-            let training = TRAINING_SPLITS.contains(&word).then_some(Split::Training);
-            training.or(SCORING_SPLITS.contains(&word).then_some(Split::Scoring))
+    /// The split after which it or a folder above it is wholly named, as `test/0.parquet` is and `dev-docs.jsonl` isn't.
+    fn named_split(&self, root: &Path) -> Option<Split> {
+        self.names_upward(root).find_map(|name| {
+            let mut words = words_of(name.split('.').next()?);
+            words.retain(|word| !FILLERS.contains(&word.as_str()));
+            Split::among(&words).filter(|_| words.len() == 1)
         })
+    }
+
+    /// Failing that, any word of its path will do, as for Hugging Face: `c4-train.01.json.gz`.
+    fn split(&self, root: &Path) -> Option<Split> {
+        self.named_split(root)
+            .or_else(|| self.names_upward(root).find_map(|name| Split::among(&words_of(&name))))
+    }
+
+    fn names_upward(&self, root: &Path) -> impl Iterator<Item = Cow<'_, str>> {
+        self.path.strip_prefix(root).unwrap_or(&self.path).iter().rev().map(OsStr::to_string_lossy)
     }
 
     fn lacks(&self, column: &str) -> bool {
@@ -76,43 +99,84 @@ impl DataFile {
     }
 }
 
-/// A folder that is mostly tables, or has Hugging Face's `.gitattributes`, is a dataset's: its card, scripts
-/// and test splits are not for training. Nor are the test splits of a folder of text that is mostly in splits.
-/// In any other folder only hidden files are passed over.
-pub(crate) fn list(root: &Path, column: &str) -> Result<FileList, DatasetError> {
-    let mut files = Vec::new();
-    walk(root, &mut files)?;
-    if !root.is_dir() {
-        return Ok((files, Vec::new()));
-    }
-    let is_mostly = |holds: &dyn Fn(&DataFile) -> bool| {
-        let size =
-            |wanted| files.iter().filter(|file| holds(file) == wanted).map(|file| file.bytes).sum::<u64>();
-        size(true) > size(false)
-    };
-    let is_metadata = |file: &DataFile| METADATA.contains(&file.name());
-    let is_table = |file: &DataFile| file.table().is_some() && !is_metadata(file);
-    let is_delimited = |file: &DataFile| file.table() == Some(TableFormat::Delimited);
-    let (is_of_tables, is_of_other_tables) =
-        (is_mostly(&is_table), is_mostly(&|file| is_table(file) && !is_delimited(file)));
-    let is_dataset = is_of_tables || root.join(".gitattributes").exists();
-    let is_in_splits = is_mostly(&|file| file.split(root).is_some())
-        && files.iter().any(|file| file.split(root) == Some(Split::Training));
-
-    let (mut rows, mut left_out): FileList = files.into_iter().partition(|file| match is_of_tables {
-        // Beside parquet or JSONL, a CSV without the text is an index or a summary.
-        true => is_table(file) && !(is_of_other_tables && is_delimited(file) && file.lacks(column)),
-        false => !(is_dataset && is_metadata(file)),
-    });
-    let is_for_scoring = |file: &DataFile| file.split(root) == Some(Split::Scoring);
-    // Whoever gives a folder of nothing but test splits means those.
-    if (is_dataset || is_in_splits) && !rows.iter().all(is_for_scoring) {
-        left_out.extend(rows.extract_if(.., |file| is_for_scoring(file)));
-    }
-    Ok((rows, left_out))
+fn words_of(name: &str) -> Vec<String> {
+    let words = name.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty());
+    words.map(str::to_lowercase).collect()
 }
 
-/// The same, but leaving out the files of the held-out text too.
+/// The files to train on.
+fn list(root: &Path, column: &str) -> Result<FileList, DatasetError> {
+    let Folder { mut files, mut left_out, is_of_tables, is_dataset } = Folder::open(root, column)?;
+    let is_for_training = |file: &DataFile| file.split(root) == Some(Split::Training);
+    // A source tree may have a `test/` and a small `train.py`.
+    let has_splits =
+        files.iter().any(is_for_training) && (is_dataset || share(&files, is_for_training) > 1.0 / 3.0);
+    let is_for_scoring = |file: &DataFile| match has_splits {
+        true => file.split(root) == Some(Split::Scoring),
+        false => is_of_tables && file.named_split(root) == Some(Split::Scoring),
+    };
+    // Whoever gives a folder of nothing but test splits means those.
+    if !files.iter().all(is_for_scoring) {
+        left_out.extend(files.extract_if(.., |file| is_for_scoring(file)));
+    }
+    Ok((files, left_out))
+}
+
+/// The files to score. Of a dataset with both kinds of split, those are not the training ones.
+pub(crate) fn list_held_out(root: &Path, column: &str) -> Result<Vec<DataFile>, DatasetError> {
+    let Folder { mut files, is_dataset, .. } = Folder::open(root, column)?;
+    if is_dataset && files.iter().any(|file| file.split(root) == Some(Split::Scoring)) {
+        files.retain(|file| file.split(root) != Some(Split::Training));
+    }
+    Ok(files)
+}
+
+struct Folder {
+    /// Those that hold documents, of any split.
+    files: Vec<DataFile>,
+    left_out: Vec<DataFile>,
+    is_of_tables: bool,
+    /// It is mostly tables, or has Hugging Face's `.gitattributes`. Its card and scripts are then no documents.
+    is_dataset: bool,
+}
+
+impl Folder {
+    fn open(root: &Path, column: &str) -> Result<Self, DatasetError> {
+        let mut files = Vec::new();
+        walk(root, &mut files)?;
+        let is_metadata = |file: &DataFile| METADATA.contains(&file.name());
+        let is_table = |file: &DataFile| file.table().is_some() && !is_metadata(file);
+        let is_delimited = |file: &DataFile| file.table() == Some(TableFormat::Delimited);
+        if !root.is_dir() {
+            return Ok(Self { files, left_out: Vec::new(), is_of_tables: false, is_dataset: false });
+        }
+        // Beside other data, a CSV without the text is an index or a fixture. If most is such, the column is wrong.
+        let is_index = |file: &DataFile| is_delimited(file) && file.lacks(column);
+        let mut left_out = Vec::new();
+        if share(&files, is_index) <= 0.5 {
+            left_out.extend(files.extract_if(.., |file| is_index(file)));
+        }
+        let has_attributes = root.join(".gitattributes").exists();
+        let is_of_tables = share(&files, is_table) > 0.5;
+        let is_dataset = is_of_tables || has_attributes;
+        // People keep a spreadsheet beside their other texts, so a CSV alone doesn't make scripts of those.
+        let has_only_tables = is_of_tables
+            && (has_attributes || share(&files, |file| is_table(file) && !is_delimited(file)) > 0.5);
+        left_out.extend(files.extract_if(.., |file| match has_only_tables {
+            true => !is_table(file),
+            false => is_dataset && is_metadata(file),
+        }));
+        Ok(Self { files, left_out, is_of_tables, is_dataset })
+    }
+}
+
+/// By their bytes.
+fn share(files: &[DataFile], holds: impl Fn(&DataFile) -> bool) -> f64 {
+    let all: u64 = files.iter().map(|file| file.bytes).sum();
+    files.iter().filter(|file| holds(file)).map(|file| file.bytes).sum::<u64>() as f64 / all.max(1) as f64
+}
+
+/// The files to train on, of which none is of the held-out text.
 pub(crate) fn list_without(
     root: &Path,
     held_out: Option<&Path>,
@@ -121,7 +185,7 @@ pub(crate) fn list_without(
     let (mut files, mut left_out) = list(root, column)?;
     if let Some(held_out) = held_out {
         let paths =
-            Vec::from_iter(list(held_out, column)?.0.iter().flat_map(|file| file.path.canonicalize()));
+            Vec::from_iter(list_held_out(held_out, column)?.iter().flat_map(|file| file.path.canonicalize()));
         left_out.extend(
             files.extract_if(.., |file| file.path.canonicalize().is_ok_and(|path| paths.contains(&path))),
         );
@@ -138,7 +202,7 @@ fn walk(path: &Path, files: &mut Vec<DataFile>) -> Result<(), DatasetError> {
             return Err(DatasetError::Tokens(path.into()));
         }
         let modified = metadata.modified().map_err(unreadable)?;
-        files.push(DataFile { path: path.into(), bytes: metadata.len(), modified });
+        files.push(DataFile { path: path.into(), bytes: metadata.len(), modified, is_verbatim: false });
         return Ok(());
     }
     let mut entries =

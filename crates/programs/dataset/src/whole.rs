@@ -1,13 +1,16 @@
 //! Data that is read into memory whole: held-out text, and the corpora of the lab and the simulator.
+//!
+//! `eval` and the lab take text files byte for byte, end to end, so that a score is of exactly those bytes.
 
 use std::path::Path;
 use std::thread;
 
 use hivemesh_corpus::Text;
 
+use crate::DatasetError;
+use crate::files::{self, DataFile};
 use crate::read::read;
 use crate::stream::{Cursor, TextStream};
-use crate::{DatasetError, END_OF_TEXT, files};
 
 /// Its held-out 2% is then a few of `tiny`'s contexts.
 pub(crate) const TEXT_BYTES_MIN: u64 = 10_000;
@@ -15,7 +18,7 @@ pub(crate) const TEXT_BYTES_MIN: u64 = 10_000;
 /// The documents of `data`, in the order in which `init` takes them. The last 2% is held out, unless
 /// `held_out` names other text for that.
 pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<Text, DatasetError> {
-    let (files, _) = files::list_without(data, held_out, column)?;
+    let files = verbatim(files::list_without(data, held_out, column)?.0);
     let mut all = Vec::new();
     thread::scope(|scope| {
         let mut stream = TextStream::start(scope, &files, column, Cursor::default(), 0);
@@ -24,7 +27,7 @@ pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<T
         }
         Ok::<_, DatasetError>(())
     })?;
-    let all = finish(data, all)?;
+    let all = unless_empty(data, all)?;
     if (all.len() as u64) < TEXT_BYTES_MIN {
         return Err(DatasetError::TooShortToSplit(data.into(), all.len()));
     }
@@ -34,24 +37,27 @@ pub fn load_text(data: &Path, held_out: Option<&Path>, column: &str) -> Result<T
     })
 }
 
-/// Text to score, as `init --held-out` reads it.
+/// Text to score.
 pub fn read_text(path: &Path, column: &str) -> Result<Vec<u8>, DatasetError> {
-    finish(path, read_documents(path, column, usize::MAX)?)
+    unless_empty(path, join(path, verbatim(files::list_held_out(path, column)?), column, usize::MAX)?)
 }
 
-/// A lone document has no other to be parted from, so a text file is scored on exactly its own bytes.
-fn finish(path: &Path, mut documents: Vec<u8>) -> Result<Vec<u8>, DatasetError> {
-    let first_end =
-        memchr::memchr(END_OF_TEXT, &documents).ok_or_else(|| DatasetError::Empty(path.into()))?;
-    if first_end + 1 == documents.len() {
-        documents.pop();
-    }
-    Ok(documents)
-}
-
+/// The same for a corpus, in which every document has an end.
 pub(crate) fn read_documents(path: &Path, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
+    join(path, files::list_held_out(path, column)?, column, bytes_max)
+}
+
+fn verbatim(files: Vec<DataFile>) -> Vec<DataFile> {
+    files.into_iter().map(|file| DataFile { is_verbatim: true, ..file }).collect()
+}
+
+fn unless_empty(path: &Path, text: Vec<u8>) -> Result<Vec<u8>, DatasetError> {
+    if text.is_empty() { Err(DatasetError::Empty(path.into())) } else { Ok(text) }
+}
+
+fn join(path: &Path, files: Vec<DataFile>, column: &str, bytes_max: usize) -> Result<Vec<u8>, DatasetError> {
     let mut text = Vec::new();
-    for file in files::list(path, column)?.0 {
+    for file in files {
         read(&file, column, &mut |chunk| {
             text.extend(chunk.text);
             text.len() <= bytes_max

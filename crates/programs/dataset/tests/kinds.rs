@@ -113,12 +113,11 @@ fn a_long_text_keeps_its_few_stray_bytes_and_its_last_2_percent_is_held_out() {
 
 #[test]
 fn a_folder_is_read_in_order_without_its_hidden_and_its_held_out_files() {
-    let folder = folder_of(&[("2.gz", &gzip(&[b'b'; 199])), ("1.txt", &[b'a'; 9_799]), (".hidden", b"x")]);
+    let folder = folder_of(&[("2.gz", &gzip(&[b'b'; 200])), ("1.txt", &[b'a'; 9_800]), (".hidden", b"x")]);
     let text = load_text(folder.path(), None, "text").unwrap();
-    assert!(text.train == [&[b'a'; 9_799][..], b"\x03"].concat());
-    assert!(text.held_out == [&[b'b'; 199][..], b"\x03"].concat());
+    assert!(text.train == [b'a'; 9_800][..] && text.held_out == [b'b'; 200][..]);
     let held_out = load_text(folder.path(), Some(&folder.path().join("2.gz")), "text");
-    assert!(matches!(held_out, Err(DatasetError::TooShortToSplit(_, 9_799))));
+    assert!(matches!(held_out, Err(DatasetError::TooShortToSplit(_, 9_800))));
     assert!(matches!(
         load_text(&folder.path().join("none"), None, "text"),
         Err(DatasetError::Unreadable(..))
@@ -143,15 +142,69 @@ fn no_test_split_is_trained_on() {
         ("a-great-many-rows.jsonl index.tsv more.csv", "a-great-many-rows.jsonl more.csv"),
     ];
     for (names, expected) in folders {
-        let content = |name: &str| match name.rsplit('.').next() {
-            Some("jsonl") => format!("{{\"text\": \"{name}\"}}"),
-            Some("csv") => format!("text\n{name}"),
-            Some("tsv") => "file\trows".into(),
-            _ => name.into(),
-        };
-        let files = Vec::from_iter(names.split(' ').map(|name| (name, content(name))));
-        let folder = folder_of(&Vec::from_iter(files.iter().map(|(name, text)| (*name, text.as_bytes()))));
-        let text = String::from_utf8(read_text(folder.path(), "text").unwrap()).unwrap();
-        assert_eq!(text.replace('\x03', " ").trim_end(), expected);
+        assert_eq!(names_read(names, false), expected);
     }
+}
+
+#[test]
+fn sound_files_are_trained_on_though_their_names_have_a_splits_word() {
+    for names in [
+        "corpus.jsonl dev-docs.jsonl unit-testing.jsonl",
+        "train/a.jsonl train/dev-docs.jsonl",
+        ".gitattributes src/main.c test/main.c",
+        "test/first-case.py test/second-case.py train.py",
+        "notes.txt the-longest-of-all-the-texts.csv",
+    ] {
+        assert_eq!(names_read(names, false), names.trim_start_matches(".gitattributes "));
+    }
+    let source_tree = "src/a-long-program.c test/fixture.tsv";
+    assert_eq!(names_read(source_tree, false), "src/a-long-program.c");
+}
+
+#[test]
+fn no_test_split_is_left_out_of_text_to_score() {
+    assert_eq!(names_read("news.jsonl test.jsonl", true), "news.jsonl test.jsonl");
+    assert_eq!(names_read("test.jsonl train.jsonl", true), "test.jsonl");
+    assert_eq!(names_read("train.jsonl", true), "train.jsonl");
+}
+
+#[test]
+fn text_to_score_keeps_the_ends_that_it_has() {
+    assert_eq!(
+        read("held-out.txt", b"one document\x03and another\x03").as_deref(),
+        Ok("one document¶and another¶")
+    );
+}
+
+#[test]
+fn a_few_bad_bytes_are_borne_wherever_they_are() {
+    let mut early = b"the stock market ".repeat(50_000);
+    early[100..105].fill(0x92);
+    let mut russian = "сова видит кота ".repeat(300).into_bytes();
+    russian[1001] = b' ';
+    for text in [early, russian, "cut off at a “".as_bytes()[..15].to_vec()] {
+        assert!(read_text(&folder_of(&[("a.txt", &text)]).path().join("a.txt"), "text").unwrap() == text);
+    }
+}
+
+/// Which of these files of a folder are read. Each holds its name, and a TSV has no column of text.
+fn names_read(names: &str, is_held_out: bool) -> String {
+    let content = |name: &str| match (name.rsplit('.').next(), format!("{name} ").repeat(2000)) {
+        (Some("jsonl"), text) => format!("{{\"text\": \"{text}\"}}"),
+        (Some("csv"), text) => format!("text\n{text}"),
+        (Some("tsv"), _) => "file\trows".into(),
+        (_, text) => text,
+    };
+    let files = Vec::from_iter(names.split(' ').map(|name| (name, content(name))));
+    let folder = folder_of(&Vec::from_iter(files.iter().map(|(name, text)| (*name, text.as_bytes()))));
+    let text = match is_held_out {
+        true => read_text(folder.path(), "text").unwrap(),
+        false => {
+            load_text(folder.path(), None, "text").map(|text| [text.train, text.held_out].concat()).unwrap()
+        }
+    };
+    let text = String::from_utf8(text).unwrap().replace('\x03', " ");
+    let mut read = Vec::from_iter(text.split_whitespace());
+    read.dedup();
+    read.join(" ")
 }

@@ -131,6 +131,7 @@ fn eval_reads_a_table_as_init_does() {
     until("it is exported", || workspace.output("export model --dir founder").status.success());
 
     assert_eq!(workspace.json("eval model --data yak.jsonl --column body"), workspace.json("eval model"));
+    assert_eq!(workspace.json("eval model --held-out model/held-out.txt"), workspace.json("eval model"));
     let score = workspace.json("eval model --held-out rows.jsonl --column body");
     assert_eq!(score["bytes"], "a \"yak\"\x03an elk\x03".len());
     assert_eq!(workspace.json("eval model --held-out rows.csv --column body"), score);

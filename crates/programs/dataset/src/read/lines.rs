@@ -12,6 +12,10 @@ use crate::error::Problem;
 /// A text may have one NUL, or one byte that is not UTF-8, in so many. Old collections have a few: GCIDE has
 /// three in 40 MB. Text in another encoding has one for every accent and curly quote.
 const BYTES_PER_STRAY: usize = 100_000;
+/// And one more for so many sound letters beyond ASCII, of which text in another encoding has hardly any.
+const LETTERS_PER_STRAY: usize = 100;
+/// The allowance is the whole file's, but one that is so far over it is not read to its end.
+const STRAYS_AHEAD_MAX: usize = 1000;
 
 pub(super) fn begins_as_jsonl(start: &[u8]) -> bool {
     let first_line = start.trim_ascii_start().split(|&byte| byte == b'\n').next().unwrap_or_default();
@@ -62,7 +66,8 @@ pub(super) fn jsonl(
 
 /// The whole file is one document.
 pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker) -> Result<(), Problem> {
-    let (mut text, mut bytes, mut strays_seen) = (Vec::new(), 0, 0);
+    let (mut text, mut bytes, mut letters) = (Vec::new(), 0, 0);
+    let (mut strays_seen, mut first_stray) = (0, None);
     let count_lines = |text: &[u8]| text.iter().filter(|&&byte| byte == b'\n').count() as u64;
     loop {
         let outcome = reader.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut text);
@@ -71,20 +76,28 @@ pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker
                 < CHUNK_BYTES;
         let rest = text.split_off(if is_last { text.len() } else { cut_before(&text, text.len() - 1) });
         bytes += text.len();
-        for at in strays(&text) {
+        letters += letters_beyond_ascii(&text);
+        for at in strays(if is_last { without_cut_letter(&text) } else { &text }) {
             strays_seen += 1;
-            if strays_seen > bytes / BYTES_PER_STRAY {
-                chunker.rows += count_lines(&text[..at]);
-                return Err(if text.contains(&0) { Problem::Nul } else { Problem::NotUtf8 });
-            }
+            first_stray.get_or_insert_with(|| (chunker.rows + count_lines(&text[..at]), text.contains(&0)));
+        }
+        let allowed = bytes / BYTES_PER_STRAY + letters / LETTERS_PER_STRAY;
+        if let Some((row, has_nul)) = first_stray
+            && strays_seen > allowed + if is_last { 0 } else { STRAYS_AHEAD_MAX }
+        {
+            chunker.rows = row;
+            return Err(if has_nul { Problem::Nul } else { Problem::NotUtf8 });
         }
         if has_many_controls(&text) {
             return Err(Problem::NotText);
         }
-        chunker.append(&text);
+        match chunker.is_verbatim {
+            true => chunker.chunk.text.extend(&text),
+            false => chunker.append(&text),
+        }
         chunker.rows += count_lines(&text);
         if is_last {
-            if bytes > 0 {
+            if bytes > 0 && !chunker.is_verbatim {
                 chunker.end_document();
             }
             return Ok(());
@@ -93,6 +106,15 @@ pub(super) fn text(mut file: &File, mut reader: impl Read, chunker: &mut Chunker
         chunker.send()?;
         text = rest;
     }
+}
+
+fn letters_beyond_ascii(text: &[u8]) -> usize {
+    text.utf8_chunks().map(|chunk| chunk.valid().bytes().filter(|&byte| byte >= 0xc0).count()).sum()
+}
+
+/// `head -c` may end a file in the middle of a letter.
+fn without_cut_letter(text: &[u8]) -> &[u8] {
+    &text[..text.len() - text.utf8_chunks().last().map_or(0, |chunk| chunk.invalid().len())]
 }
 
 /// The places of NULs, and of bytes that are not UTF-8.

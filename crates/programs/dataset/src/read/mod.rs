@@ -32,6 +32,7 @@ pub(crate) struct Chunk {
 struct Chunker<'a> {
     chunk: Chunk,
     rows: u64,
+    is_verbatim: bool,
     /// How far into the file the reader is, and was when the last chunk went.
     position: u64,
     reported: u64,
@@ -51,7 +52,14 @@ pub(crate) fn read(
         file.rewind().map(|()| file)
     };
     let file = open(&mut head).map_err(DatasetError::unreadable(&data.path))?;
-    let mut chunker = Chunker { chunk: Chunk::default(), rows: 0, position: 0, reported: 0, take };
+    let mut chunker = Chunker {
+        chunk: Chunk::default(),
+        rows: 0,
+        is_verbatim: data.is_verbatim,
+        position: 0,
+        reported: 0,
+        take,
+    };
     let outcome = match data.table() {
         _ if head.starts_with(b"version https://git-lfs") => Err(Problem::LfsPointer),
         _ if head.starts_with(b"PAR1") => tables::parquet(file, column, &mut chunker),
