@@ -40,7 +40,7 @@ impl Capacity {
         let can_train = wants_to_train && budget_bytes.is_none_or(leaves_enough);
         let by_memory = budget_bytes.map_or(u64::MAX, |budget| budget - if can_train { training } else { 0 });
 
-        let disk_bytes = allowance.saves_disk_bytes(run.data.is_some()).unwrap_or(DISK_BYTES_DEFAULT);
+        let disk_bytes = allowance.saves_disk_bytes(run.corpus().is_some()).unwrap_or(DISK_BYTES_DEFAULT);
         let by_disk = footprint.model as f64 * disk_bytes as f64 / swarm_disk_bytes(&run.model) as f64;
         Self { budget_bytes, parts_bytes: by_memory.min(by_disk as u64), can_train }
     }

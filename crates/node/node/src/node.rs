@@ -133,7 +133,8 @@ impl Node {
             HostConfig { planned: run.planned(), peak_rate: Some(run.schedule.rate as f32) },
         );
         let corpus = start_corpus_store(&net, &dht, &run, &config);
-        let batches = config.batches.clone().or_else(|| Some(corpus.clone()? as Arc<dyn Batches>));
+        let text = corpus.clone().filter(|_| run.data.is_some());
+        let batches = config.batches.clone().or_else(|| Some(text? as Arc<dyn Batches>));
         let batches = batches.filter(|_| config.train && spec.dense_params.is_none());
         let room = Capacity::of(&run, &config.allowance, batches.is_some());
         world.memory().set_limit(room.budget_bytes);
@@ -454,7 +455,7 @@ impl Node {
 }
 
 fn start_corpus_store(net: &Net, dht: &Dht, run: &RunFile, config: &NodeConfig) -> Option<Arc<CorpusStore>> {
-    let data = run.data.as_ref().filter(|_| config.batches.is_none())?;
+    let data = run.corpus().filter(|_| config.batches.is_none())?;
     let corpus = CorpusStoreConfig {
         manifest: data.manifest,
         originals: config.corpus_originals.clone(),

@@ -39,6 +39,9 @@ pub struct RunFile {
     pub model: ModelSpec,
     /// Without a corpus, nodes only host, for trainers that bring their own data.
     pub data: Option<Data>,
+    /// In place of `data`: a corpus without text, which carries an import's tokenizer and contributors.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attachments: Option<Data>,
     #[serde(default)]
     pub snapshots: Retention,
     #[serde(default, skip_serializing_if = "Schedule::is_default")]
@@ -73,6 +76,11 @@ fn invalid(words: impl ToString) -> RunFileError {
 }
 
 impl RunFile {
+    /// The corpus that members keep, whether or not it has text.
+    pub fn corpus(&self) -> Option<&Data> {
+        self.data.as_ref().or(self.attachments.as_ref())
+    }
+
     pub fn new(name: impl Into<String>, model: ModelSpec) -> Self {
         Self {
             name: name.into(),
@@ -83,6 +91,7 @@ impl RunFile {
             recovery_key: None,
             model,
             data: None,
+            attachments: None,
             snapshots: Retention::default(),
             schedule: Schedule::default(),
             validation: None,

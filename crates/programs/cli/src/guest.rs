@@ -74,7 +74,7 @@ pub async fn connect(invite: &Invite) -> Result<Guest> {
 
 /// A replicated piece of the run's corpus, from its mirrors or its members.
 pub async fn piece(guest: &Guest, digest: Digest) -> Option<Bytes> {
-    let mirror = mirror::on_the_web(&guest.run.data.as_ref()?.urls);
+    let mirror = mirror::on_the_web(&guest.run.corpus()?.urls);
     tokio::time::timeout(PIECE_TIMEOUT, fetch_piece(&guest.net, &guest.dht, Some(&*mirror), digest))
         .await
         .ok()

@@ -236,7 +236,7 @@ impl OrganiserFolder {
         let path = self.dir.join(RUN_FILE);
         let text = fs::read_to_string(&path).with_context(|| format!("can't read {}", path.display()))?;
         let run = RunFile::from_toml(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
-        if let Some(data) = run.data.as_ref().filter(|data| data.urls.is_empty()) {
+        if let Some(data) = run.corpus().filter(|data| data.urls.is_empty()) {
             ensure!(
                 self.dir.join(CORPUS).join(data.manifest.file_name()).exists(),
                 "{} names a manifest that is not in {CORPUS}/; put back what `init` wrote, or run it again",

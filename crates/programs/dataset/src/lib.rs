@@ -3,6 +3,7 @@
 //! [`build`] is a pipeline with bounded queues: a few threads read files into chunks of text, every
 //! core encodes them, and one more thread stores each volume and notes how far it has come.
 
+mod attachments;
 mod build;
 mod cut;
 mod error;
@@ -14,6 +15,7 @@ mod stream;
 mod tokenizer;
 mod whole;
 
+pub use attachments::build_attachments;
 pub use build::{BuildJob, BuildProgress, Built, Input, SourceReport, build};
 pub use error::DatasetError;
 pub use read::TEXT_COLUMN;

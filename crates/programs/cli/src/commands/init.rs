@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use hivemesh_corpus::{Digest, Mix};
-use hivemesh_dataset::{BuildJob, Built, Input, TOKENIZER_FILE, Tokenizer};
+use hivemesh_dataset::{BuildJob, Built, Input, TOKENIZER_FILE, Tokenizer, build_attachments};
 use hivemesh_model::files::{Export, locate};
 use hivemesh_node::{Allowance, Capacity};
 use hivemesh_run::{Data, Invite, Organiser, RunFile, Schedule, Validation};
@@ -114,7 +114,7 @@ pub fn main(mut args: Args) -> Result<()> {
     run.import = import.transpose().inspect_err(|_| undo(&dir))?;
 
     let run_text = run_template::write(&run, &args.preset)?;
-    write(&dir, &run_text, &keys, &invite, corpus.is_some()).inspect_err(|_| undo(&dir))?;
+    write(&dir, &run_text, &keys, &invite, run.corpus().is_some()).inspect_err(|_| undo(&dir))?;
 
     if args.json {
         println!(
@@ -183,12 +183,14 @@ fn build_corpus(
 ) -> Result<Option<Built>> {
     let contributors = args.from.as_deref().map(contributors::of_export).transpose()?.unwrap_or_default();
     if args.data.is_empty() {
-        if !contributors.is_empty() {
-            eprintln!(
-                "Warning: without --data the run can't carry that model's contributors on, so keep their list."
-            );
+        run.validate()?;
+        if !contributors.is_empty() || args.tokenizer.is_some() {
+            let (tokenizer, end) =
+                (Tokenizer::read(args.tokenizer.as_deref())?, export.and_then(Export::end_of_text));
+            let manifest = build_attachments(&tokenizer, end, &contributors, &dir.join(STAGING))?;
+            run.attachments = Some(Data { manifest, vocab: tokenizer.vocab(), urls: Vec::new() });
         }
-        return Ok(run.validate().map(|()| None)?);
+        return Ok(None);
     }
     ensure!(
         args.preset != "loom" || args.tokenizer.is_some() || args.bytes,

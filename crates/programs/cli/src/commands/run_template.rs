@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::Result;
-use hivemesh_run::{RUN_FILE_FORMAT, RunFile, Schedule, Validation};
+use hivemesh_run::{Data, RUN_FILE_FORMAT, RunFile, Schedule, Validation};
 
 const MODEL_KEYS: &[(&str, &str)] = &[
     ("vocab", "How many different tokens there are."),
@@ -95,6 +95,13 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
     writeln!(text, "# How long those of `hivemesh order snapshot` are kept.")?;
     writeln!(text, "keep_ordered_s = {}", run.snapshots.keep_ordered_s)?;
 
+    if let Some(Data { manifest, vocab, .. }) = &run.attachments {
+        writeln!(
+            text,
+            "\n[attachments]\n# The earlier model's tokenizer and contributors, in corpus/. Leave these too."
+        )?;
+        writeln!(text, "manifest = \"{manifest}\"\nvocab = {vocab}")?;
+    }
     let Some(data) = &run.data else {
         return Ok(
             text + "\n# There is no [data]: nodes only host, for trainers that bring their own text.\n"
@@ -114,7 +121,6 @@ pub fn write(run: &RunFile, preset: &str) -> Result<String> {
 mod tests {
     use hivemesh_corpus::Digest;
     use hivemesh_model::ModelSpec;
-    use hivemesh_run::Data;
 
     use super::*;
 

@@ -72,3 +72,34 @@ fn a_run_that_starts_from_an_export_carries_its_contributors_on() {
         has_this_run
     });
 }
+
+#[test]
+fn a_run_without_text_carries_an_exports_contributors_and_tokenizer_on() {
+    let workspace = Workspace::new();
+    let model = serde_json::json!({ "type": "WordLevel", "unk_token": "?", "vocab": { "?": 0, "owl": 1 } });
+    let words = serde_json::json!({ "model": model, "pre_tokenizer": { "type": "Whitespace" } });
+    fs::write(workspace.path("words.json"), words.to_string()).unwrap();
+    workspace.init("--data text --tokenizer words.json");
+    let first = workspace.join("first", "--key run --found --host-only");
+    until("it is exported", || workspace.output("export earlier --dir first").status.success());
+    drop(first);
+    let ada =
+        serde_json::json!([{ "id": "ab", "name": "Ada", "tokens_trained": 70_000, "rows_answered": 5 }]);
+    fs::write(workspace.path("earlier/contributors.json"), ada.to_string()).unwrap();
+    let line = format!("init again --from earlier --address 127.0.0.1:{}", free_port());
+    let invite = workspace.json(&line)["invite"].as_str().unwrap().to_owned();
+
+    let mut nodes = vec![workspace.join("founder", "--key again --found")];
+    nodes.extend(["a", "b"].map(|name| workspace.join(name, &format!("{invite} --port 0"))));
+    until("it is exported", || workspace.output("export model --dir a").status.success());
+    let read = |path: &str| -> Value {
+        serde_json::from_slice(&fs::read(workspace.path(path)).unwrap_or("[]".into())).unwrap()
+    };
+    assert_eq!(tokens_of(&read("model/contributors.json"), "Ada", "tokens_trained"), 70_000);
+    for name in ["tokenizer.json", "tokenizer_config.json"] {
+        assert_eq!(read(&format!("model/{name}")), read(&format!("earlier/{name}")));
+    }
+    assert_eq!(read("model/config.json")["eos_token_id"], 2);
+    assert_eq!(nodes[1].json("status")["state"], "hosting");
+    workspace.refuses("order --key again add-data text", "no corpus");
+}

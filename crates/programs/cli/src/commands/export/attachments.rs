@@ -34,7 +34,7 @@ pub struct Attachments {
 
 impl Attachments {
     pub async fn fetch(source: &impl ExportSource) -> Self {
-        let Some(data) = &source.run().data else { return Self::default() };
+        let Some(data) = source.run().corpus() else { return Self::default() };
         let manifest = any_manifest(source, data.manifest).await;
         let gather =
             async |attachment| manifest.as_ref()?.attachment(attachment, |digest| source.piece(digest)).await;
@@ -48,6 +48,8 @@ impl Attachments {
         };
         let tokenizer = parsed.as_ref().map_or(tokenizer, Tokenizer::json_as_applied);
         let (end_of_text, name) = parsed.and_then(|parsed| parsed.end_of_text()).unzip();
+        // A run without text or a tokenizer may not be one of bytes.
+        let end_of_text = end_of_text.filter(|_| source.run().data.is_some());
         let config = serde_json::json!({
             "tokenizer_class": "PreTrainedTokenizerFast",
             "model_input_names": ["input_ids", "attention_mask"],
@@ -60,7 +62,7 @@ impl Attachments {
         Self {
             lacks_earlier_contributors: earlier_contributors.is_none() && source.run().import.is_some(),
             earlier_contributors: earlier_contributors.unwrap_or_default(),
-            lacks_held_out: held_out.is_none(),
+            lacks_held_out: held_out.is_none() && source.run().data.is_some(),
             lacks_tokenizer,
             vocab: data.vocab,
             end_of_text: end_of_text.or(manifest.as_ref().and_then(|manifest| manifest.end_of_text)),
