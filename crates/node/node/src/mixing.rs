@@ -1,39 +1,57 @@
-//! Ordering another mix of sources. Each change is dated as snapshots are, so that a rollback can undo it.
+//! Ordering another mix of sources, so that a rollback can undo it.
 
 use std::time::Duration;
 
 use hivemesh_corpus::Mix;
-use hivemesh_custody::{DATE_SLACK_S, SnapshotId};
-use hivemesh_run::{Order, OrderSet};
+use hivemesh_custody::SnapshotId;
+use hivemesh_run::{KnownSnapshots, Order, OrderSet, Organiser};
 
 use crate::Guest;
 
-/// If no council gives the date in this time, the members do, or else the organiser's own calendar.
-const DATE_TIMEOUT: Duration = Duration::from_secs(15);
+/// If the councils don't list their snapshots in this time, the change is noted by its date.
+const LIST_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl Guest {
     pub fn mix(&self) -> Mix {
-        self.orders.read(OrderSet::mixes).current()
+        self.orders.read(OrderSet::mix)
     }
 
-    /// The order that changes the mix from now on. `first_added` is the place of the first source that comes with it.
-    pub async fn mix_order(&self, mix: Mix, first_added: Option<u8>) -> Order {
-        let since_s = match self.net.world().within(DATE_TIMEOUT, self.archive.snapshots()).await {
-            // A snapshot that was ordered a moment ago may bear this very second, or the next.
-            Some(Ok(list)) => {
-                let after = list.snapshots.iter().map(|snapshot| snapshot.id.0.saturating_add(1));
-                after
-                    .filter(|&after_s| after_s <= list.now_s.saturating_add(DATE_SLACK_S))
-                    .fold(list.now_s, u64::max)
-            }
-            _ => self.archive.date_s().await.unwrap_or_else(|| self.unix_ms() / 1000),
+    /// Signs the notes of the present mix, which go out with the next order, and returns the order that changes it.
+    /// `first_added` is the place of the first source that comes with the change.
+    pub async fn mix_order(&self, organiser: &Organiser, mix: Mix, first_added: Option<usize>) -> Order {
+        let known = match self.net.world().within(LIST_TIMEOUT, self.archive.snapshots()).await {
+            Some(Ok(list)) => KnownSnapshots {
+                listed: list.snapshots.iter().map(|snapshot| snapshot.id).collect(),
+                whole_since_s: list.since_s,
+            },
+            _ => KnownSnapshots {
+                listed: Vec::new(),
+                whole_since_s: self.archive.date_s().await.unwrap_or_else(|| self.unix_ms() / 1000),
+            },
         };
-        Order::Mix(self.orders.read(OrderSet::mixes).next(mix, since_s, first_added))
+        self.note_mix(organiser, &known, first_added);
+        Order::Mix(mix)
     }
 
-    /// `None` if the mix is the snapshot's already, or if that is no longer known.
-    pub(crate) async fn order_for_mix_of(&self, snapshot: SnapshotId) -> Option<Order> {
-        let mix = self.orders.read(OrderSet::mixes).at(snapshot.0).filter(|&mix| mix != self.mix())?;
-        Some(self.mix_order(mix, None).await)
+    /// Earlier releases added text with no note. This makes one for the sources from `first_added` on.
+    pub fn note_addition(&self, organiser: &Organiser, added_s: u64, first_added: usize) {
+        let known = KnownSnapshots { listed: Vec::new(), whole_since_s: added_s };
+        self.note_mix(organiser, &known, Some(first_added));
+    }
+
+    fn note_mix(&self, organiser: &Organiser, known: &KnownSnapshots, first_added: Option<usize>) {
+        let (history, stamp) = self.orders.read(|set| (set.mixes(), set.next_stamp(self.unix_ms())));
+        let notes = history.notes_for_change(known, first_added).into_iter();
+        self.orders.merge(notes.map(|note| organiser.order(Order::NoteMix(note), stamp)).collect());
+    }
+
+    /// `None` if the mix is the snapshot's already.
+    pub(crate) async fn order_for_mix_of(
+        &self,
+        organiser: &Organiser,
+        snapshot: SnapshotId,
+    ) -> Option<Order> {
+        let mix = Some(self.orders.read(OrderSet::mixes).of(snapshot)).filter(|&mix| mix != self.mix())?;
+        Some(self.mix_order(organiser, mix, None).await)
     }
 }

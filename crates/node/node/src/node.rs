@@ -248,7 +248,7 @@ impl Node {
         if self.0.orders.read(OrderSet::starts) {
             self.0.custody.order_start();
         }
-        self.0.corpus.iter().for_each(|corpus| corpus.set_mix(self.0.orders.read(OrderSet::mixes).current()));
+        self.0.corpus.iter().for_each(|corpus| corpus.set_mix(self.0.orders.read(OrderSet::mix)));
         if let (Some(corpus), Some(manifest)) = (&self.0.corpus, self.0.orders.read(OrderSet::manifest)) {
             corpus.set_earlier_manifest(self.0.orders.read(OrderSet::earlier_manifest));
             corpus.set_manifest(manifest);

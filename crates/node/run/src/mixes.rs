@@ -1,61 +1,96 @@
-//! The mixes of sources that a run has had. A rollback looks up that of its snapshot's time.
+//! The mix of sources that each snapshot was taken under, which a rollback restores.
+//!
+//! Before the mix changes, the orders note it for every snapshot that has no note yet. So a snapshot without one has
+//! seen no change, and no date is compared.
+
+use std::collections::BTreeMap;
 
 use hivemesh_corpus::Mix;
+use hivemesh_custody::SnapshotId;
 use serde::{Deserialize, Serialize};
 
-/// The orders keep so many changes, which take 40 kB.
-const CHANGES_KEPT: u32 = 256;
-
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MixChange {
-    /// How many changes came before it.
-    number: u32,
-    /// By the swarm's date, as snapshots' ids are. A snapshot with an earlier id was taken before it.
-    since_s: u64,
-    /// The place of the first source that came with this change, if any did.
-    first_added: Option<u8>,
+pub struct MixNote {
+    /// It takes the place of an earlier note in the same slot. There are five times as many as a swarm has snapshots.
+    pub(crate) slot: u8,
+    of: Taken,
     mix: Mix,
 }
 
-impl MixChange {
-    /// It takes the place of an earlier change in the same slot.
-    pub(crate) fn slot(&self) -> u32 {
-        self.number % CHANGES_KEPT
-    }
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Taken {
+    Snapshot(SnapshotId),
+    /// Any with an earlier id that nobody could list.
+    Before(u64),
 }
 
-/// Oldest first.
-pub struct MixHistory(pub(crate) Vec<MixChange>);
+/// The snapshots that exist as the mix changes.
+pub struct KnownSnapshots {
+    pub listed: Vec<SnapshotId>,
+    /// The list may lack some from before this Unix time: a council's founding, or now if a council didn't answer.
+    pub whole_since_s: u64,
+}
+
+#[derive(Clone)]
+pub struct MixHistory {
+    current: Mix,
+    notes: BTreeMap<u8, MixNote>,
+}
 
 impl MixHistory {
+    pub(crate) fn new(current: Mix, notes: impl Iterator<Item = MixNote>) -> Self {
+        Self { current, notes: notes.map(|note| (note.slot, note)).collect() }
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.notes.is_empty()
     }
 
-    pub fn current(&self) -> Mix {
-        self.0.last().map(|change| change.mix).unwrap_or_default()
+    /// It has nothing of the sources that were added since.
+    pub fn of(&self, id: SnapshotId) -> Mix {
+        let by_date = || self.first_dated_after(id.0);
+        self.note_of(id).or_else(by_date).map_or(self.current, |note| note.mix)
     }
 
-    /// It has nothing of the sources that were added since. `None` if the changes of that time are no longer kept.
-    pub fn at(&self, unix_s: u64) -> Option<Mix> {
-        let made = self.0.iter().rposition(|change| change.since_s <= unix_s).map_or(0, |last| last + 1);
-        let (earlier, later) = self.0.split_at(made);
-        let mix = match earlier.last() {
-            Some(change) => change.mix,
-            None => later.first().is_none_or(|change| change.number == 0).then(Mix::default)?,
+    /// The notes to order with a change. `first_added` is the place of the first source that comes with it.
+    pub fn notes_for_change(&self, known: &KnownSnapshots, first_added: Option<usize>) -> Vec<MixNote> {
+        let mut next = self.clone();
+        for &id in known.listed.iter().filter(|&&id| self.note_of(id).is_none()) {
+            next.add(Taken::Snapshot(id), self.of(id), known);
+        }
+        if known.whole_since_s.checked_sub(1).is_some_and(|last_s| self.first_dated_after(last_s).is_none()) {
+            next.add(Taken::Before(known.whole_since_s), self.current, known);
+        }
+        // That place may have been given before, to text that never went out.
+        if let Some(first) = first_added {
+            next.notes.values_mut().for_each(|note| note.mix = note.mix.of_first(first));
+        }
+        next.notes.into_values().filter(|note| self.notes.get(&note.slot) != Some(note)).collect()
+    }
+
+    fn note_of(&self, id: SnapshotId) -> Option<&MixNote> {
+        self.notes.values().find(|note| note.of == Taken::Snapshot(id))
+    }
+
+    fn first_dated_after(&self, unix_s: u64) -> Option<&MixNote> {
+        let dated = self.notes.values().filter_map(|note| match note.of {
+            Taken::Before(end_s) if unix_s < end_s => Some((end_s, note)),
+            _ => None,
+        });
+        dated.min_by_key(|&(end_s, _)| end_s).map(|(_, note)| note)
+    }
+
+    /// It takes the slot that is needed least: that of a snapshot that has expired, and then a free one.
+    fn add(&mut self, of: Taken, mix: Mix, known: &KnownSnapshots) {
+        let need = |slot: &u8| match self.notes.get(slot).map(|note| note.of) {
+            Some(Taken::Snapshot(id)) if known.listed.contains(&id) => (4, id.0),
+            Some(Taken::Snapshot(id)) if id.0 >= known.whole_since_s => (0, id.0),
+            None => (1, 0),
+            Some(Taken::Before(end_s)) => (2, end_s),
+            Some(Taken::Snapshot(id)) => (3, id.0),
         };
-        Some(
-            later
-                .iter()
-                .filter_map(|change| change.first_added)
-                .fold(mix, |mix, first| mix.of_first(first.into())),
-        )
-    }
-
-    /// The change to order next.
-    pub fn next(&self, mix: Mix, since_s: u64, first_added: Option<u8>) -> MixChange {
-        let number = self.0.last().map_or(0, |last| last.number.wrapping_add(1));
-        MixChange { number, since_s, first_added, mix }
+        let slot = (0..=u8::MAX).min_by_key(need).unwrap_or_default();
+        self.notes.insert(slot, MixNote { slot, of, mix });
     }
 }
 
@@ -72,42 +107,68 @@ mod tests {
         manifest
     }
 
-    fn change(set: &mut OrderSet, weights: &[f64], since_s: u64, first_added: Option<u8>) {
-        let change = set.mixes().next(Mix::with_weights(&manifest(), weights), since_s, first_added);
-        set.merge([Organiser::from_seed([1; 32]).order(Order::Mix(change), set.next_stamp(0))]);
+    fn orders() -> OrderSet {
+        OrderSet::new(Organiser::from_seed([1; 32]).id())
     }
 
-    fn percents(set: &OrderSet, unix_s: u64) -> Option<Vec<u32>> {
-        let shares = set.mixes().at(unix_s)?.shares(&manifest());
-        Some(shares.iter().map(|share| (100.0 * share).round() as u32).collect())
+    fn listed(ids: &[u64]) -> KnownSnapshots {
+        KnownSnapshots { listed: ids.iter().copied().map(SnapshotId).collect(), whole_since_s: 1 }
+    }
+
+    fn unlisted(now_s: u64) -> KnownSnapshots {
+        KnownSnapshots { listed: Vec::new(), whole_since_s: now_s }
+    }
+
+    fn change(set: &mut OrderSet, weights: &[f64], known: KnownSnapshots, first_added: Option<usize>) {
+        let notes = set.mixes().notes_for_change(&known, first_added).into_iter().map(Order::NoteMix);
+        for order in notes.chain([Order::Mix(Mix::with_weights(&manifest(), weights))]) {
+            set.merge([Organiser::from_seed([1; 32]).order(order, set.next_stamp(0))]);
+        }
+    }
+
+    fn percents(set: &OrderSet, id: u64) -> [u32; 3] {
+        let shares = set.mixes().of(SnapshotId(id)).shares(&manifest());
+        std::array::from_fn(|source| (100.0 * shares[source]).round() as u32)
     }
 
     #[test]
-    fn each_time_has_its_mix_and_none_of_what_was_added_later() {
-        let mut set = OrderSet::new(Organiser::from_seed([1; 32]).id());
-        change(&mut set, &[1.0, 1.0], 100, None);
-        change(&mut set, &[1.0, 1.0, 18.0], 200, Some(2));
-        // That text was lost, and other text takes its place.
-        change(&mut set, &[1.0, 1.0, 2.0], 300, Some(2));
-        change(&mut set, &[0.0, 1.0, 1.0], 400, None);
-        let expected = [
-            (99, [25, 75, 0]),
-            (100, [50, 50, 0]),
-            (200, [50, 50, 0]),
-            (300, [25, 25, 50]),
-            (400, [0, 50, 50]),
-        ];
-        for (unix_s, shares) in expected {
-            assert_eq!(percents(&set, unix_s).unwrap(), shares, "at {unix_s}");
+    fn each_snapshot_has_its_mix_and_none_of_what_was_added_later_whether_or_not_councils_answer() {
+        let ids = [99, 100, 200, 300, 400];
+        let expected = [[25, 75, 0], [50, 50, 0], [50, 50, 0], [25, 25, 50], [0, 50, 50]];
+        for answering in 0..16 {
+            let known = |change: usize| match answering >> change & 1 {
+                1 => listed(&ids[..=change]),
+                _ => unlisted(ids[change + 1]),
+            };
+            let mut set = orders();
+            change(&mut set, &[1.0, 1.0], known(0), None);
+            change(&mut set, &[1.0, 1.0, 18.0], known(1), Some(2));
+            // That text was lost, and other text takes its place.
+            change(&mut set, &[1.0, 1.0, 2.0], known(2), Some(2));
+            change(&mut set, &[0.0, 1.0, 1.0], known(3), None);
+            assert_eq!(ids.map(|id| percents(&set, id)), expected, "{answering:04b}");
         }
     }
 
     #[test]
-    fn the_oldest_changes_are_forgotten_and_no_other_mix_is_given_for_their_time() {
-        let mut set = OrderSet::new(Organiser::from_seed([1; 32]).id());
-        (1..=300).for_each(|second| change(&mut set, &[second as f64, 300.0], second, None));
-        assert_eq!(set.signed().len(), CHANGES_KEPT as usize);
-        assert_eq!((percents(&set, 44), percents(&set, 100)), (None, Some(vec![25, 75, 0])));
-        assert_eq!(set.mixes().at(300), Some(set.mixes().current()));
+    fn a_date_that_goes_back_changes_nothing() {
+        let mut set = orders();
+        change(&mut set, &[1.0, 1.0, 18.0], listed(&[9000]), Some(2));
+        change(&mut set, &[1.0, 0.0, 1.0], listed(&[500, 9000]), None);
+        assert_eq!([9000, 500, 100].map(|id| percents(&set, id)), [[25, 75, 0], [5, 5, 90], [50, 0, 50]]);
+    }
+
+    #[test]
+    fn a_snapshot_keeps_its_mix_through_any_number_of_changes() {
+        let mut set = orders();
+        // Two are kept for long, and the others for three changes.
+        for now in 10..600 {
+            let mut ids = Vec::from_iter((now - 2..=now).filter(|&id| id >= 10));
+            ids.extend([10, 101].into_iter().filter(|&id| id < now - 2));
+            change(&mut set, &[now as f64, 300.0], listed(&ids), None);
+        }
+        assert_eq!([10, 101].map(|id| percents(&set, id)), [[3, 8, 90], [25, 75, 0]]);
+        assert_eq!(set.mixes().of(SnapshotId(600)), set.mix());
+        assert_eq!(set.signed().len(), 7, "five snapshots, the founding and the mix");
     }
 }

@@ -6,13 +6,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hivemesh_corpus::Digest;
+use hivemesh_corpus::{Digest, Mix};
 use hivemesh_custody::{Manifests, Rollback, SnapshotId, SnapshotOrders};
 use hivemesh_ids::PeerId;
 use hivemesh_net::{AccessPolicy, Identity, Signature, verify};
 use serde::{Deserialize, Serialize};
 
-use crate::{MixChange, MixHistory, RATE_SCALE_MAX, RunFile, Schedule};
+use crate::{MixHistory, MixNote, RATE_SCALE_MAX, RunFile, Schedule};
 
 /// Each ban is an order, and so is each batch of invites once the key has been replaced. This is room for 4,000 who
 /// were invited one at a time, and as many bans. At about 105 bytes each, a full set crosses a slow link in a second.
@@ -50,8 +50,8 @@ pub enum Order {
     KeepData(Digest),
     /// A `Snapshot` as 1.0.0-rc.2 gave it. The numbers mean nothing now, but its signature covers them.
     SnapshotAfter(SnapshotId, [u32; 32]),
-    /// Sets how often each source is trained on. Earlier ones are kept, for rollbacks.
-    Mix(MixChange),
+    /// Sets how often each source is trained on.
+    Mix(Mix),
     /// Takes every part back to a snapshot, and the rate with them, so that no node can hear of one without the other.
     RollbackTo {
         snapshot: SnapshotId,
@@ -61,6 +61,8 @@ pub enum Order {
         /// Whether parts that the snapshot lacks go on as they are.
         partial: bool,
     },
+    /// Keeps the mix that a snapshot was taken under, for a rollback.
+    NoteMix(MixNote),
 }
 
 /// A new key for the organiser. What earlier keys ordered stands only if this one has signed it again.
@@ -87,7 +89,8 @@ enum Subject {
     Start,
     Peer(PeerId),
     EarlierData,
-    Mix(u32),
+    Mix,
+    MixNote(u8),
 }
 
 impl Order {
@@ -103,7 +106,8 @@ impl Order {
             Self::KeepData(_) => Subject::EarlierData,
             Self::Extend(_) => Subject::Length,
             Self::Start => Subject::Start,
-            Self::Mix(change) => Subject::Mix(change.slot()),
+            Self::Mix(_) => Subject::Mix,
+            Self::NoteMix(note) => Subject::MixNote(note.slot),
         }
     }
 }
@@ -374,14 +378,20 @@ impl OrderSet {
         Some(self.newest.get(&Subject::Data)?.stamp % (1 << TIME_BITS) / 1000)
     }
 
+    pub fn mix(&self) -> Mix {
+        match self.newest.get(&Subject::Mix).map(SignedOrder::order) {
+            Some(Order::Mix(mix)) => mix,
+            _ => Mix::default(),
+        }
+    }
+
     pub fn mixes(&self) -> MixHistory {
-        let mut orders = Vec::from_iter(
-            self.newest.range(Subject::Mix(0)..=Subject::Mix(u32::MAX)).map(|(_, signed)| signed),
-        );
-        orders.sort_by_key(|signed| signed.stamp);
-        let change =
-            |signed: &SignedOrder| if let Order::Mix(change) = signed.order { Some(change) } else { None };
-        MixHistory(orders.into_iter().filter_map(change).collect())
+        let orders = self.newest.range(Subject::MixNote(0)..=Subject::MixNote(u8::MAX));
+        let notes = orders.filter_map(|(_, signed)| match signed.order {
+            Order::NoteMix(note) => Some(note),
+            _ => None,
+        });
+        MixHistory::new(self.mix(), notes)
     }
 
     /// The manifest to use while the newest can't be had, if that is not the run file's.

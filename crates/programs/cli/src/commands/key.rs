@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use hivemesh_corpus::{Digest, Manifest};
+use hivemesh_corpus::Digest;
 use hivemesh_ids::PeerId;
 use hivemesh_node::{Guest, OrderError};
 use hivemesh_run::{Carry, ORDERS_MAX, Order, Organiser, SignedOrder};
 
+use super::manifests::manifests_in;
 use super::order;
 use crate::guest::Target;
 use crate::organiser_folder::{CORPUS, KEY, NextKeyFile, OrganiserFolder, RECOVERY_KEY, RecoveryFile};
@@ -19,8 +19,6 @@ use crate::{files, passphrase, words};
 
 /// How often a replacement that was cut off is passed on before the organiser is asked to repeat it.
 const PASSES_MAX: usize = 3;
-/// How every file with a format begins, unlike the corpus's many pieces of tokens.
-const FORMAT_PREFIX: &[u8; 9] = b"hivemesh ";
 
 #[derive(clap::Args)]
 pub struct PassphraseArgs {
@@ -250,18 +248,6 @@ impl ReplaceArgs {
             "the run has added text that this folder has no record of; give \
              --keep-text if you added it, or --void-unknown to drop it"
         );
-        Ok(Some(newest_manifest(&corpus).unwrap_or(data.manifest)))
+        Ok(Some(manifests_in(&corpus).last().map_or(data.manifest, |newest| newest.digest)))
     }
-}
-
-/// Each addition has the sources of the manifest before it, and more.
-fn newest_manifest(corpus: &Path) -> Option<Digest> {
-    let read = |entry: fs::DirEntry| {
-        let mut prefix = [0; FORMAT_PREFIX.len()];
-        File::open(entry.path()).ok()?.read_exact(&mut prefix).ok()?;
-        let file = (prefix == *FORMAT_PREFIX).then(|| fs::read(entry.path()))?.ok()?;
-        let sources = Manifest::decode(&file).ok()?.sources.len();
-        Some((sources, entry.metadata().ok()?.modified().ok()?, Digest::of(&file)))
-    };
-    fs::read_dir(corpus).ok()?.flatten().filter_map(read).max().map(|(.., digest)| digest)
 }

@@ -1,16 +1,17 @@
 //! `hivemesh order mix`, and what `add-data` and `rollback` do to the mix.
 
 use std::str::FromStr;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use hivemesh_corpus::{Manifest, Mix, Source};
 use hivemesh_dataset::Input;
 use hivemesh_node::Guest;
-use hivemesh_run::Order;
 
 use super::add_data::{current_manifest, manifest_of};
+use super::manifests::{StoredManifest, manifests_in};
 use super::order::send_order;
-use crate::organiser_folder::OrganiserFolder;
+use crate::organiser_folder::{CORPUS, OrganiserFolder};
 use crate::words;
 
 #[derive(clap::Args)]
@@ -40,8 +41,8 @@ pub async fn main(guest: &Guest, folder: &OrganiserFolder, args: &Args) -> Resul
     guest.catch_up().await?;
     let (_, manifest) = current_manifest(guest, folder).await?;
     let mix = reweighted(&manifest, guest.mix(), &args.weights)?;
-    date_last_addition(guest, folder).await?;
-    send_order(guest, folder, guest.mix_order(mix, None).await).await?;
+    date_earlier_additions(guest, folder).await?;
+    send_order(guest, folder, guest.mix_order(folder.organiser()?, mix, None).await).await?;
     explain(&manifest, mix);
     Ok(())
 }
@@ -53,37 +54,56 @@ pub async fn prepare_addition(
     mix: Mix,
     first_added: usize,
 ) -> Result<()> {
-    date_last_addition(guest, folder).await?;
-    let order = guest.mix_order(mix, Some(first_added as u8)).await;
+    date_earlier_additions(guest, folder).await?;
+    let order = guest.mix_order(folder.organiser()?, mix, Some(first_added)).await;
     let is_taken = guest.give(folder.organiser()?, order).await > 0;
     ensure!(is_taken, "too few members confirmed the new mix, so the text is not added yet; run this again");
     Ok(())
 }
 
-/// Earlier releases added text without a change of the mix. The orders still tell when the last of it came.
-pub async fn date_last_addition(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
-    let (history, added_s, earlier) =
+/// Earlier releases added text with no note of the mix. The orders tell when the last of it came, and the dates of the
+/// organiser's files when the rest did.
+pub async fn date_earlier_additions(guest: &Guest, folder: &OrganiserFolder) -> Result<()> {
+    let (history, last_s, earlier) =
         guest.orders(|orders| (orders.mixes(), orders.added_data_unix_s(), orders.earlier_manifest()));
-    let (true, Some(added_s), Some(data)) = (history.is_empty(), added_s, &guest.run.data) else {
+    let (true, Some(last_s), Some(data)) = (history.is_empty(), last_s, &guest.run.data) else {
         return Ok(());
     };
-    let first_added = match manifest_of(guest, folder, earlier.unwrap_or(data.manifest)).await {
-        Some(before) => before.sources.len(),
-        None => match current_manifest(guest, folder).await {
-            Ok((_, now)) => now.sources.len().saturating_sub(1).max(1),
-            Err(_) => return Ok(()),
-        },
+    let Ok((_, now)) = current_manifest(guest, folder).await else { return Ok(()) };
+    let sources_of = async |digest| Some(manifest_of(guest, folder, digest).await?.sources.len());
+    let mut stored = manifests_in(&folder.dir.join(CORPUS));
+    stored.retain(|one| one.sources < now.sources.len());
+    let before_last = match earlier {
+        Some(earlier) => sources_of(earlier).await,
+        None => stored.last().map(|one| one.sources),
     };
-    let change = history.next(Mix::default(), added_s, Some(first_added as u8));
-    guest.give(folder.organiser()?, Order::Mix(change)).await;
+    let before_last = before_last.unwrap_or(now.sources.len().saturating_sub(1).max(1));
+    let mut additions = additions_until(&stored, last_s);
+    additions.push((last_s, before_last));
+    if sources_of(data.manifest).await != Some(additions[0].1) {
+        eprintln!(
+            "Warning: this folder doesn't show when an earlier release added all of its text, so a rollback may keep \
+             some of it; `status` shows the mix, and `order mix` sets it."
+        );
+    }
+    for (added_s, first_added) in additions {
+        guest.note_addition(folder.organiser()?, added_s, first_added);
+    }
     Ok(())
 }
 
-/// Says what a rollback to the snapshot of that time did to the mix, which was `before`.
-pub async fn explain_rollback(guest: &Guest, folder: &OrganiserFolder, snapshot_s: u64, before: Mix) {
-    if guest.orders(|orders| orders.mixes().at(snapshot_s)).is_none() {
-        eprintln!("Warning: the mix of that time is no longer known, so it stays; set it with `order mix`.");
-    } else if guest.mix() != before
+/// When each came, and the place of its first source. Files that were copied since have later dates, and tell nothing.
+fn additions_until(stored: &[StoredManifest], last_s: u64) -> Vec<(u64, usize)> {
+    let addition = |pair: &[StoredManifest]| {
+        let added_s = pair[1].written.duration_since(UNIX_EPOCH).ok()?.as_secs();
+        (added_s <= last_s && pair[0].sources < pair[1].sources).then_some((added_s, pair[0].sources))
+    };
+    stored.windows(2).filter_map(addition).collect()
+}
+
+/// Says what a rollback did to the mix, which was `before`.
+pub async fn explain_rollback(guest: &Guest, folder: &OrganiserFolder, before: Mix) {
+    if guest.mix() != before
         && let Ok((_, manifest)) = current_manifest(guest, folder).await
     {
         explain(&manifest, guest.mix());
@@ -139,4 +159,15 @@ fn place_of(source: &str, manifest: &Manifest, mix: Mix) -> Result<usize> {
             .filter(|&place| place < manifest.sources.len())
             .with_context(|| format!("the run has no source {source}; it has: {}", known())),
     }
+}
+
+#[test]
+fn each_earlier_addition_has_the_date_of_its_manifest_unless_that_was_copied_since() {
+    let stored = [(2, 100), (3, 200), (5, 300)].map(|(sources, unix_s)| StoredManifest {
+        sources,
+        written: UNIX_EPOCH + std::time::Duration::from_secs(unix_s),
+        digest: hivemesh_corpus::Digest::of(&[]),
+    });
+    assert_eq!(additions_until(&stored, 400), [(200, 2), (300, 3)]);
+    assert_eq!(additions_until(&stored, 50), []);
 }

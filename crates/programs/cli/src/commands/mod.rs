@@ -12,6 +12,7 @@ pub mod invite;
 pub mod join;
 pub mod key;
 pub mod local;
+mod manifests;
 mod mix;
 pub mod monitor;
 pub mod open;

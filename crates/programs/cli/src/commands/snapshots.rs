@@ -78,7 +78,7 @@ pub async fn roll_back(
     partial: bool,
 ) -> Result<()> {
     guest.repeat_orders().await;
-    mix::date_last_addition(guest, folder).await?;
+    mix::date_earlier_additions(guest, folder).await?;
     let mix_before = guest.mix();
     let SnapshotInfo { id, manifests, rate_scale, missing, .. } =
         guest.roll_back(folder.organiser()?, name, partial).await?;
@@ -86,7 +86,7 @@ pub async fn roll_back(
     if missing > 0 {
         println!("It lacked {}, left unchanged.", words::plural(missing as usize, "part"));
     }
-    mix::explain_rollback(guest, folder, id.0, mix_before).await;
+    mix::explain_rollback(guest, folder, mix_before).await;
     Ok(())
 }
 
