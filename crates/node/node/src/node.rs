@@ -220,6 +220,10 @@ impl Node {
         }
         self.0.net.world().spawn(async move { node.0.orders.gossip(|| node.apply_orders()).await });
         let Inner { net, custody, orders, .. } = &*self.0;
+        if self.0.trainer.is_some() {
+            let node = self.clone();
+            net.world().spawn(async move { node.0.orders.catch_up_to_train(|| node.wants_to_train()).await });
+        }
         net.world().spawn(crate::rollback::recall_orders(
             net.world().clone(),
             custody.clone(),

@@ -35,6 +35,8 @@ const ORDERS_COMPARE_EVERY: Duration = Duration::from_secs(20);
 const ORDERS_FETCH_EVERY: Duration = Duration::from_secs(30);
 /// How often a new one that has been given bans looks for more members to ask.
 const SECOND_OPINION_EVERY: Duration = Duration::from_millis(500);
+/// Less than it takes a trainer to find the trunk and fetch it.
+const PEERS_AWAITED_EVERY: Duration = Duration::from_millis(100);
 /// A handshake and a call, on the slowest path.
 const CATCH_UP_TIME: Duration = Duration::from_millis(2500);
 /// A ban is at most 108 bytes. The rest leaves room for the few other orders in a full set.
@@ -219,6 +221,16 @@ impl OrderGossip {
                 is_written =
                     written.inspect_err(|error| tracing::info!(%error, "can't write the orders")).is_ok();
             }
+        }
+    }
+
+    /// A node that has been off has no peers as it starts, and gossip's next round is late for one that trains.
+    pub async fn catch_up_to_train(&self, wants_to_train: impl Fn() -> bool) {
+        while self.compared.lock().is_none() {
+            if wants_to_train() {
+                self.exchange(GOSSIP_FANOUT).await;
+            }
+            self.net.world().sleep(PEERS_AWAITED_EVERY).await;
         }
     }
 
