@@ -56,4 +56,32 @@ The histories differ from the first changed message on, so these alone don't sho
 
 **Tests.** The three in `dead_holders.rs`: a save with copies to spare, one that needs new holders, and a handover.
 
-**Still so.** A part is given back after a minute of refusals that are not about holders. We know of no honest cause for those.
+## The other refusals had an honest cause too
+
+We believed that no honest leader refuses a save 24 times for any other reason. We then went through each rule by which one can.
+
+| refusal | can it last for a minute? |
+| --- | --- |
+| Another part of the batch has gone, by a move or a rollback. | No. That raises its epoch, so its save is past and blocks nothing. |
+| The certificate's signers have been replaced. | By reading, only if the owner reaches the leader and no other signer. Then no save of its can be seconded either. |
+| The council has no majority, or no leader. | No. That is silence, which is never counted. |
+| The leader doubts the time that the save claims. | **Yes.** |
+
+The owner excused a doubt only while the leader was new, as if each save had all of that leader's belief to itself. But a long claim
+that was drafted under the last leader uses it all up, at the very moment when it is accepted. The leader then needs half of the next
+save's claim to believe that. The owner counted those refusals, and gave the part back.
+
+It takes work that is held back for minutes, and a new leader that didn't watch that. The story in `refusals.rs` lost 443 steps so, with
+a second claim of some minutes. We expected an ordinary second claim to be enough, but in that story it was accepted in time.
+
+**A wrong guess.** Our first story restarted all the voters at once, and lost 924 steps with the fix as without it. That is another path: the
+review after such a restart ends every epoch, so an owner that ran on loses all that it did during the outage. An outage of 120 s cost 140 steps.
+The second story in `refusals.rs` has it.
+
+**Fix.** The owner assumes that the leader has no belief left when a commit begins. It counts refusals only once that leader has polled it for half the
+claim, and begins again with each new leader. The complaint against a leader starts from the same moment, so a long wait accuses nobody.
+
+**Cost.** A save that can never be accepted is given back later, by half its claim. That is a minute at most for work that was not held back.
+
+**Still so.** A leaver counts a last save that it has submitted as saved, unless it still has the part. If it is taken for dead just then, it
+doesn't say that those steps were lost. It can't tell that from a handover whose answer was lost.

@@ -16,7 +16,7 @@ use crate::state_machine::{CouncilState, Owner, SaveBatch};
 /// With the owner's own copy, these make the three of a save.
 pub const RECEIPTS_MIN: usize = COPIES_MIN - 1;
 /// An owner's clock may run this much faster than the leader's, which also lets one that was refused catch up.
-const CLOCK_SLACK: u32 = 2;
+pub const CLOCK_SLACK: u32 = 2;
 /// An owner may carry over this much time that has passed and that it has not claimed. It may also carry over the whole
 /// wait for its last save, because that checkpoint may have been taken before the wait began.
 pub const CREDIT_MAX: Duration = Duration::from_secs(120);

@@ -1,5 +1,7 @@
 //! Step 5 of a [save](super::save): having the council record it.
 
+use std::time::Duration;
+
 use hivemesh_ids::{PartId, PeerId, Version};
 
 use super::PartOwner;
@@ -7,13 +9,13 @@ use super::draft::Draft;
 use super::due::{SaveJob, SizeClass};
 use super::ignored_save::IgnoredSave;
 use crate::limits::{MEMBER_TICK, SAVE_RETRY};
-use crate::receipt::{CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
+use crate::receipt::{CLOCK_SLACK, CREDIT_MAX, RECEIPTS_MIN, StorageReceipt};
 use crate::state_machine::{Command, Origin, Owner, Save, SaveBatch};
 use crate::wire::{CheckSaves, Commit, CommitReply, SaveToCheck};
 
-/// After this many refusals, which take about a minute, the owner gives the part back. An honest refusal ends much
-/// sooner, when the owner has a new certificate or the leader's clock has caught up with the time that it claims.
-/// Refusals on account of holders are not counted, since the owner can find others.
+/// After this many refusals by one leader, which take about a minute, the owner gives the part back. An honest refusal
+/// ends much sooner, when the owner has a new certificate. Refusals on account of holders are not counted, since the owner
+/// can find others. Nor are those of a leader whose clock may have yet to catch up with the time that the save claims.
 const REFUSALS_MAX: usize = 24;
 
 pub enum CommitOutcome {
@@ -39,9 +41,8 @@ impl PartOwner {
         for draft in &*drafts {
             self.with_part(draft.part(), draft.version(), |owned| owned.submitted = Some(draft.version()));
         }
-        // A new leader believes little time at first, and then twice as much as passes.
-        let doubted =
-            drafts.iter().map(Draft::claimed).max().unwrap_or_default().saturating_sub(CREDIT_MAX) / 2;
+        let claimed = drafts.iter().map(Draft::claimed).max().unwrap_or_default();
+        let (mut rank, mut led_before) = (directory.rank(council), self.led_for(council));
         let (mut refusals, mut lacks_holders) = (0, false);
         self.council(council).ignored_saves[size as usize].begin_save();
         while jobs.iter().any(|job| self.owns(job.part, job.epoch_start))
@@ -49,8 +50,14 @@ impl PartOwner {
         {
             let (leader, request) =
                 (directory.leader(council), self.request(council, generation, drafts, &released));
-            let may_be_doubted = self.led_for(council) < doubted;
-            let is_excused = may_be_doubted || lacks_holders;
+            if directory.rank(council) != rank {
+                (rank, led_before, refusals) = (directory.rank(council), Duration::ZERO, 0);
+            }
+            // A leader believes twice as much time as passes, but the last save may have used up all that came before.
+            let believed = self.led_for(council).saturating_sub(led_before) * CLOCK_SLACK;
+            let may_be_doubted = believed < claimed;
+            // The owner's patience outlasts the last minute of a doubt.
+            let is_excused = believed + CREDIT_MAX < claimed || lacks_holders;
             let polling = leader.filter(|_| self.membership(council).is_led() && !is_excused);
             let complaint = self.council(council).ignored_saves[size as usize].note_attempt(
                 self.world().now(),
