@@ -53,3 +53,18 @@ has both cases on real processes.
 
 **Still open.** A median needs three calendars, so a run of two goes by each node's own. Most of a node's peers, if they lie
 alike, can begin one month early for each time that it asks.
+
+## Tried against that
+
+Three faults, each with a test in `date.rs` that failed first.
+
+- **An old error was applied to a clock that had been set right.** If nobody answered, as when the network is not yet up, a clock that
+  was once 20 days ahead was refused its new month. One that was once behind would get a month early. With no answer the node now has two
+  dates, with the error and without. It takes the earlier, unless that is before the ledger's day, since time doesn't go back.
+  That still errs towards resting: a clock that was 20 days ahead, and is set right during a longer absence, stays corrected until somebody answers.
+- **A resting node never saved the error,** nor the traffic of its visit. The test on real processes hid that by giving the limit again, which saves.
+  An answer now saves the ledger, and that line of the test is gone.
+- **A node that was killed within 10 s of each start counted nothing,** so a service that kept restarting it could pass any cap. The
+  ledger is now also saved once the count is 1 MB beyond what a crash would leave. That adds a few writes while the rate is rising.
+
+A real `ledger.json` of version 2, with 49 GB put in it, kept its count, and the node rested.

@@ -125,6 +125,10 @@ mod tests {
 
         fn restart(&mut self) {
             self.usage.save();
+            self.crash();
+        }
+
+        fn crash(&mut self) {
             self.usage = UsageTracker::open(self.folder.path().join("ledger"), CALENDAR);
         }
 
@@ -185,6 +189,45 @@ mod tests {
         machine.hear(wall, Some(date));
         assert!(!machine.may_work_after(0, wall));
         assert_eq!(machine.usage.totals().month_bytes, CAP + 5);
+    }
+
+    #[test]
+    fn a_clock_that_has_been_set_right_is_not_corrected_by_its_old_error_when_nobody_answers() {
+        for ahead_days in [20, -20, -9000] {
+            let date = noon(Month::May, 20);
+            let mut machine = Machine::having_moved(CAP, date);
+            machine.hear(date + time::Duration::days(ahead_days), Some(date));
+            for (wall, has_fresh_cap) in [(noon(Month::May, 21), false), (noon(Month::June, 1), true)] {
+                machine.restart();
+                machine.hear(wall, None);
+                assert_eq!(machine.may_work_after(0, wall), has_fresh_cap, "{wall}, once {ahead_days} ahead");
+            }
+        }
+    }
+
+    /// Nothing else saves the ledger of a node that rests.
+    #[test]
+    fn the_clocks_error_is_on_disk_as_soon_as_it_is_known() {
+        let (date, wall) = (noon(Month::May, 20), noon(Month::June, 20));
+        let mut machine = Machine::having_moved(CAP, date);
+        machine.restart();
+        machine.hear(wall, Some(date));
+        machine.crash();
+        machine.hear(wall, None);
+        assert!(!machine.may_work_after(0, wall));
+    }
+
+    #[test]
+    fn a_node_that_is_killed_just_after_each_start_still_counts_what_it_moves() {
+        let date = noon(Month::May, 31);
+        let (mut machine, mut moved) = (Machine::having_moved(0, date), 0);
+        machine.restart();
+        while machine.may_work_after(GB, date) {
+            moved += GB;
+            assert!(moved < CAP, "the cap is passed");
+            machine.usage.save_if_due();
+            machine.crash();
+        }
     }
 
     #[test]

@@ -17,6 +17,8 @@ use crate::files;
 
 /// A crash forgets at most this much of the node's credit.
 const USAGE_SAVE_EVERY: Duration = Duration::from_secs(10);
+/// A crash forgets at most this much of its traffic, however soon after the start it comes.
+const UNSAVED_BYTES_MAX: u64 = 1_000_000;
 /// Rates are means over this long, which covers a few steps on home links.
 const RATE_WINDOW: Duration = Duration::from_secs(30);
 /// The least time between two points of the loss curve.
@@ -63,6 +65,8 @@ pub struct UsageTracker {
     file: UsageFile,
     recent: VecDeque<(Instant, UsageTotals)>,
     saved_at: Instant,
+    /// The count that a crash would leave.
+    saved_bytes: u64,
     trouble: Option<String>,
     date: DateCheck,
     /// What has been added to the present period while the date was in doubt. It may belong to the next.
@@ -86,6 +90,7 @@ impl UsageTracker {
         file.traffic.bytes += std::mem::take(&mut file.bytes_expected);
         Self {
             path,
+            saved_bytes: file.traffic.bytes,
             file,
             recent: VecDeque::new(),
             saved_at: Instant::now(),
@@ -113,9 +118,23 @@ impl UsageTracker {
     pub fn note_date(&mut self, now: Instant, wall: OffsetDateTime, swarm_s: Option<u64>) {
         let swarm =
             swarm_s.and_then(|date_s| OffsetDateTime::from_unix_timestamp(date_s.try_into().ok()?).ok());
-        self.file.clock_ahead_s =
-            swarm.map_or(self.file.clock_ahead_s, |swarm| (wall - swarm).whole_seconds());
+        match swarm {
+            Some(swarm) => self.file.clock_ahead_s = (wall - swarm).whole_seconds(),
+            None if self.seems_set_right(wall) => self.file.clock_ahead_s = 0,
+            None => {}
+        }
+        // Nothing else saves the ledger of a node that rests.
+        if swarm.is_some() || self.date.is_unasked() {
+            self.save_expecting(USAGE_SAVE_EVERY);
+        }
         self.date.note_asked(now, wall, swarm.is_some());
+    }
+
+    /// The calendar may have been set since its error was measured. Of its date with and without that error, we take the
+    /// earlier, unless that is before the ledger's day.
+    fn seems_set_right(&self, wall: OffsetDateTime) -> bool {
+        let (traffic, corrected) = (&self.file.traffic, self.corrected(wall));
+        !traffic.is_before_today(wall) && (wall < corrected || traffic.is_before_today(corrected))
     }
 
     fn corrected(&self, wall: OffsetDateTime) -> OffsetDateTime {
@@ -184,7 +203,8 @@ impl UsageTracker {
     }
 
     pub fn save_if_due(&mut self) {
-        if self.saved_at.elapsed() >= USAGE_SAVE_EVERY {
+        let unsaved_bytes = self.file.traffic.bytes.saturating_sub(self.saved_bytes);
+        if self.saved_at.elapsed() >= USAGE_SAVE_EVERY || unsaved_bytes > UNSAVED_BYTES_MAX {
             self.save_expecting(USAGE_SAVE_EVERY);
         }
     }
@@ -197,6 +217,7 @@ impl UsageTracker {
     fn save_expecting(&mut self, more: Duration) {
         self.file.bytes_expected = (self.file.totals.bytes_per_s * more.as_secs_f64()) as u64;
         self.saved_at = Instant::now();
+        self.saved_bytes = self.file.traffic.bytes.saturating_add(self.file.bytes_expected);
         self.trouble = files::write_json(&self.path, &self.file).err().map(|error| error.to_string());
     }
 

@@ -32,7 +32,6 @@ fn a_node_that_rests_for_its_cap_asks_the_swarm_whether_a_new_month_has_begun() 
         status["state"] == "resting" && status["next_share_in_s"].as_u64() > Some(0)
     });
     assert!(node.json("status")["totals"]["month_bytes"].as_u64() > Some(SPENT));
-    node.json("limits --monthly-gb 50");
     node.json("leave");
 
     // This time the computer has really been off for so long.
