@@ -58,6 +58,15 @@ The node read the root control group, which is its own only in a container. Unde
 is outside what a container is shown, and it ignores `memory.high`. So we read the three files ourselves, in each group up to the root. The result
 also caps `--memory-mb`, since the system would kill the process first.
 
+## Tried against it
+
+| attempt | outcome |
+| --- | --- |
+| Click "Leave and remove its files" twice, and then Cancel. | **Failed.** Only the second click was cancelled. The first asked again a minute later, and so began the removal anew. Now a second click takes over from the first. |
+| Kill the process during `hivemesh leave`. | It says to keep the folder. |
+| Ctrl-C, with the output in a pipe whose reader has gone. | It hands over. |
+| Close the terminal while a lone founder is asked about its folder. | It exits in 6 s, and the folder stays marked as needed. |
+
 ## Not mended
 
 - A member that has crashed looks like one that has left.

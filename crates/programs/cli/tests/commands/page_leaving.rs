@@ -111,3 +111,25 @@ fn a_removal_ends_without_its_page_and_one_that_is_cancelled_leaves_the_node_at_
     nodes[2].until("it is back", |status| status["paused"] == false && holds_saves(status));
     assert_eq!(browser.exceptions, [] as [Value; 0]);
 }
+
+#[test]
+fn a_removal_that_was_clicked_twice_is_not_begun_again_once_it_is_cancelled() {
+    let workspace = Workspace::new();
+    let nodes = workspace.swarm(0);
+    let mut browser = Browser::showing(&nodes[0]);
+    browser.until("$('#mine').textContent != ''");
+    // The node answers null when a handover has lasted a minute. Here the test says when.
+    let begun_again = browser.eval(
+        "(async () => {
+            const [realFetch, waiting] = [fetch, []];
+            window.fetch = (url, options) =>
+              url.endsWith('begin-removal') ? new Promise((answer) => waiting.push(answer)) : realFetch(url, options);
+            for (const button of ['#leave', '#remove', '#remove', '#leaving form button']) $(button).click();
+            await new Promise((closed) => $('#leaving').addEventListener('close', closed));
+            for (const answer of waiting.splice(0)) answer({ ok: true, json: () => null });
+            await new Promise((later) => setTimeout(later));
+            return waiting.length;
+        })()",
+    );
+    assert_eq!(begun_again, 0);
+}

@@ -51,15 +51,17 @@ export async function removeFiles({ folder, folder_needed, shortfalls = [] }) {
 
 // The node removes its files by itself once others have taken over everything.
 export async function handOverAndRemove(dialog) {
-  let isWanted = true;
-  dialog.onclose = () => {
-    [isWanted, dialog.onclose] = [false, null];
+  const cancel = () => {
+    dialog.onclose = null;
     if (dialog.isConnected) ask("cancel-removal", {}).catch(() => {});
   };
+  dialog.onclose = cancel;
+  // A second click takes over from the first.
+  const isWanted = () => dialog.onclose === cancel;
   find("leaving-note").textContent = HANDING_OVER;
-  const outcome = await departure("begin-removal", () => isWanted).catch(showRefusal);
+  const outcome = await departure("begin-removal", isWanted).catch(showRefusal);
   if (outcome?.is_removed) showRemoved(outcome.folder);
-  else if (outcome && isWanted && dialog.isConnected) await removeFiles(outcome);
+  else if (outcome && isWanted() && dialog.isConnected) await removeFiles(outcome);
 }
 
 function showRefusal(error) {
