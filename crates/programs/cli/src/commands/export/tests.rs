@@ -59,7 +59,10 @@ fn ends_within_ten_brief_attempts(steps_between: u64) -> bool {
     let run = RunFile::new("test", ModelSpec { grid: vec![4, 4], ..ModelSpec::tiny().with_layers(1) });
     (0..10).any(|attempt| {
         let source = BriefSource { run: run.clone(), step: attempt * steps_between, fetched: Cell::new(0) };
-        guest::block_on(export(&source, &args)).is_ok()
+        let Err(error) = guest::block_on(export(&source, &args)) else { return true };
+        assert!(format!("{error:#}").contains("the link has failed"), "{error:#}");
+        assert!(!out.path().join("config.json").exists(), "an attempt that was cut off left a model");
+        false
     })
 }
 
