@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hivemesh_dht::Key;
+use hivemesh_ids::stand_in::scale;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Routes;
 use hivemesh_protocol::calls::Forward;
@@ -119,7 +120,7 @@ impl Client {
             tree.keys().iter().for_each(|&key| self.shared.dht.watch(key));
             let (shared, bits) = (Arc::downgrade(&self.shared), self.bits);
             let world = self.world().clone();
-            let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts());
+            let interval = REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_PART * self.spec().parts() * scale());
             self.world().spawn_owned(async move {
                 let mut last = None;
                 while let Some(client) =

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hivemesh_ids::{Fingerprint, PartId};
-use hivemesh_model::{Bits, Delta, Quantized};
+use hivemesh_model::{Bits, Delta, Kernel, Quantized, stand_in};
 use hivemesh_protocol::calls::{ForwardInput, ForwardItem, OutputBody};
 
 use crate::forward::ForwardCall;
@@ -59,6 +59,8 @@ pub(crate) fn weights_of(
     len: usize,
     named: Fingerprint,
 ) -> Result<Quantized, CallError> {
+    let deltas = if let OutputBody::Deltas(deltas) = &body { deltas.len() } else { 0 };
+    stand_in::charge_shard(Kernel::ShardPull, deltas as f64, len);
     let weights = match body {
         OutputBody::Whole(weights) => Some(weights),
         // No honest owner sends more than the whole would take, and applying more could hold up this thread.

@@ -1,6 +1,7 @@
 //! A checkpoint, and the label by which a council knows it.
 
 use bytes::Bytes;
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{Fingerprint, PartId, Version};
 use hivemesh_world::World;
 use serde::{Deserialize, Serialize};
@@ -80,5 +81,5 @@ pub async fn hashing<T: Send + 'static>(
     bytes: usize,
     job: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if bytes <= HASH_INLINE_BYTES_MAX { job() } else { world.compute(job).await }
+    if bytes <= scaled(HASH_INLINE_BYTES_MAX) { job() } else { world.compute(job).await }
 }

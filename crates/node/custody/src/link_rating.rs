@@ -2,6 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use hivemesh_ids::stand_in::scale;
+
 use crate::limits::RATING_MAX;
 
 /// A link under this, 2.4 Mbps, is rated 0: the trunk's exchange alone takes half of it.
@@ -33,6 +35,8 @@ impl LinkRating {
     }
 
     pub fn review(&mut self, now: Instant, link_bytes_per_s: u64, shard_bytes: usize) -> u8 {
+        let (link_bytes_per_s, shard_bytes) =
+            (link_bytes_per_s * u64::from(scale()), shard_bytes * scale() as usize);
         self.slow_since = self.slow_since.or(Some(now)).filter(|_| link_bytes_per_s < SLOW_BYTES_PER_S);
         if self.slow_since.is_some_and(|since| now >= since + SLOW_FOR) {
             // Every trainer waits for such a node's shards, so this doesn't wait for the next review.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::CallError;
 use parking_lot::Mutex;
@@ -26,7 +27,7 @@ const FETCHES_CHECKED_EVERY: Duration = Duration::from_millis(500);
 
 /// How long a transfer of this size is waited for.
 pub fn transfer_time(bytes: usize) -> Duration {
-    SLOW_CALL_TIME + Duration::from_secs_f64(bytes as f64 / TRANSFER_BYTES_PER_S_MIN)
+    SLOW_CALL_TIME + Duration::from_secs_f64(bytes as f64 / scaled(TRANSFER_BYTES_PER_S_MIN))
 }
 
 /// Why no holder gave the checkpoint. If holders failed in different ways, the later variant is reported.
@@ -63,7 +64,7 @@ impl Drop for Busy<'_> {
 
 impl Retriever {
     pub fn new(directory: Directory) -> Self {
-        Self { directory, hedge_bytes: Semaphore::new(HEDGE_BYTES_AT_ONCE), busy: Mutex::default() }
+        Self { directory, hedge_bytes: Semaphore::new(scaled(HEDGE_BYTES_AT_ONCE)), busy: Mutex::default() }
     }
 
     /// Tries each holder once. It turns to the next when those asked have failed or fallen silent,
@@ -81,7 +82,7 @@ impl Retriever {
         let fetches_from = |holder| busy.lock().iter().filter(|&&other| other == holder).count();
         holders.sort_by_key(|&holder| (holder != net.id(), net.is_silent(holder), fetches_from(holder)));
         let patience =
-            HEDGE_AFTER + Duration::from_secs_f64(bytes_max as f64 / TRANSFER_BYTES_PER_S_MIN / 4.0);
+            HEDGE_AFTER + Duration::from_secs_f64(bytes_max as f64 / scaled(TRANSFER_BYTES_PER_S_MIN) / 4.0);
 
         let (mut unasked, mut asked, mut last_asked) =
             (holders.into_iter().peekable(), Vec::new(), world.now());
@@ -90,7 +91,7 @@ impl Retriever {
             let in_touch = asked.iter().filter(|&&holder| !net.is_silent(holder)).count();
             hedges.truncate(in_touch.saturating_sub(1));
             let mut may_hedge = || {
-                let room = hedge_bytes.try_acquire_many(bytes_max.min(HEDGE_BYTES_AT_ONCE) as u32);
+                let room = hedge_bytes.try_acquire_many(bytes_max.min(scaled(HEDGE_BYTES_AT_ONCE)) as u32);
                 room.map(|room| hedges.push(room)).is_ok()
             };
             let is_slow = world.since(last_asked) >= patience;
@@ -124,7 +125,7 @@ impl Retriever {
     ) -> Result<Checkpoint, FetchError> {
         let directory = &self.directory;
         // The timeout allows for other fetches that share the link.
-        let sharing_bytes = (bytes_max * RESTORES_AT_ONCE).min(FETCH_BYTES_AT_ONCE).max(bytes_max);
+        let sharing_bytes = (bytes_max * RESTORES_AT_ONCE).min(scaled(FETCH_BYTES_AT_ONCE)).max(bytes_max);
         let request = FetchCheckpoint { part, digest: label.digest };
         // A peer is found to be silent only when it is asked something, and it may die halfway through its reply.
         let keep_asking = async {

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hivemesh_custody::PartState;
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::Bits;
 use hivemesh_protocol::STALENESS_MAX;
@@ -265,5 +266,5 @@ impl Host {
 }
 
 fn step_flops(part: &Part) -> f64 {
-    FLOPS_PER_WEIGHT * part.len as f64
+    scaled(FLOPS_PER_WEIGHT * part.len as f64)
 }

@@ -133,7 +133,7 @@ impl Part {
         now: Instant,
         memory: Reservation,
     ) -> Self {
-        let len = trainable.weights().len();
+        let len = trainable.full_len();
         let summary = PartSummary {
             version,
             bias: trainable.bias(),
@@ -228,7 +228,7 @@ impl Part {
         state.stepped_at = world.now();
         state.turnaround.note_step(state.stepped_at);
         if let (Some(log), Some(before)) = (&mut state.log, before) {
-            let delta = Delta::between(&before, state.trainable.quantized());
+            let delta = state.trainable.delta_since(&before);
             world.meter().count("delta_bytes", "steps_of_shards", delta.wire_bytes() as u64);
             log.push(delta, state.weights);
             world.meter().observe("trunk_lag_percent", 100.0 * f64::from(state.trainable.lag()));

@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use hivemesh_custody::{InstallError, PartHost, PartState, Training};
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::TrainablePart;
-use hivemesh_protocol::trunk::{BYTES_PER_MOVE, DELTA_BYTES_PER_S, is_sent_whole};
+use hivemesh_protocol::trunk::{BYTES_PER_MOVE, delta_bytes_per_s, is_sent_whole};
 use hivemesh_trust::OwnershipCertificate;
 use hivemesh_world::history::Event;
 
@@ -185,6 +185,6 @@ impl Host {
     /// How many of a large shard's weights may move in a second. `None` for a part that has no such limit.
     fn updates_per_s(&self, id: PartId) -> Option<f64> {
         let share = self.shard_shares.get(id.0.checked_sub(self.spec.experts())? as usize)?;
-        (!is_sent_whole(self.spec.shard_len(id))).then_some(share * DELTA_BYTES_PER_S / BYTES_PER_MOVE)
+        (!is_sent_whole(self.spec.shard_len(id))).then_some(share * delta_bytes_per_s() / BYTES_PER_MOVE)
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Bits, Quantized};
 use hivemesh_net::Class;
@@ -84,7 +85,7 @@ impl Host {
             }
             (true, None) => CallCost::default(),
             (false, _) => {
-                let reply_bytes = if op == Op::Forward { part.len } else { 0 };
+                let reply_bytes = if op == Op::Forward { scaled(part.len) } else { 0 };
                 CallCost { flops: self.flops(&part, op, 0), reply_bytes, rows: 0 }
             }
         }

@@ -1,5 +1,7 @@
 //! The names that every layer shares: peers, parts, versions and calls.
 
+pub mod stand_in;
+
 use std::fmt;
 use std::num::NonZeroU64;
 

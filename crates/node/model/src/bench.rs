@@ -24,9 +24,9 @@ const ROWS_EACH: usize = 64;
 const STEPS: usize = 5;
 /// A trainer's pull brings a few deltas.
 const DELTAS: [usize; 3] = [0, 1, 4];
-const SHARD_REPEATS: usize = 40;
+const SHARD_REPEATS: usize = 200;
 /// The share of a shard's weights that move in a step, and a push's bytes for each weight, in a swarm of `loom`.
-const MOVING_SHARE: f64 = 0.01;
+const MOVING_SHARE: f64 = 0.004;
 const PUSHED_BYTES_PER_WEIGHT: f64 = 0.01;
 
 /// The size of a call in [`Bench::cpu_ms_per_token`].
@@ -68,14 +68,14 @@ impl Bench {
     pub fn run(spec: &ModelSpec, cpu_time: impl Fn() -> Duration) -> Self {
         let (model, mut watch) = (Arc::new(spec.clone()), Stopwatch { cpu_time, laps: BTreeMap::new() });
         time_experts(&model, &mut watch);
-        let shard_len = time_shard(&model, &mut watch);
+        let (shard_len, bytes_per_move) = time_shard(&model, &mut watch);
         time_trunk(spec, &mut watch);
 
         let mut kernels = BTreeMap::<_, Vec<_>>::new();
         for ((kernel, count), (total, laps)) in watch.laps {
             kernels.entry(kernel).or_default().push((count, total.as_secs_f64() / f64::from(laps)));
         }
-        Self::of(Costs { model: spec.clone(), shard_len, kernels })
+        Self::of(Costs { model: spec.clone(), shard_len, bytes_per_move, kernels })
     }
 
     fn of(costs: Costs) -> Self {
@@ -154,8 +154,8 @@ fn time_experts(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Durati
     }
 }
 
-/// Times the shard in the middle of the trunk, and returns its size.
-fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration>) -> usize {
+/// Times the shard in the middle of the trunk, and returns its size and its deltas' bytes for each move.
+fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration>) -> (usize, f64) {
     let (middle, mut rng) = (spec.shards() / 2, spec.rng("bench", 1));
     let parts = (middle..spec.shards()).map(|shard| PartId(spec.experts() + shard));
     // A gate's shard is small, and so is no guide to the rest.
@@ -174,7 +174,7 @@ fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration
         deltas.push(watch.time(Kernel::ShardStep, 1, || {
             let before = shard.quantized().clone();
             shard.step(TIMING);
-            Delta::between(&before, shard.quantized())
+            shard.delta_since(&before)
         }));
     }
     for count in DELTAS.repeat(SHARD_REPEATS) {
@@ -184,7 +184,10 @@ fn time_shard(spec: &Arc<ModelSpec>, watch: &mut Stopwatch<impl Fn() -> Duration
             (applied.and(weights.check_weights(len)), weights.fingerprint())
         });
     }
-    len
+    // The served weights fall further behind at first, and so their moves grow.
+    let settled = &deltas[SHARD_REPEATS / 2..];
+    let moves = settled.len() as f64 * MOVING_SHARE * len as f64;
+    (len, settled.iter().map(Delta::wire_bytes).sum::<usize>() as f64 / moves)
 }
 
 /// One sequence, with experts that send back what they get. The first pass touches memory, and is not counted.
@@ -221,7 +224,7 @@ fn every_kernel_is_timed_and_a_token_costs_its_share_of_each() {
     // A clock that moves a millisecond each time it is read makes every kernel take that long.
     let now = std::cell::Cell::new(Duration::ZERO);
     let bench = Bench::run(&ModelSpec::tiny(), || now.replace(now.get() + Duration::from_millis(1)));
-    assert_eq!(bench.costs.kernels.len(), Kernel::ShardAccumulate as usize + 1);
+    assert_eq!(bench.costs.check(), Ok(()));
     let TokenCost { trunk, experts, .. } = bench.ms_per_token;
     // Three stages for 64 tokens, and 8 visits of two calls for 8 rows.
     assert!((trunk - 3.0 / 64.0).abs() < 1e-9 && (experts - 2.0).abs() < 1e-9, "{trunk} {experts}");

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::balance::BIAS_MAX;
 use crate::optimizer::Age;
-use crate::{Bits, Delta, DequantizeError, ModelSpec, Quantized};
+use crate::{Bits, Delta, DequantizeError, Kernel, ModelSpec, Quantized};
 
 /// Raise it with [`crate::FORMAT`], and whenever the trunk is cut into shards differently.
 const FORMAT: u8 = 4;
@@ -95,8 +95,9 @@ impl ModelSpec {
     ) -> Result<Vec<u8>, CheckpointError> {
         let Checkpoint { age, bias, weights, .. } = Checkpoint::decode(self, part, checkpoint)?;
         let weights = Delta::between(&self.base(part, base)?.weights, &weights);
-        Ok(postcard::to_stdvec(&CheckpointDelta { age, bias, weights })
-            .expect("plain data always serializes"))
+        let delta = postcard::to_stdvec(&CheckpointDelta { age, bias, weights });
+        self.charge_save(Kernel::SaveDiff, part);
+        Ok(self.pad(part, delta.expect("plain data always serializes")))
     }
 
     /// The checkpoint that [`Self::diff`] was given, if the base is the same. Check its hash afterwards.
@@ -105,7 +106,8 @@ impl ModelSpec {
             postcard::from_bytes(delta).map_err(|_| CheckpointError::Damaged)?;
         let mut checkpoint = Checkpoint { age, bias, ..self.base(part, base)? };
         weights.apply(&mut checkpoint.weights)?;
-        Ok(checkpoint.encode())
+        self.charge_save(Kernel::SavePatch, part);
+        Ok(self.pad(part, checkpoint.encode()))
     }
 
     pub(crate) fn base(&self, part: PartId, base: Option<&[u8]>) -> Result<Checkpoint, CheckpointError> {
@@ -114,7 +116,7 @@ impl ModelSpec {
 
     /// An upper bound on the size of a part's checkpoint.
     pub fn checkpoint_bytes(&self, part: PartId) -> usize {
-        Quantized::bytes_for(1, self.shard_len(part), Bits::Eight) + HEADER_BYTES_MAX
+        self.padded_len(part, Quantized::bytes_for(1, self.shard_len(part), Bits::Eight) + HEADER_BYTES_MAX)
     }
 }
 

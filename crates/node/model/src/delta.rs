@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::golomb::{GolombCoded, SparseEntry};
 use crate::huffman::HuffmanCoded;
 use crate::quantized::{GROUP_SIZE, max_abs};
+use crate::stand_in::Ballast;
 use crate::{DequantizeError, Quantized};
 
 /// A group's scale, and then its codes.
@@ -30,6 +31,7 @@ pub struct Delta {
     scales: GolombCoded,
     /// Added to the codes after that.
     codes: CodeChanges,
+    pub(crate) ballast: Ballast,
 }
 
 /// Few codes change in one step of a shard, and nearly all between two saves of an expert.
@@ -90,7 +92,11 @@ impl Delta {
             }
             codes.extend(new[2..].iter().zip(&expected[2..]).map(|(new, old)| new.wrapping_sub(*old)));
         }
-        Self { scales: GolombCoded::encode(&scales), codes: CodeChanges::encode(&codes) }
+        Self {
+            scales: GolombCoded::encode(&scales),
+            codes: CodeChanges::encode(&codes),
+            ballast: Ballast::default(),
+        }
     }
 
     /// Changes one row of 8-bit weights. Check their hash afterwards: a delta doesn't know its base.
@@ -112,7 +118,7 @@ impl Delta {
     }
 
     pub fn wire_bytes(&self) -> usize {
-        self.scales.wire_bytes() + self.codes.wire_bytes()
+        self.scales.wire_bytes() + self.codes.wire_bytes() + self.ballast.0
     }
 }
 

@@ -13,7 +13,7 @@ use crate::{Bits, ModelSpec, Quantized};
 /// A shard of this size is 0.1 s of a 10 Mbps uplink, so it never holds up a call for long.
 pub const SHARD_PARAMS_MAX: usize = 1 << 17;
 /// Under this, a message's headers would be a large share of a shard.
-pub(crate) const SHARD_PARAMS_MIN: usize = 1 << 10;
+pub const SHARD_PARAMS_MIN: usize = 1 << 10;
 /// The embedding and the head are each cut into at least this many shards (journal/slow-links.md).
 const VOCABULARY_SHARDS: usize = 8;
 /// Their shards are not made smaller than this, since one of this size is sent whole at every step anyway.

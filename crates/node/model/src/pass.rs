@@ -6,7 +6,7 @@ use hivemesh_ids::PartId;
 
 use crate::moe::MoeLayer;
 use crate::transformer::{Activations, RmsNorm, Transformer};
-use crate::{Batch, DequantizeError, ExpertRows, Quantized, Routes, Trunk};
+use crate::{Batch, DequantizeError, ExpertRows, Kernel, Quantized, Routes, Trunk, stand_in};
 
 /// A training step in progress. Call, in this order:
 ///
@@ -60,6 +60,7 @@ impl Pass {
 
     /// Runs the next round's layers, and returns what to ask of the experts: one visit for each, in order.
     pub fn dispatch(&mut self, routes: &Routes) -> Vec<ExpertRows> {
+        self.charge(Kernel::TrunkForward);
         self.begin_stage();
         let (spec, mut layers, mut visits) = (&self.transformer.trunk.spec, Vec::new(), Vec::new());
         for index in spec.layers_in(self.rounds.len()) {
@@ -95,6 +96,7 @@ impl Pass {
 
     /// The mean loss, in nats a token.
     pub fn loss(&mut self) -> f32 {
+        self.charge(Kernel::TrunkLoss);
         let h = self.final_norm(0);
         let mut logits = self.transformer.lm_head(&h);
         let nats = self.transformer.cross_entropy(&mut logits);
@@ -115,6 +117,7 @@ impl Pass {
     /// Takes the gradients of those experts' inputs, and goes back through the round. One that is
     /// `None` counts as zero.
     pub fn backward(&mut self, input_gradients: Vec<Option<Vec<f32>>>) {
+        self.charge(Kernel::TrunkBackward);
         let mut input_gradients = input_gradients.into_iter();
         let round = self.rounds.pop().expect("a round is left to go back through");
         let d_inputs: Vec<_> =
@@ -146,6 +149,11 @@ impl Pass {
     pub(crate) fn next_logits(&mut self) -> Vec<f32> {
         let h = self.final_norm(self.transformer.batch.tokens() - 1);
         self.transformer.lm_head(&h)
+    }
+
+    fn charge(&self, kernel: Kernel) {
+        let Transformer { batch, trunk, .. } = &self.transformer;
+        stand_in::charge(kernel, batch.tokens() as f64 / trunk.spec.context as f64);
     }
 
     /// What the head reads, for the positions from `first` on.

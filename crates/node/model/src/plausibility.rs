@@ -122,6 +122,7 @@ impl ModelSpec {
         if turnarounds < 0.0 || seconds < 0.0 {
             return Ok(f32::INFINITY);
         }
+        self.charge_save(crate::Kernel::SaveMovement, part);
         let plausible = turnarounds_within(old.age, elapsed_s.into());
         let ageing =
             (turnarounds / plausible).max(seconds / (f64::from(elapsed_s) + LENIENCE_S)) / AGEING_SLACK;

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::matrix::{add_matmul, add_scaled, dot, flush_denormal, matmul, scale, view};
 use crate::quantized::{MAGNITUDE_MAX, max_abs};
-use crate::{Bits, DequantizeError, Quantized};
+use crate::stand_in::charge_shard;
+use crate::{Bits, DequantizeError, Kernel, Quantized};
 
 /// The share of the residual that is added to the next gradient. It is under 1, since old gradients mislead.
 const RESIDUAL_DECAY: f32 = 0.97;
@@ -163,6 +164,7 @@ impl ErrorFeedback {
         tokens: u32,
         bytes: usize,
     ) -> Option<ShardGradient> {
+        charge_shard(Kernel::ShardCompress, 1.0, gradient.len());
         let is_recent =
             version.same_epoch(self.oldest) && version.step.abs_diff(self.oldest.step) <= self.age_max.into();
         if !is_recent {

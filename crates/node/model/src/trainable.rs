@@ -13,7 +13,8 @@ use crate::influence::{Contribution, Influence};
 use crate::matrix::{add_scaled, root_mean_square, scale};
 use crate::optimizer::{Optimizer, StepTiming};
 use crate::outliers::OutlierWeights;
-use crate::{ModelSpec, Quantized, balance, delta};
+use crate::stand_in::{charge, charge_shard, pad_delta};
+use crate::{Delta, Kernel, ModelSpec, Quantized, balance, delta};
 
 /// An optimizer step takes about 80 ns a weight, and the part answers nothing meanwhile. This keeps that to an eighth
 /// of its time.
@@ -54,6 +55,8 @@ pub struct TrainablePart {
     outliers: OutlierWeights,
     influence: Influence,
     updates_per_s: f64,
+    /// How many of the served weights the last step was allowed to move.
+    moves_allowed: usize,
 }
 
 impl TrainablePart {
@@ -80,13 +83,19 @@ impl TrainablePart {
             outliers: OutlierWeights::default(),
             influence: Influence::default(),
             updates_per_s: f64::INFINITY,
+            moves_allowed: 0,
             weights,
             served,
         }
     }
 
     pub fn checkpoint(&self) -> Vec<u8> {
-        self.served.encode()
+        self.spec.pad(self.served.part, self.served.encode())
+    }
+
+    /// How many weights it has, or stands for in the simulator's stand-in.
+    pub fn full_len(&self) -> usize {
+        self.spec.full_len(self.served.part, self.weights.len())
     }
 
     pub(crate) fn is_expert(&self) -> bool {
@@ -104,6 +113,7 @@ impl TrainablePart {
 
     /// An expert's output for whole rows of `expert_width`.
     pub fn forward(&self, x: &[f32]) -> Vec<f32> {
+        charge(Kernel::ExpertForward, (x.len() / self.spec.expert_width) as f64);
         Expert::new(&self.spec, &self.weights).forward(x)
     }
 
@@ -155,6 +165,7 @@ impl TrainablePart {
     }
 
     fn backward_weighted(&mut self, x: &[f32], dy: &[f32], row_weights: &[f32]) -> Vec<f32> {
+        charge(Kernel::ExpertBackward, row_weights.len() as f64);
         let dx = Expert::new(&self.spec, &self.weights).backward(x, dy, row_weights, &mut self.factors);
         if self.factors.is_full(&self.spec) {
             self.factors.add_to(&mut self.gradient, &self.spec);
@@ -175,6 +186,7 @@ impl TrainablePart {
     /// Keeps as much of a shard's gradient for the next step as `member` may contribute. It must be as long
     /// as the shard, and is said to be a sum over `tokens`.
     pub fn add_gradient_from(&mut self, member: PeerId, gradient: &[f32], tokens: u32) {
+        charge_shard(Kernel::ShardAccumulate, 1.0, gradient.len());
         let (size, tokens) = (root_mean_square(gradient), tokens as f32);
         let weight = self.outliers.weight(member, size / tokens);
         let contribution = Contribution { norm: weight * size, tokens: weight * tokens, direction: gradient };
@@ -209,17 +221,22 @@ impl TrainablePart {
         self.influence.note_step();
         self.outliers.note_step();
         let rows = std::mem::take(&mut self.gradient_rows);
+        self.moves_allowed = 0;
         if rows == 0.0 {
             // A member may have had allowance for norm and none for tokens. Kept, that would count at some later step.
             return self.gradient.fill(0.0);
+        }
+        match self.is_expert() {
+            true => charge(Kernel::ExpertStep, 1.0),
+            false => charge_shard(Kernel::ShardStep, 1.0, self.weights.len()),
         }
         self.time_per_row = timing.elapsed / (rows as u32).max(1);
         scale(&mut self.gradient, rows.recip());
         self.optimizer.step(&self.gradient, rows, timing, &mut self.served.age);
         self.gradient.fill(0.0);
-        let moves = (self.updates_per_s * timing.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
+        self.moves_allowed = (self.updates_per_s * timing.elapsed.as_secs_f64().max(1e-3)).ceil() as usize;
         let mut stepped = self.served.weights.clone();
-        delta::apply_top_k(&mut stepped, &self.weights, self.optimizer.master(), moves);
+        delta::apply_top_k(&mut stepped, &self.weights, self.optimizer.master(), self.moves_allowed);
         match stepped.dequantize_row(self.weights.len()) {
             Ok(weights) => {
                 (self.fingerprint, self.weights) = (stepped.fingerprint(), weights);
@@ -231,10 +248,15 @@ impl TrainablePart {
         }
     }
 
+    /// The last step's delta, given the weights `before` it.
+    pub fn delta_since(&self, before: &Quantized) -> Delta {
+        pad_delta(Delta::between(before, self.quantized()), self.moves_allowed)
+    }
+
     /// How long to gather gradients before each step, if they come back `turnaround` after the
     /// forward call or the pull that they belong to. A part that gets few rows steps once in that time.
     pub fn step_interval(&self, turnaround: Duration) -> Duration {
-        let affordable = STEP_INTERVAL_PER_WEIGHT * self.weights.len() as u32;
+        let affordable = STEP_INTERVAL_PER_WEIGHT * self.full_len() as u32;
         let worthwhile = self.time_per_row.saturating_mul(STEP_ROWS_WANTED).min(turnaround);
         turnaround.div_f32(self.hyper.steps_per_turnaround).max(worthwhile).max(affordable)
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, Version};
 use hivemesh_model::Quantized;
 use hivemesh_net::{Class, Purpose, Rpc};
@@ -11,7 +12,9 @@ use crate::calls::MESSAGE_BYTES_MAX;
 
 /// The deltas of all shards together. Every trainer takes in all of them and the average owner sends as
 /// much, so this must suit the slowest link: it is a sixth of 10 Mbps.
-pub const DELTA_BYTES_PER_S: f64 = 200_000.0;
+pub fn delta_bytes_per_s() -> f64 {
+    scaled(200_000.0)
+}
 
 /// What a delta spends on each weight that moves, measured with about 1% of them moving.
 pub const BYTES_PER_MOVE: f64 = 1.5;
@@ -21,7 +24,7 @@ const SENT_WHOLE_PARAMS_MAX: usize = 8 << 10;
 
 /// Whether a shard of `len` weights always travels whole.
 pub fn is_sent_whole(len: usize) -> bool {
-    len <= SENT_WHOLE_PARAMS_MAX
+    len <= scaled(SENT_WHOLE_PARAMS_MAX)
 }
 
 /// Asks another trainer for its copy of a shard, when the owner is away or has too many to serve.

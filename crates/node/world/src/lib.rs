@@ -224,7 +224,11 @@ impl World {
     /// Runs heavy arithmetic away from the thread that answers the network.
     pub async fn compute<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.0.runtime.compute(Box::new(move || drop(sender.send(job()))));
+        let runtime = self.0.runtime.clone();
+        self.0.runtime.compute(Box::new(move || {
+            let result = job();
+            runtime.end_job(Box::new(move || drop(sender.send(result))));
+        }));
         match receiver.await {
             Ok(result) => result,
             // The job is dropped only when the node is going down, and this task with it.

@@ -12,6 +12,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn spawn(&self, work: BoxFuture<'static, ()>);
     /// Runs `job` soon, where it can't delay the tasks given to [`Runtime::spawn`].
     fn compute(&self, job: Box<dyn FnOnce() + Send>);
+    /// A job passes its result on by this, so that a simulated processor can hold it back until the job's time is up.
+    fn end_job(&self, deliver: Box<dyn FnOnce() + Send>) {
+        deliver();
+    }
     /// Processor time that the whole process has used, and that the calling thread has.
     fn process_time(&self) -> Duration;
     fn thread_time(&self) -> Duration;

@@ -26,5 +26,5 @@ pub use record::recorder::NodeRecorder;
 pub use record::run_record::{Clock, RunRecord};
 pub use report::{Figures, Report, Spread, conclude};
 pub use scorer::{Gathered, Scorer};
-pub use setup::Setup;
+pub use setup::{Setup, StandsFor};
 pub use view::{Save, View};

@@ -28,6 +28,16 @@ pub struct Setup {
     pub expert_share: f64,
     pub trainers: usize,
     pub slices: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stands_for: Option<StandsFor>,
+}
+
+/// The full-size swarm, in the run of a stand-in.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StandsFor {
+    pub nodes: usize,
+    /// How many times the stand-in's tokens and bytes it has.
+    pub rate_factor: f64,
 }
 
 impl Setup {
@@ -57,6 +67,11 @@ impl Setup {
                 .for_each(|at| recorded[first + at] = true);
         }
         recorded
+    }
+
+    /// What the report multiplies rates of tokens by.
+    pub(crate) fn rate_factor(&self) -> f64 {
+        self.stands_for.map_or(1.0, |full| full.rate_factor)
     }
 
     pub(crate) fn visits_per_token(&self) -> f64 {

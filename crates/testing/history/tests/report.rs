@@ -43,7 +43,17 @@ impl Run {
     fn lasting(train_s: f64, expert_share: f64) -> Self {
         let spec = ModelSpec { grid: vec![4, 5], ..ModelSpec::tiny() };
         let (name, target_bpb) = ("paper".into(), 3.0);
-        let setup = Setup { name, seed: 1, train_s, target_bpb, spec, expert_share, trainers: 5, slices: 1 };
+        let setup = Setup {
+            name,
+            seed: 1,
+            train_s,
+            target_bpb,
+            spec,
+            expert_share,
+            trainers: 5,
+            slices: 1,
+            stands_for: None,
+        };
         let (dir, now) = (tempfile::tempdir().unwrap(), Arc::new(Mutex::new(ZERO_S - 7.0)));
         let clock = now.clone();
         setup.write(dir.path()).unwrap();

@@ -158,7 +158,7 @@ impl Inputs {
         let tokenizer = Tokenizer::read(self.tokenizer.as_deref())?;
         let mut overrides = Overrides { seed: self.seed, sets: self.set.clone(), calm: self.calm };
         overrides.sets.push(format!("model.vocab={}", tokenizer.vocab()));
-        let scenario = Scenario::load(&self.scenario, &overrides)?;
+        let scenario = Scenario::load(&self.scenario, &overrides)?.for_real_nodes()?;
         if !hivemesh_node::HAS_ATTACKS && scenario.faults.iter().any(|fault| fault.kind.name() == "hostile") {
             let problem =
                 "this build has no attacks; run a `hostile` fault with that of `cargo build --release`";

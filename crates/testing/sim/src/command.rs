@@ -8,13 +8,15 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 
+use cpu_time::ProcessTime;
 use hivemesh_corpus::Text;
 use hivemesh_dataset::{TEXT_COLUMN, load_text};
+use hivemesh_model::Bench;
 use hivemesh_scenario::{Overrides, Scenario};
 use parking_lot::Mutex;
 
 use crate::draw::{Draw, draw};
-use crate::{Outcome, Simulation};
+use crate::{Outcome, Simulation, StandIn};
 
 /// Runs the real node code in one process on virtual time. The same seed gives the same history.
 #[derive(Debug, clap::Args)]
@@ -39,6 +41,9 @@ pub struct Args {
     /// Writes each seed's scenario, history and report into DIR/SEED; of many drawn seeds, only those that fail.
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+    /// For a stand-in: what `hivemesh bench --json` printed [default: time the model first, for about a minute].
+    #[arg(long, value_name = "FILE")]
+    bench: Option<PathBuf>,
     /// Seeds to run at once [default: one a core].
     #[arg(long, short)]
     jobs: Option<usize>,
@@ -56,8 +61,8 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 
 /// Exits 0 if every seed passed, 1 if one failed and 2 on bad input.
 pub fn main(args: Args) -> ExitCode {
-    let first = match args.first_simulation() {
-        Ok(first) => first,
+    let inputs = match args.inputs() {
+        Ok(inputs) => inputs,
         Err(error) => {
             eprintln!("{error}");
             return ExitCode::from(2);
@@ -66,7 +71,7 @@ pub fn main(args: Args) -> ExitCode {
     let (seeds, passed, failed) = (Mutex::new(args.seeds.clone()), AtomicU64::new(0), AtomicU64::new(0));
     let work = || {
         while let Some(seed) = { seeds.lock().next() } {
-            let tally = if args.try_seed(seed, &first.text) { &passed } else { &failed };
+            let tally = if args.try_seed(seed, &inputs) { &passed } else { &failed };
             tally.fetch_add(1, Relaxed);
         }
     };
@@ -76,10 +81,29 @@ pub fn main(args: Args) -> ExitCode {
     ExitCode::from(u8::from(failed.load(Relaxed) > 0))
 }
 
+/// What all seeds share.
+struct Inputs {
+    text: Text,
+    /// Only for a stand-in.
+    bench: Option<Bench>,
+}
+
 impl Args {
-    fn first_simulation(&self) -> Result<Simulation, Box<dyn Error>> {
+    fn inputs(&self) -> Result<Inputs, Box<dyn Error>> {
         let text = self.data.as_deref().map(|path| load_text(path, None, &self.column)).transpose()?;
-        self.simulation(self.seeds.start, &text.unwrap_or_else(crate::small_text))
+        let Simulation { scenario, text, .. } =
+            self.simulation(self.seeds.start, &text.unwrap_or_else(crate::small_text))?;
+        let bench = match (scenario.ballast(), &self.bench) {
+            (None, None) => return Ok(Inputs { text, bench: None }),
+            (None, Some(_)) => return Err("--bench is for a scenario that has model.ballast".into()),
+            (Some(_), Some(path)) => read_bench(path).map_err(|error| {
+                format!("can't read {}: {error}; write it with `hivemesh bench --json`", path.display())
+            })?,
+            (Some(_), None) => Bench::run(&scenario.model_spec(), || ProcessTime::now().as_duration()),
+        };
+        StandIn::new(&scenario, &bench.costs)?;
+        println!("a token takes {:.1} ms of processor", bench.cpu_ms_per_token);
+        Ok(Inputs { text, bench: Some(bench) })
     }
 
     fn simulation(&self, seed: u64, text: &Text) -> Result<Simulation, Box<dyn Error>> {
@@ -100,16 +124,19 @@ impl Args {
     }
 
     /// Prints what there is to say about the seed, and returns whether it passed.
-    fn try_seed(&self, seed: u64, text: &Text) -> bool {
+    fn try_seed(&self, seed: u64, Inputs { text, bench }: &Inputs) -> bool {
         let attempt = || -> Result<Outcome, Box<dyn Error>> {
             let simulation = self.simulation(seed, text)?;
-            let outcome = catch_unwind(AssertUnwindSafe(|| simulation.run())).map_err(|panic| {
+            let stand_in =
+                bench.as_ref().map(|bench| StandIn::new(&simulation.scenario, &bench.costs)).transpose()?;
+            let run = || stand_in.as_ref().map_or_else(|| simulation.run(), StandIn::run);
+            let outcome = catch_unwind(AssertUnwindSafe(run)).map_err(|panic| {
                 let message =
                     panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
                 format!("panicked: {}", message.unwrap_or_default())
             })?;
             let mut out = self.out.iter().filter(|_| self.is_verbose() || !outcome.passed());
-            out.try_for_each(|out| keep(&simulation, &outcome, &out.join(seed.to_string())))?;
+            out.try_for_each(|out| keep(&simulation, bench.as_ref(), &outcome, &out.join(seed.to_string())))?;
             Ok(outcome)
         };
         let outcome = attempt();
@@ -135,9 +162,22 @@ impl Args {
     }
 }
 
-fn keep(simulation: &Simulation, outcome: &Outcome, dir: &Path) -> Result<(), Box<dyn Error>> {
+fn read_bench(path: &Path) -> Result<Bench, Box<dyn Error>> {
+    let bench: Bench = serde_json::from_slice(&std::fs::read(path)?)?;
+    Ok(bench.costs.check().map(|()| bench)?)
+}
+
+fn keep(
+    simulation: &Simulation,
+    bench: Option<&Bench>,
+    outcome: &Outcome,
+    dir: &Path,
+) -> Result<(), Box<dyn Error>> {
     outcome.record.save(dir)?;
     outcome.report.write(dir)?;
+    if let Some(bench) = bench {
+        std::fs::write(dir.join("bench.json"), serde_json::to_string(bench)?)?;
+    }
     std::fs::write(dir.join("hosts.json"), serde_json::to_string_pretty(&outcome.hosts)?)?;
     Ok(std::fs::write(dir.join("scenario.toml"), toml::to_string(&simulation.scenario)?)?)
 }

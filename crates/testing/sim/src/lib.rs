@@ -23,6 +23,7 @@ mod rollback;
 mod routine;
 mod sequel;
 mod simulation;
+mod stand_in;
 mod swarm;
 
 use hivemesh_corpus::Text;
@@ -35,6 +36,7 @@ pub use logging::start as start_logging;
 pub use routine::Routine;
 pub use sequel::Sequel;
 pub use simulation::{Outcome, Simulation};
+pub use stand_in::StandIn;
 pub use swarm::Swarm;
 
 /// Something to learn that never changes, so that a seed's history doesn't either.

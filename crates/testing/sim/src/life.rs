@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hivemesh_client::Client;
-use hivemesh_history::{NodeRecorder, RunRecord};
+use hivemesh_corpus::Batches;
+use hivemesh_history::{NodeRecorder, RunRecord, Usage};
 use hivemesh_ids::{PartId, PeerId};
 use hivemesh_net::Identity;
 use hivemesh_node::{Allowance, Founding, Guest, Node, NodeConfig};
@@ -18,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, SetOnce};
 
 use crate::limits::POLL_EVERY;
+use crate::stand_in::MadeUpWords;
 
 /// A model this narrow is there for its calls, and not to learn. With steps as large as its links allow,
 /// a drawn seed took 13 s, mostly in arithmetic.
@@ -122,12 +124,16 @@ impl Life {
         let cpu_cores = scenario.swarm.cores_per_node.map(|cores| cores as f32);
         let [disk_bytes, memory_bytes] =
             [scenario.swarm.disk_mb, scenario.swarm.memory_mb].map(|mb| Some((mb? * 1e6) as u64));
+        let (batches, step_tokens_max): (Arc<dyn Batches>, _) = match scenario.stands_for {
+            Some(_) => (Arc::new(MadeUpWords { vocab: spec.vocab }), None),
+            None => (Arc::new(text.clone()), (spec.width <= TOY_WIDTH).then_some(TOY_STEP_TOKENS)),
+        };
         let config = NodeConfig {
             founding: self.founds.then(|| Founding { organiser: organiser.clone(), run }),
             train: trains,
             start_paused: true,
-            steps: TrainConfig { step_tokens_max: (spec.width <= TOY_WIDTH).then_some(TOY_STEP_TOKENS) },
-            batches: Some(Arc::new(text.clone())),
+            steps: TrainConfig { step_tokens_max },
+            batches: Some(batches),
             allowance: Allowance { cpu_cores, disk_bytes, memory_bytes, ..Allowance::default() },
             ..NodeConfig::new(Identity::from_seed(self.member.key), self.invite.clone())
         };
@@ -192,7 +198,8 @@ impl Life {
         for (direction, bytes) in self.machine.take_dropped_bytes() {
             self.world.meter().count("bytes_dropped", direction, bytes);
         }
-        self.recorder.sample(&self.world.meter().readings(), None);
+        let usage = Usage { cpu_s: self.world.process_time().as_secs_f64(), ..Usage::default() };
+        self.recorder.sample(&self.world.meter().readings(), self.context.scenario.stands_for.map(|_| usage));
         self.mailbox.node.get().inspect(|node| self.recorder.visits(&node.client().visits_by_part()));
     }
 }

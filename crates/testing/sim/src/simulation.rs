@@ -21,7 +21,7 @@ use crate::rollback::RollbackDrill;
 use crate::{CouncilGrowth, Sequel, Swarm, downloads, logging};
 
 /// The meters are sampled, and the model is scored, as often as in the lab.
-const SAMPLE_EVERY: Duration = Duration::from_secs(5);
+pub(crate) const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 const SCORE_EVERY: Duration = Duration::from_secs(20);
 
 /// A model is wrecked if it scores this much worse than guessing does, which is 8, and than its initial weights did.
@@ -305,6 +305,16 @@ impl Outcome {
         let allowances = excused.map(|stall| format!("it needed the minute of a review ({stall})")).collect();
         let hosts = swarm.plan().members.iter().map(|member| swarm.id(member.host).to_string()).collect();
         Self { report, failures, allowances, known_violations: 0, hosts, record: swarm.record().clone() }
+    }
+
+    /// The same for a stand-in. As in `lab run`, a stall is reported and fails nothing: at full size, an owner's link can
+    /// take longer than a stall to carry one save of each of its parts.
+    pub(crate) fn of_stand_in(swarm: &Swarm) -> Self {
+        let mut outcome = Self::of(swarm);
+        let stall = outcome.report.figures.iter().find_map(|figures| figures.stalls.first());
+        let stall = stall.map(ToString::to_string);
+        outcome.failures.retain(|failure| Some(failure) != stall.as_ref());
+        outcome
     }
 
     /// Sets aside the versions that a lying owner has itself forked.

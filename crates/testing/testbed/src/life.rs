@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{BoxFuture, pending, poll_fn};
+use hivemesh_ids::stand_in;
 use hivemesh_world::history::{Event, Recorder};
 use hivemesh_world::{Disk, Rng, Runtime, Timer};
 use parking_lot::Mutex;
@@ -16,7 +17,8 @@ use rand::Rng as _;
 use crate::clock::Clock;
 use crate::disk::{DiskState, SimDisk};
 use crate::executor::Process;
-use crate::limits::{COMPUTE, DISK_CACHED, FLOPS_PER_S};
+use crate::limits::{COMPUTE, DISK_CACHED};
+use crate::shared_cores;
 
 pub struct Life {
     pub process: Arc<Process>,
@@ -68,7 +70,11 @@ enum Speed {
 
 impl Runtime for Life {
     fn now(&self) -> Instant {
-        self.clock.now()
+        // Virtual time stands still within a turn or a job, but a stand-in's nodes must see how long their kernels take.
+        match stand_in::is_on() {
+            true => self.clock.now() + self.process.processor.lock().collect_kernels(),
+            false => self.clock.now(),
+        }
     }
 
     fn wall(&self) -> SystemTime {
@@ -84,6 +90,10 @@ impl Runtime for Life {
     }
 
     fn compute(&self, job: Box<dyn FnOnce() + Send>) {
+        if stand_in::is_on() {
+            let (processor, clock) = (self.process.processor.clone(), self.clock.clone());
+            return self.process.spawn(Box::pin(shared_cores::run(processor, clock, job)));
+        }
         let takes = self.rng.lock().random_range(COMPUTE).div_f64(self.process.processor.lock().factor);
         let (executor, processor) = (self.process.executor.clone(), self.process.processor.clone());
         let (clock, job_turn) = (self.clock.clone(), self.job_turn.clone());
@@ -98,18 +108,23 @@ impl Runtime for Life {
         }));
     }
 
+    fn end_job(&self, deliver: Box<dyn FnOnce() + Send>) {
+        if stand_in::is_on() { self.process.processor.lock().deliver = Some(deliver) } else { deliver() }
+    }
+
     fn process_time(&self) -> Duration {
         self.process.processor.lock().spent
     }
 
     /// Only one thing runs at a time, so one clock serves both the tasks' thread and the job that is running.
     fn thread_time(&self) -> Duration {
-        let processor = self.process.processor.lock();
+        let mut processor = self.process.processor.lock();
+        processor.collect_kernels();
         processor.spent - processor.spent_on_jobs
     }
 
     fn count_flops(&self, flops: f64) {
-        self.process.processor.lock().spend(Duration::from_secs_f64(flops / FLOPS_PER_S));
+        self.process.processor.lock().spend_flops(flops);
     }
 }
 

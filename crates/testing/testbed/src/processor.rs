@@ -3,10 +3,16 @@
 //! The rules are the lab's. Under a cap, heavy jobs wait until the process has paid for all that it has
 //! spent, and the tasks' thread runs freely for a period and is then frozen if it has overspent by itself. A slowed
 //! machine stretches every turn and every job. On any other machine work is counted and takes no time.
+//!
+//! In a stand-in all work takes time, and `shared_cores.rs` runs the jobs.
 
 use std::time::Duration;
 
-use crate::limits::CPU_BURST;
+use hivemesh_ids::stand_in;
+
+use crate::limits::{CPU_BURST, FLOPS_PER_S};
+
+type Deliver = Box<dyn FnOnce() + Send>;
 
 pub struct SimProcessor {
     pub cap_cores: Option<f64>,
@@ -24,6 +30,10 @@ pub struct SimProcessor {
     job_ends: Duration,
     /// What the turn or the job that is running has cost so far.
     unpaid: Duration,
+    /// In a stand-in: the part of that which was kernels, the jobs that are running, and the latest one's result.
+    unpaid_kernels: Duration,
+    pub jobs: u32,
+    pub deliver: Option<Deliver>,
 }
 
 impl Default for SimProcessor {
@@ -39,17 +49,59 @@ impl Default for SimProcessor {
             turn_ends,
             job_ends,
             unpaid,
+            unpaid_kernels: Duration::ZERO,
+            jobs: 0,
+            deliver: None,
         }
     }
 }
 
 impl SimProcessor {
     pub fn spend(&mut self, cost: Duration) {
+        self.add(cost * stand_in::scale());
+    }
+
+    /// A stand-in goes by the measured times of kernels instead.
+    pub fn spend_flops(&mut self, flops: f64) {
+        if !stand_in::is_on() {
+            self.add(Duration::from_secs_f64(flops / FLOPS_PER_S));
+        }
+    }
+
+    fn add(&mut self, cost: Duration) {
         self.spent += cost;
         self.unpaid += cost;
     }
 
+    /// Adds the kernels that have run since the last call. Returns how long those of this turn or job have taken.
+    pub fn collect_kernels(&mut self) -> Duration {
+        let cost = stand_in::take_spent();
+        self.add(cost);
+        self.unpaid_kernels += cost;
+        self.unpaid_kernels.mul_f64(self.slowdown())
+    }
+
+    /// How many times its cost work takes in a stand-in just now.
+    pub fn slowdown(&self) -> f64 {
+        self.cap_cores.map_or(1.0, |cores| (f64::from(self.jobs.max(1)) / cores).max(1.0)) / self.factor
+    }
+
+    /// The cost and the result of a stand-in's job, whose code has just run.
+    pub fn take_job(&mut self) -> (Duration, Option<Deliver>) {
+        (self.take_unpaid(), self.deliver.take())
+    }
+
+    fn take_unpaid(&mut self) -> Duration {
+        self.collect_kernels();
+        self.unpaid_kernels = Duration::ZERO;
+        std::mem::take(&mut self.unpaid)
+    }
+
     pub fn end_turn(&mut self, now: Duration) {
+        if stand_in::is_on() {
+            self.turn_ends = now + self.take_unpaid().mul_f64(self.slowdown());
+            return;
+        }
         let (at_cap, at_speed) = self.pay(now);
         self.turn_ends = now + at_speed;
         let (began, owed) = &mut self.period;

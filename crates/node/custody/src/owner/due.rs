@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_ids::{PartId, PeerId, Version};
 use parking_lot::Mutex;
 
@@ -223,8 +224,8 @@ impl PartOwner {
         let is_handover_first = jobs.first()?.is_handover;
         jobs.retain(|job| is_handover_first || is_leaving || !job.is_handover);
         let bytes_max = match is_handover_first && !is_leaving {
-            true => HANDOVER_BYTES_MAX,
-            false => SAVE_BATCH_BYTES_MAX,
+            true => scaled(HANDOVER_BYTES_MAX),
+            false => scaled(SAVE_BATCH_BYTES_MAX),
         };
         let mut bytes = 0;
         jobs.retain(|job| {
@@ -281,7 +282,7 @@ impl PartOwner {
     }
 
     fn size_of(&self, part: PartId) -> SizeClass {
-        if self.context.config.checkpoint_bytes_of(part) > BUNDLE_BYTES_MAX {
+        if self.context.config.checkpoint_bytes_of(part) > scaled(BUNDLE_BYTES_MAX) {
             SizeClass::Large
         } else {
             SizeClass::Small

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use hivemesh_ids::PeerId;
+use hivemesh_ids::stand_in::scaled;
 
 use super::PartOwner;
 use super::draft::Draft;
@@ -260,7 +261,7 @@ fn straggler_wait(drafts: &[Draft], took: Duration) -> Duration {
         let awaited = draft.asked.iter().filter(|peer| !draft.holders.contains(peer));
         awaited.map(|&peer| draft.extra_bytes_for(peer)).max().unwrap_or(0)
     };
-    let extra_s = drafts.iter().map(extra_bytes).sum::<usize>() as f64 / TRANSFER_BYTES_PER_S_MIN;
+    let extra_s = drafts.iter().map(extra_bytes).sum::<usize>() as f64 / scaled(TRANSFER_BYTES_PER_S_MIN);
     STRAGGLER_WAIT + took / 2 + Duration::from_secs_f64(extra_s)
 }
 
@@ -287,7 +288,7 @@ fn plan_transfers(
                 let parts_max = drafts[place].bundle_parts_max();
                 bundle.len() < parts_max
                     && bundle.iter().all(|&other| drafts[other].bundle_parts_max() == parts_max)
-                    && bytes_of(drafts, bundle) + bytes_of(drafts, &[place]) <= BUNDLE_BYTES_MAX
+                    && bytes_of(drafts, bundle) + bytes_of(drafts, &[place]) <= scaled(BUNDLE_BYTES_MAX)
             };
             let bundles = bundles.entry(peer).or_default();
             match bundles.last_mut().filter(has_room) {

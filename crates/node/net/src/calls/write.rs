@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use quinn_proto::WriteError;
 
+use hivemesh_ids::stand_in::scale;
+
 use super::CallLayer;
 use super::exchange::{CallSide, Unsent};
 use super::hoards::Delivery;
@@ -231,6 +233,8 @@ impl CallLayer {
         let granted = if keeps_to_grant { connection.transfers.rate() } else { f64::INFINITY };
         // On a slow link a whole quantum would fill the router's queue.
         let allowed = (transport.link.up.rate().min(granted) * QUEUE_TARGET.as_secs_f64()) as usize;
+        // A stand-in's calls keep their size, and would need more parity if they were cut up further.
+        let allowed = if unsent.class == Class::Bulk { allowed } else { allowed * scale() as usize };
         let quantum_bytes = allowed.clamp(QUIC_PACKET_BYTES * 3, QUANTUM_BYTES).min(unsent.body.len());
         let is_long_reply = exchange.side == CallSide::Server && unsent.body_bytes > QUANTUM_BYTES;
         connection.transfers.choke.has_had_long_reply |= is_long_reply;

@@ -1,3 +1,5 @@
+use hivemesh_ids::stand_in::scaled;
+
 use crate::limits::{INITIAL_RATE, RATE_MIN};
 
 /// A link's rate in bytes a second.
@@ -14,7 +16,7 @@ pub struct RateEstimate {
 
 impl Default for RateEstimate {
     fn default() -> Self {
-        Self { rate: INITIAL_RATE, floor: RATE_MIN, saturated_at: None }
+        Self { rate: scaled(INITIAL_RATE), floor: scaled(RATE_MIN), saturated_at: None }
     }
 }
 
@@ -28,7 +30,7 @@ impl RateEstimate {
     }
 
     pub fn set_floor(&mut self, rate: f64) {
-        self.floor = rate.max(RATE_MIN);
+        self.floor = rate.max(scaled(RATE_MIN));
         self.sample(rate);
     }
 

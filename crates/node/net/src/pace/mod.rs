@@ -27,6 +27,8 @@ pub use utilisation::Utilisation;
 
 use std::time::Duration;
 
+use hivemesh_ids::stand_in::scaled;
+
 use crate::Class;
 use crate::limits::{
     BACKED_OFF_UNSCHEDULED_BYTES, HEADER_BYTES, PARITY_GROUP, PARITY_PACKETS_MIN, QUIC_PACKET_BYTES,
@@ -39,6 +41,7 @@ const UNSCHEDULED_BYTES: [usize; 3] = [256 << 10, 256 << 10, 40 << 10];
 pub fn unscheduled_bytes(class: Class, is_receiver_backing_off: bool) -> usize {
     match class {
         Class::Call | Class::Bulk if is_receiver_backing_off => BACKED_OFF_UNSCHEDULED_BYTES,
+        Class::Bulk => scaled(UNSCHEDULED_BYTES[class as usize]),
         _ => UNSCHEDULED_BYTES[class as usize],
     }
 }

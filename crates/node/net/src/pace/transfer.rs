@@ -1,5 +1,7 @@
 use std::time::{Duration, Instant};
 
+use hivemesh_ids::stand_in::scaled;
+
 use super::LeakyBucket;
 use super::choke::Choke;
 use super::request_limit::RequestLimit;
@@ -25,7 +27,7 @@ pub struct TransferPacer {
 
 impl TransferPacer {
     pub fn new(now: Instant) -> Self {
-        let grant = INITIAL_RATE * PACING_GAIN;
+        let grant = scaled(INITIAL_RATE) * PACING_GAIN;
         Self {
             choke: Choke::new(now),
             request_limit: RequestLimit::default(),
@@ -43,7 +45,7 @@ impl TransferPacer {
     }
 
     pub fn rate(&self) -> f64 {
-        self.grant.min(self.ceiling).max(RATE_MIN)
+        self.grant.min(self.ceiling).max(scaled(RATE_MIN))
     }
 
     pub fn set_ceiling(&mut self, rate: f64) {

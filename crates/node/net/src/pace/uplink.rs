@@ -7,6 +7,8 @@
 
 use std::time::{Duration, Instant};
 
+use hivemesh_ids::stand_in::scaled;
+
 use super::affected::AffectedConnections;
 use super::estimate::RateEstimate;
 use super::{LeakyBucket, Witnesses, time_for};
@@ -169,7 +171,7 @@ impl Uplink {
         // Next to nothing was sent, or we were cut off. Neither says anything about the rate. But a link that has only
         // collapsed lets a few packets through, and they have all queued.
         let has_collapsed = standing && witnesses.dialled_were_late && !witnesses.some_were_prompt;
-        if tracked < SAMPLE_BYTES_MIN || acked * 30 < tracked && !has_collapsed {
+        if tracked < scaled(SAMPLE_BYTES_MIN) || acked * 30 < tracked && !has_collapsed {
             return false;
         }
         let backlogged = second().filter(|slot| slot.backlogged).count() as u64 >= SLOTS_A_SECOND * 3 / 4;
@@ -183,7 +185,7 @@ impl Uplink {
         let carried = self.best_bound(first, first + SLOTS_A_SECOND);
         let is_doubtful =
             witnesses.is_one_caller || witnesses.some_are_choked && !(standing && witnesses.others_were_late);
-        let least = if is_doubtful { DOUBTFUL_RATE_MIN } else { 0.0 };
+        let least = if is_doubtful { scaled(DOUBTFUL_RATE_MIN) } else { 0.0 };
         self.estimate.saturated(carried.max(least));
         standing && carried >= least
     }

@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use hivemesh_ids::PeerId;
+use hivemesh_ids::stand_in::scaled;
 use rand::seq::IteratorRandom;
 
 use super::connection::HolePunch;
@@ -89,7 +90,7 @@ impl Transport {
         match connection.route() {
             Route::Relayed(_) => {
                 connection.path.hole_punch.get_or_insert(HolePunch { due: self.now, attempts: 0 });
-                connection.transfers.set_ceiling(INITIAL_RATE * RELAY_SHARE);
+                connection.transfers.set_ceiling(scaled(INITIAL_RATE) * RELAY_SHARE);
             }
             Route::Direct(address) => {
                 connection.path.hole_punch = None;

@@ -227,5 +227,6 @@ impl Shared {
 
 /// The number of slots. The semaphore and the test for overlap must agree on it.
 pub fn steps_in_flight_max(spec: &ModelSpec) -> usize {
+    let spec = spec.full_size();
     (ACTIVATIONS_MAX / (spec.context * spec.layers * spec.width)).clamp(1, STEPS_IN_FLIGHT_MAX)
 }

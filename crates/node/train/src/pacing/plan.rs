@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_model::{ModelSpec, Quantized};
 
 use super::STAGGER_MIN;
@@ -117,7 +118,7 @@ impl StepPlanner {
         // Sending a round costs next to no time, beside the round trip that it waits for anyway.
         let for_link = tokens_sent_in(ROUND_SEND_TIME)
             .min(tokens_computed_in(CPU_TIME_FOR_LINK_MAX))
-            .min(STEP_TOKENS_FOR_LINK_MAX as f64);
+            .min(scaled(STEP_TOKENS_FOR_LINK_MAX) as f64);
         // Among many hosts that would leave the messages too small, so a round may take longer to fill them.
         let for_messages =
             tokens_for_messages_of(MESSAGE_BYTES_WANTED).min(tokens_sent_in(ROUND_SEND_TIME_MAX));
@@ -125,8 +126,8 @@ impl StepPlanner {
         let for_processor = tokens_computed_in(STEP_CPU_TIME_MAX.mul_f32(cores.min(1.0)));
         let wanted = for_link.max(for_messages).min(for_processor).min(slow_start_max);
         (wanted.max(tokens_for_messages_of(MESSAGE_BYTES_MIN)) as usize)
-            .max(STEP_TOKENS_MIN)
-            .min(self.tokens_max)
+            .max(scaled(STEP_TOKENS_MIN))
+            .min(scaled(self.tokens_max))
     }
 
     /// At most how many messages a forward pass sends: one to each host in each round.
@@ -149,7 +150,7 @@ impl StepPlanner {
         let cpu_time = self.cpu_time_per_token * tokens as u32;
         let cpu_spacing = cpu_time.div_f32(cores);
         let messages = 2 * self.forward_messages(hosts);
-        let message_spacing = Duration::from_secs_f64(messages as f64 / self.messages.per_s(cores));
+        let message_spacing = Duration::from_secs_f64(messages as f64 / scaled(self.messages.per_s(cores)));
         // One larger step is cheaper than many small ones in flight, so small ones overlap little.
         let step_waits = self.usual_round.unwrap_or(ROUND_AT_FIRST) * 2 * self.rounds as u32;
         let in_flight = if is_growing { 1 } else { STEPS_IN_FLIGHT_AIM };

@@ -14,7 +14,7 @@ use hivemesh_client::{Answer, Backpressure, CachedShard, CallError, ShardPull};
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Quantized;
 use hivemesh_net::Class;
-use hivemesh_protocol::trunk::{Borrow, DELTA_BYTES_PER_S};
+use hivemesh_protocol::trunk::{Borrow, delta_bytes_per_s};
 use hivemesh_world::Task;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -38,7 +38,7 @@ const BORROW_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each attempt to fetch a save costs its council a question.
 const SAVE_ASKED_EVERY: Duration = Duration::from_secs(10);
 /// Saves that only renew a reference take this much of the link, and a question to a council at most so often.
-const REFERENCE_BYTES_PER_S: f64 = DELTA_BYTES_PER_S / 20.0;
+const REFERENCE_SHARE_OF_DELTAS: f64 = 0.05;
 const REFERENCE_PAUSE_MIN: Duration = Duration::from_secs(5);
 /// An owner could keep sending the weights that it once had. So while none has moved, shards are renewed in turn, this often.
 const UNMOVED_RENEWED_EVERY: Duration = Duration::from_secs(60);
@@ -224,8 +224,9 @@ impl CatchUp {
                 // One that can't be had goes to the back of the line.
                 shard.copy.lock().moved_since.iter_mut().for_each(|since| *since = world.now());
                 self.fetch_reference(part, shard, REFERENCE_PATIENCE).await;
-                pause =
-                    pause.max(Duration::from_secs_f64(shard.whole_bytes() as f64 / REFERENCE_BYTES_PER_S));
+                pause = pause.max(Duration::from_secs_f64(
+                    shard.whole_bytes() as f64 / (REFERENCE_SHARE_OF_DELTAS * delta_bytes_per_s()),
+                ));
             }
             world.sleep(pause).await;
         }

@@ -15,9 +15,10 @@ use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, CallError, Client, Gradient, Payload, Replies, ShardPull, Ticket};
 use hivemesh_ids::PartId;
+use hivemesh_ids::stand_in::scaled;
 use hivemesh_model::{Batch, Bits, ErrorFeedback, Pass, Quantized, Trunk};
 use hivemesh_protocol::STALENESS_MAX;
-use hivemesh_protocol::trunk::{DELTA_BYTES_PER_S, is_sent_whole};
+use hivemesh_protocol::trunk::{delta_bytes_per_s, is_sent_whole};
 use parking_lot::Mutex;
 use rand::Rng as _;
 
@@ -178,7 +179,7 @@ impl TrunkExchange {
                 }
             }
             due.sort();
-            let (mut room, mut pulls) = (2.0 * DELTA_BYTES_PER_S * REFRESH_EVERY.as_secs_f64(), Vec::new());
+            let (mut room, mut pulls) = (2.0 * delta_bytes_per_s() * REFRESH_EVERY.as_secs_f64(), Vec::new());
             for (_, part) in due {
                 if room > 0.0 {
                     let pull = self.pull_of(part, now);
@@ -207,7 +208,7 @@ impl TrunkExchange {
         let (shard, mut copy) = (&self.shards[&part], self.shards[&part].copy.lock());
         copy.asked = now;
         let deltas =
-            DELTA_BYTES_PER_S * shard.share * now.saturating_duration_since(copy.updated).as_secs_f64();
+            delta_bytes_per_s() * shard.share * now.saturating_duration_since(copy.updated).as_secs_f64();
         let expected_bytes =
             shard.whole_bytes().min(if is_sent_whole(shard.len) { usize::MAX } else { deltas as usize });
         ShardPull { part, held: Some(copy.held.clone()), expected_bytes }
@@ -324,7 +325,7 @@ impl TrunkExchange {
     ) {
         let (exchange, spec) = (self.clone(), self.client.spec());
         let numbers = tokens * spec.layers * spec.top_k * spec.expert_width;
-        let bytes = (numbers / NUMBERS_PER_PUSHED_BYTE).max(PUSHED_BYTES_MIN);
+        let bytes = (numbers / NUMBERS_PER_PUSHED_BYTE).max(scaled(PUSHED_BYTES_MIN));
         let compress = move |(part, gradient): (PartId, Vec<f32>)| {
             let (ticket, shard) = (tickets.remove(&part)?, &exchange.shards[&part]);
             let bytes = (bytes as f64 * shard.share) as usize;

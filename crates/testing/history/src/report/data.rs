@@ -218,14 +218,16 @@ impl RunData {
             return None;
         }
         let node = self.nodes.get_mut(&node)?;
-        let rss_mb = usage.map(|usage| usage.rss_mb);
+        // The simulator knows a stand-in's processor time, but not its memory.
+        let memory = usage.filter(|usage| usage.rss_mb > 0.0);
+        let rss_mb = memory.map(|usage| usage.rss_mb);
         node.samples.push(NodeSample {
             from,
             until,
             answered: meter.counter("answers", "ok"),
             rows: meter.total("rows_answered"),
             rss_mb,
-            peak_rss_mb: usage.map(|usage| usage.peak_rss_mb),
+            peak_rss_mb: memory.map(|usage| usage.peak_rss_mb),
         });
         node.cpu_s += usage.map_or(0.0, |usage| usage.cpu_s);
         node.sent_bytes += meter.total("bytes_sent");

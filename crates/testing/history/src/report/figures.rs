@@ -29,6 +29,8 @@ pub struct Figures {
     pub name: String,
     pub seed: u64,
     pub nodes: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub stands_for_nodes: Option<usize>,
     pub train_s: f64,
     pub target_bpb: f64,
     pub time_to_target_s: Option<f64>,
@@ -111,6 +113,7 @@ impl Figures {
             name: setup.name.clone(),
             seed: setup.seed,
             nodes: volunteers().count(),
+            stands_for_nodes: setup.stands_for.map(|full| full.nodes),
             train_s: setup.train_s,
             target_bpb: setup.target_bpb,
             time_to_target_s: learning::time_to(setup.target_bpb, &data.saved_bpb).map(rounded),
@@ -124,7 +127,7 @@ impl Figures {
             useful_tokens: bins
                 .map(|(from, until)| (until.min(setup.train_s), rounded(tokens.per_s(from, until))))
                 .collect(),
-            link_limit_tokens_per_s: rounded(link_limit_tokens_per_s(setup, data)),
+            link_limit_tokens_per_s: rounded(setup.rate_factor() * link_limit_tokens_per_s(setup, data)),
             wire_bytes_per_visit: ratio(meter.total("bytes_sent") as f64, applied_visits as f64),
             bytes: counts(&meter, "bytes_sent", &PURPOSES),
             bytes_by_kind: messages::bytes_by_kind(&meter),

@@ -32,7 +32,7 @@ impl UsefulTokens {
         let mut by_second = vec![0.0; data.train_s.ceil() as usize];
         let steps = data.experts().iter().flat_map(|expert| surviving_steps(data, expert));
         for step in steps.filter(|step| data.during_run(step.t)) {
-            by_second[step.t as usize] += step.visits as f64 / setup.visits_per_token();
+            by_second[step.t as usize] += setup.rate_factor() * step.visits as f64 / setup.visits_per_token();
         }
         for &(t, tokens) in data.solo_tokens.iter().filter(|(t, _)| data.during_run(*t)) {
             by_second[t as usize] += tokens as f64;

@@ -112,6 +112,10 @@ impl Figures {
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}, seed {}: {} nodes for {} s", self.name, self.seed, self.nodes, self.train_s)?;
+        if let Some(nodes) = self.stands_for_nodes {
+            let each = number(self.useful_tokens_per_s / nodes as f64);
+            writeln!(f, "  a stand-in for {nodes} nodes, which would each make {each} useful tokens/s")?;
+        }
         let counts = |counts: &std::collections::BTreeMap<String, u64>| {
             let total = counts.values().sum::<u64>() as f64;
             let shares = counts.iter().filter(|(_, count)| **count > 0);

@@ -54,6 +54,7 @@ impl Scenario {
             scenario.faults.clear();
         }
         scenario.check()?;
+        scenario.stand_in().map_err(ScenarioError)?;
         Ok(scenario)
     }
 }

@@ -5,9 +5,11 @@ mod fault;
 mod load;
 mod model;
 mod span;
+mod stand_in;
 
 use std::time::Duration;
 
+use hivemesh_history::StandsFor;
 use hivemesh_model::Skew;
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +27,7 @@ pub struct Scenario {
     #[serde(default = "usual_target")]
     pub target_bpb: f64,
     pub swarm: SwarmTable,
-    /// `preset`, `expert_params`, and any field of the model's specification.
+    /// `preset`, `expert_params`, `ballast`, and any field of the model's specification.
     #[serde(default)]
     pub model: toml::Table,
     #[serde(default)]
@@ -37,6 +39,9 @@ pub struct Scenario {
     pub record: RecordTable,
     #[serde(default)]
     pub faults: Vec<Fault>,
+    /// Only in what [`Scenario::stand_in`] returns.
+    #[serde(skip)]
+    pub stands_for: Option<StandsFor>,
 }
 
 impl Scenario {

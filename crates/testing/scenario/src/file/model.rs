@@ -25,6 +25,7 @@ impl Scenario {
             expert_share: self.record.expert_share,
             trainers,
             slices: 1,
+            stands_for: self.stands_for,
         }
     }
 
@@ -36,6 +37,7 @@ impl Scenario {
         if let Some(layers) = take_count(&mut overrides, "layers")? {
             preset = preset.with_layers(layers);
         }
+        let is_stand_in = overrides.remove("ballast").is_some();
         let expert_params = take_count(&mut overrides, "expert_params")?;
 
         let mut fields = Table::try_from(preset).map_err(|error| error.to_string())?;
@@ -50,7 +52,7 @@ impl Scenario {
             spec.seed = self.seed;
         }
         spec.skew = self.traffic.skew.or(spec.skew);
-        if !self.model.contains_key("vocab") {
+        if !self.model.contains_key("vocab") && !is_stand_in {
             spec.vocab = VOCAB;
         }
         spec.validate().map_err(|error| error.to_string())?;

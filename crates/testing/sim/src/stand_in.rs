@@ -1,0 +1,90 @@
+//! A toy swarm that shows the rates of a full-size one (`docs/stand-in.md`).
+
+use std::time::Duration;
+
+use hivemesh_corpus::Batches;
+use hivemesh_model::{Costs, ModelSpec, stand_in};
+use hivemesh_scenario::{Nemesis, Plan, Scenario};
+use hivemesh_world::Rng;
+use rand::Rng as _;
+
+use crate::simulation::SAMPLE_EVERY;
+use crate::{Outcome, Swarm, logging};
+
+pub struct StandIn {
+    toy: Scenario,
+    scale: u32,
+    costs: Costs,
+}
+
+impl StandIn {
+    /// The scenario must have `model.ballast`, and `costs` be those of its model.
+    pub fn new(scenario: &Scenario, costs: &Costs) -> Result<Self, String> {
+        let (toy, scale) = scenario.stand_in()?.zip(scenario.ballast()).ok_or("give model.ballast")?;
+        let (model, timed) = (scenario.model_spec(), &costs.model);
+        // These change no kernel.
+        let comparable =
+            ModelSpec { grid: timed.grid.clone(), seed: timed.seed, skew: timed.skew, ..model.clone() };
+        if comparable != *timed {
+            return Err("the measurements are of another model than the scenario's; leave out --bench".into());
+        }
+        Ok(Self { toy, scale, costs: Costs { model, ..costs.clone() } })
+    }
+
+    pub fn run(&self) -> Outcome {
+        let simulate = async |bed| {
+            let (_logging, plan) = (logging::start(&bed), Plan::new(&self.toy));
+            let swarm = Swarm::new(&bed, &plan, Default::default());
+            let formed = tokio::select! {
+                biased;
+                formed = play(&swarm) => formed,
+                never = swarm.keep_noting_voters() => never,
+            };
+            let mut outcome = Outcome::of_stand_in(&swarm);
+            outcome.failures.extend(formed.err());
+            outcome
+        };
+        let run = || hivemesh_testbed::run(self.toy.seed, simulate);
+        stand_in::with_costs(&self.toy.model_spec(), &self.costs, self.scale, run)
+    }
+}
+
+/// Nothing is scored, since a toy's loss says nothing of the model's.
+async fn play(swarm: &Swarm) -> Result<(), String> {
+    let (bed, mut nemesis) = (swarm.bed(), Nemesis::new(swarm.plan()));
+    let formed = swarm.form(&mut nemesis).await;
+    swarm.begin();
+    formed?;
+    let (zero, length) = (bed.now(), swarm.plan().scenario.length());
+    for sample in 0..=length.div_duration_f64(SAMPLE_EVERY).ceil() as u32 {
+        let elapsed: Duration = length.min(SAMPLE_EVERY * sample);
+        while let Some(due) = nemesis.next_due().filter(|&due| due < elapsed) {
+            bed.sleep_until(zero + due).await;
+            nemesis.actions(due, swarm).into_iter().for_each(|action| swarm.apply(action));
+        }
+        bed.sleep_until(zero + elapsed).await;
+        swarm.lives().for_each(|life| life.sample());
+    }
+    swarm.log().callable(swarm.reachability_sweep().await);
+    Ok(())
+}
+
+/// Text for a stand-in. With bytes for tokens, most of the embedding would get no gradient, and send no deltas.
+pub(crate) struct MadeUpWords {
+    pub vocab: usize,
+}
+
+impl Batches for MadeUpWords {
+    /// Words follow Zipf's law, and half of them follow from the word before, so that there is something to learn.
+    fn draw(&self, rng: &mut Rng, sequences: usize, length: usize) -> Option<Vec<u32>> {
+        const GOLDEN_RATIO: f64 = 1.618_033_988_749_895;
+        let mut word = 0;
+        let next = |_| {
+            let quantile =
+                if rng.random() { rng.random() } else { (f64::from(word + 1) * GOLDEN_RATIO).fract() };
+            word = (self.vocab as f64).powf(quantile) as u32 - 1;
+            word
+        };
+        Some((0..sequences * length).map(next).collect())
+    }
+}

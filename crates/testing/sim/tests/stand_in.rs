@@ -1,0 +1,130 @@
+//! The stand-in, for a model that is small enough to try in seconds, with made-up measurements.
+#![allow(clippy::unwrap_used)]
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use hivemesh_history::Figures;
+use hivemesh_ids::PartId;
+use hivemesh_model::{Costs, Kernel, ModelSpec, TrainablePart, stand_in};
+use hivemesh_scenario::{Overrides, Scenario};
+use hivemesh_sim::{Outcome, StandIn};
+
+const LOOM: &str = include_str!("../../../../scenarios/loom-stand-in.toml");
+const SMALLER: [&str; 10] = [
+    "train_s=45",
+    "swarm.nodes=32",
+    "model.layers=2",
+    "model.grid=[2, 8, 8]",
+    "model.vocab=4096",
+    "model.context=256",
+    "model.expert_hidden=512",
+    "traffic.probes.calls_per_s=2",
+    "traffic.join_probe_every_s=20",
+    "record.expert_share=1",
+];
+
+fn scenario(sets: &[&str]) -> Result<Scenario, String> {
+    let overrides = Overrides { sets: sets.iter().map(|&set| set.into()).collect(), ..Overrides::default() };
+    Scenario::parse(LOOM, &overrides).map_err(|error| error.to_string())
+}
+
+/// Each row of a call takes `row_s` each way, and anything else a millisecond.
+fn costs(model: ModelSpec, row_s: f64) -> Costs {
+    use Kernel::*;
+    let calls = [ExpertForward, ExpertBackward].map(|kernel| (kernel, vec![(1, row_s)]));
+    let owning = [ExpertStep, ShardStep, ShardAccumulate, SaveDiff, SavePatch, SaveMovement];
+    let training = [TrunkForward, TrunkLoss, TrunkBackward, ShardPull, ShardCompress];
+    let others = owning.into_iter().chain(training).map(|kernel| (kernel, vec![(1, 1e-3)]));
+    Costs { model, shard_len: 1 << 17, bytes_per_move: 2.0, kernels: others.chain(calls).collect() }
+}
+
+fn run(row_s: f64) -> Outcome {
+    let scenario = scenario(&SMALLER).unwrap();
+    let outcome = StandIn::new(&scenario, &costs(scenario.model_spec(), row_s)).unwrap().run();
+    assert!(outcome.passed(), "{outcome}");
+    outcome
+}
+
+fn figures(outcome: &Outcome) -> &Figures {
+    outcome.report.figures.as_ref().unwrap()
+}
+
+#[test]
+fn it_replays_exactly_with_every_promise_judged_and_every_byte_accounted_for() {
+    let (first, again) = (run(1e-4), run(1e-4));
+    assert_eq!(first.digest(), again.digest());
+    for (promise, tally) in first.report.verdict.promises.each() {
+        assert_ne!(tally.checked, 0, "`{promise}` was never put to the test");
+    }
+    let figures = figures(&first);
+    assert_eq!((figures.nodes, figures.stands_for_nodes), (4, Some(32)));
+    assert_eq!(figures.bytes_by_kind.values().sum::<u64>(), figures.bytes.values().sum::<u64>());
+    // A row of 512 numbers at 3 bits takes 192 bytes, and the rest of its message a little more.
+    // A quarter of the rows go to the trainer's own experts.
+    let rows = figures.forward_rows.values().sum::<u64>() as f64 * 0.75;
+    let row_bytes = figures.messages["Forward"].request_bytes as f64 / rows;
+    assert!((180.0..230.0).contains(&row_bytes), "{row_bytes}");
+}
+
+#[test]
+fn slow_experts_limit_the_full_size_rate_and_the_refusals_say_so() {
+    // A token has four visits, so it takes a host 8 ms, and 32 hosts can take 4,000 a second.
+    let outcome = run(0.001);
+    let Figures { useful_tokens_per_s: rate, refusals, .. } = figures(&outcome);
+    assert!((1000.0..4000.0).contains(rate), "{rate}");
+    assert!(figures(&run(1e-5)).useful_tokens_per_s > 4000.0);
+    let for_arithmetic = refusals["host_processor"] + refusals.get("host_message_too_large").unwrap_or(&0);
+    assert!(2 * for_arithmetic > refusals.values().sum(), "{refusals:?}");
+}
+
+#[test]
+fn a_toy_experts_checkpoint_is_a_kth_of_looms_but_only_in_a_stand_in() {
+    let loom = scenario(&[]).unwrap();
+    let (full, toy) = (loom.model_spec(), Arc::new(loom.stand_in().unwrap().unwrap().model_spec()));
+    let bytes = || TrainablePart::initial(&toy, PartId(0)).checkpoint().len();
+    let padded = stand_in::with_costs(&toy, &costs(full.clone(), 0.0), 8, bytes);
+    assert!(padded.abs_diff(full.checkpoint_bytes(PartId(0)) / 8) < padded / 200, "{padded}");
+    assert!(bytes() <= toy.checkpoint_bytes(PartId(0)) && bytes() < padded / 20);
+    assert_eq!((toy.experts(), toy.context, toy.trunk_params() / 1_000_000), (512, 128, 2));
+}
+
+#[test]
+fn jobs_take_their_measured_time_and_share_the_cores() {
+    let (spec, row_s) = (ModelSpec::tiny(), 0.5);
+    let seconds_for = |jobs| {
+        let simulate = async |bed: hivemesh_testbed::Testbed| {
+            let machine = bed.machine();
+            machine.set_cpu_cap(Some(2.0));
+            let world = machine.boot().0;
+            let job = |_| world.compute(|| stand_in::charge(Kernel::ExpertForward, 1.0));
+            join_all((0..jobs).map(job)).await;
+            bed.now()
+        };
+        stand_in::with_costs(&spec, &costs(spec.clone(), row_s), 4, || hivemesh_testbed::run(1, simulate))
+    };
+    for (jobs, seconds) in [(1, 2), (2, 2), (3, 3), (6, 6)] {
+        let took = seconds_for(jobs);
+        assert!(took.abs_diff(Duration::from_secs(seconds)) < Duration::from_millis(150), "{jobs}: {took:?}");
+    }
+}
+
+#[test]
+fn each_mistake_is_named() {
+    for (set, expected) in [
+        ("model.ballast=6", "a power of two"),
+        ("model.ballast=0", "a power of two"),
+        ("model.ballast=true", "a power of two"),
+        ("model.ballast=512", "must divide the experts"),
+        ("swarm.nodes=16", "with model.ballast = 8"),
+    ] {
+        let problem = scenario(&[set]).unwrap_err();
+        assert!(problem.contains(expected), "{set}: {problem}");
+    }
+    let loom = scenario(&[]).unwrap();
+    assert!(
+        StandIn::new(&loom, &costs(ModelSpec::tiny(), 0.0)).is_err_and(|why| why.contains("another model"))
+    );
+    assert!(loom.for_real_nodes().is_err_and(|why| why.to_string().contains("lab sim")));
+}
