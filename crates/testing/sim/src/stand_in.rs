@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use hivemesh_corpus::Batches;
+use hivemesh_ids::stand_in::scale;
 use hivemesh_model::{Costs, ModelSpec, stand_in};
-use hivemesh_scenario::{Nemesis, Plan, Scenario};
+use hivemesh_scenario::{Nemesis, Plan, PlannedMember, Scenario};
 use hivemesh_world::Rng;
 use rand::Rng as _;
 
 use crate::simulation::SAMPLE_EVERY;
 use crate::{Outcome, Swarm, logging};
+
+/// Most swarms have formed by then, and no leader has yet believed complaints of a flooded owner.
+const FORMING_USUAL_MAX: Duration = Duration::from_secs(100);
 
 pub struct StandIn {
     toy: Scenario,
@@ -49,10 +53,32 @@ impl StandIn {
     }
 }
 
+/// Upkeep weighs K times too much on a stand-in's links, and its burst as the swarm forms can keep a slow downlink flooded
+/// for good. So a swarm that is slow to form gets its full-size links until it has (journal/the-stand-in.md).
+async fn form(swarm: &Swarm, nemesis: &mut Nemesis) -> Result<(), String> {
+    let speed_up = |factor: f64| {
+        for PlannedMember { host, access, .. } in &swarm.plan().members {
+            swarm.machine(*host).set_mbps(access.up_mbps * factor, access.down_mbps * factor);
+        }
+    };
+    let lend_links = async {
+        swarm.bed().sleep(FORMING_USUAL_MAX).await;
+        speed_up(scale().into());
+        std::future::pending().await
+    };
+    let formed = tokio::select! {
+        biased;
+        formed = swarm.form(nemesis) => formed,
+        never = lend_links => never,
+    };
+    speed_up(1.0);
+    formed
+}
+
 /// Nothing is scored, since a toy's loss says nothing of the model's.
 async fn play(swarm: &Swarm) -> Result<(), String> {
     let (bed, mut nemesis) = (swarm.bed(), Nemesis::new(swarm.plan()));
-    let formed = swarm.form(&mut nemesis).await;
+    let formed = form(swarm, &mut nemesis).await;
     swarm.begin();
     formed?;
     let (zero, length) = (bed.now(), swarm.plan().scenario.length());
