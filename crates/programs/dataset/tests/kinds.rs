@@ -187,6 +187,14 @@ fn a_few_bad_bytes_are_borne_wherever_they_are() {
     }
 }
 
+/// Nothing tells the footer from a row whose empty last cells were trimmed.
+#[test]
+#[should_panic(expected = "the footer is a document")]
+fn known_bug_a_footer_below_a_table_whose_first_column_is_the_text_is_no_document() {
+    let text = read("a.tsv", b"text\tn\nowl\t1\ncat\t2\n(2 rows)\n").unwrap_or_default();
+    assert!(!text.contains("2 rows"), "the footer is a document");
+}
+
 /// Which of these files of a folder are read. Each holds its name, and a TSV has no column of text.
 fn names_read(names: &str, is_held_out: bool) -> String {
     let content = |name: &str| match (name.rsplit('.').next(), format!("{name} ").repeat(2000)) {
