@@ -11,7 +11,7 @@ use hivemesh_dht::Key;
 use hivemesh_ids::stand_in::scale;
 use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::Routes;
-use hivemesh_protocol::calls::Forward;
+use hivemesh_protocol::calls::{Forward, RowOutcomes};
 use hivemesh_world::history::Event;
 
 use crate::directory::{self, OwnershipClaim, PrefixTree};
@@ -257,6 +257,19 @@ impl Client {
     pub fn count_visits(&self, visits: impl Iterator<Item = (PartId, usize)>, routes: &Routes) {
         if !self.is_probe {
             self.shared.owners.lock().count_visits(self.spec(), visits, routes);
+        }
+    }
+
+    /// The host to which a call to the part would go now, if that is known.
+    pub fn owner(&self, part: PartId) -> Option<PeerId> {
+        self.shared.owners.lock().owner(part, self.world().now())
+    }
+
+    /// Says whether a step used the answer to so many rows. The host is told with the next message.
+    pub fn count_outcome(&self, host: PeerId, rows: usize, was_used: bool) {
+        let (used, dropped) = if was_used { (rows as u32, 0) } else { (0, rows as u32) };
+        if !self.is_probe {
+            self.shared.owners.lock().count_outcomes(host, RowOutcomes { used, dropped });
         }
     }
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hivemesh_ids::{PartId, PeerId, Version};
-use hivemesh_model::{ModelSpec, Routes};
-use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice};
+use hivemesh_model::{ModelSpec, Routes, bounded_bias};
+use hivemesh_protocol::calls::{CERTIFICATES_MAX, HostNotice, RowOutcomes};
 
 use crate::CallError;
 use crate::bias_discount::BiasDiscount;
@@ -120,13 +120,15 @@ impl PartEntry {
 struct HostEntry {
     /// Whether its last exchange with us went through.
     answers: bool,
-    pressure: f32,
+    /// From its last notice.
+    appetite: Option<f32>,
     called_at: Option<Instant>,
     /// The parts that it claims and has not proven, and when we last asked it to.
     unproven: Vec<PartId>,
     challenged_at: Option<Instant>,
     /// By layer, the fair rows that it has yet to be told of. They add up only while the gate may choose its experts.
     fair_rows_untold: BTreeMap<u8, f32>,
+    outcomes_untold: RowOutcomes,
 }
 
 pub struct OwnerCache {
@@ -348,8 +350,7 @@ impl OwnerCache {
         let (mut appetites, mut biases, mut hosts) = (0.0, Vec::new(), BTreeSet::new());
         for entry in experts.iter().map(|expert| &self.parts[expert.0 as usize]) {
             let host = entry.proven.map(|(host, _)| host);
-            let pressure = host.and_then(|host| self.hosts.get(&host)).map_or(0.0, |host| host.pressure);
-            appetites += HostNotice::appetite(pressure);
+            appetites += host.and_then(|host| self.hosts.get(&host)?.appetite).unwrap_or(1.0);
             biases.push(entry.bias);
             hosts.extend(host);
         }
@@ -380,17 +381,25 @@ impl OwnerCache {
         untold.map(|(&layer, rows)| (layer, std::mem::take(rows))).collect()
     }
 
+    pub fn count_outcomes(&mut self, host: PeerId, outcomes: RowOutcomes) {
+        self.hosts.entry(host).and_modify(|entry| entry.outcomes_untold.add(outcomes));
+    }
+
+    pub fn take_outcomes(&mut self, host: PeerId) -> RowOutcomes {
+        self.hosts.get_mut(&host).map(|entry| std::mem::take(&mut entry.outcomes_untold)).unwrap_or_default()
+    }
+
     /// A host's notice counts only for the parts that it owns.
     pub fn note_notice(&mut self, host: PeerId, notice: &HostNotice) {
         if let Some(entry) = self.hosts.get_mut(&host) {
             entry.answers = true;
-            entry.pressure = f32::from(notice.pressure) / 255.0;
+            entry.appetite = Some(notice.appetite());
         }
         for (&(part, bias), rows) in notice.biases.iter().zip(&notice.rows_learned) {
             if let Some(entry) = self.parts.get_mut(part.0 as usize)
                 && entry.proven.is_some_and(|(owner, _)| owner == host)
             {
-                entry.bias = f32::from(bias) * HostNotice::BIAS_UNIT;
+                entry.bias = bounded_bias(bias);
                 entry.rows_learned = Some(rows.max(0.0));
             }
         }
@@ -487,10 +496,7 @@ mod tests {
             );
             for part in 0..6 {
                 owners.prove(PartId(part), host(part), epoch);
-                let (pressure, biases) = (
-                    pressures[part as usize % 2],
-                    vec![(PartId(part), (bias / HostNotice::BIAS_UNIT) as i16)],
-                );
+                let (pressure, biases) = (pressures[part as usize % 2], vec![(PartId(part), bias)]);
                 owners.note_notice(
                     host(part),
                     &HostNotice { pressure, biases, rows_learned: vec![0.0], ..HostNotice::default() },
@@ -509,7 +515,7 @@ mod tests {
             (0..).zip(self.biases()).for_each(|(part, bias)| routes.set(PartId(part), bias));
             self.owners.count_visits(&self.spec, (0..).map(PartId).zip(rows), &routes);
             [0, 1].map(|host| PeerId([host; 32])).map(|host| {
-                let appetite = HostNotice::appetite(self.owners.hosts[&host].pressure);
+                let appetite = self.owners.hosts[&host].appetite.unwrap();
                 self.owners.take_fair_rows(host).iter().map(|(_, rows)| (rows * appetite).round()).collect()
             })
         }
@@ -550,6 +556,14 @@ mod tests {
         let mut bench = Bench::new([0, 255], 0.5);
         bench.shares(EVEN.map(|rows| 10 * rows));
         assert_eq!(bench.biases(), [Some(0.5); 6]);
+    }
+
+    /// Seed 9000499's export was 0.03 bits from its trainers for a rounding to 1/4096.
+    #[test]
+    fn the_gate_goes_by_every_bit_of_a_saved_bias_and_by_no_number_that_is_not_one() {
+        for (published, used) in [(0.123_456_79, 0.123_456_79), (f32::NAN, 0.0), (f32::INFINITY, 8.0)] {
+            assert_eq!(Bench::new([0, 0], published).biases(), [Some(used); 6]);
+        }
     }
 
     #[test]

@@ -109,4 +109,9 @@ pub trait PartHost: Send + Sync + 'static {
 
     /// The share of this node's capacity that the part uses.
     fn load(&self, part: PartId) -> f32;
+
+    /// How much of an even share of the experts this node can serve in time, from 0 to 1.
+    fn expert_share(&self) -> f32 {
+        1.0
+    }
 }

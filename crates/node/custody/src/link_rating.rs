@@ -38,7 +38,8 @@ impl LinkRating {
         let (link_bytes_per_s, shard_bytes) =
             (link_bytes_per_s * u64::from(scale()), shard_bytes * scale() as usize);
         self.slow_since = self.slow_since.or(Some(now)).filter(|_| link_bytes_per_s < SLOW_BYTES_PER_S);
-        if self.slow_since.is_some_and(|since| now >= since + SLOW_FOR) {
+        // An estimate starts above that, so one that is slow from the first is no dip, but a volunteer's limit.
+        if self.slow_since.is_some_and(|since| now >= since + SLOW_FOR || self.reviewed.is_none()) {
             // Every trainer waits for such a node's shards, so this doesn't wait for the next review.
             (self.shards_per_s, self.reviewed) = (0, Some(now));
         } else if self.reviewed.is_none_or(|reviewed| now >= reviewed + RATING_EVERY) {

@@ -42,7 +42,7 @@ const PRESSURE_EMA_RATE: f64 = 0.05;
 const CROWDED_PRESSURE: f64 = 0.14;
 pub(crate) const USAGE_HALF_LIFE: Duration = Duration::from_secs(4);
 /// Twice Open Loom's volunteers.
-const CALLERS_MAX: usize = 8192;
+pub(crate) const CALLERS_MAX: usize = 8192;
 
 /// What a message would wait for, and then take, on the processor and the uplink together.
 #[derive(Clone, Copy, Debug)]

@@ -13,6 +13,7 @@
 //! A push to a shard takes the same path as a backward call to an expert.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hivemesh_custody::PartState;
@@ -110,6 +111,7 @@ impl Host {
                 check.and_then(|()| results.next().ok_or(Refusal::Invalid))?;
             let Accumulated { input_gradient, visits } = accumulated?;
             self.world.saw_work(Work::Training, member, visits);
+            self.rows_learned.fetch_add(visits, Ordering::Relaxed);
             if is_reversing {
                 self.report_reversing(member, part.id);
             }

@@ -10,6 +10,7 @@ mod batcher;
 mod cpu;
 mod delta_log;
 mod draining;
+mod dropped_rows;
 mod forward;
 mod gradient;
 mod notice;
@@ -22,6 +23,7 @@ mod turnaround;
 mod waypoints;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -37,6 +39,7 @@ use tokio::sync::Notify;
 
 use admission::{Admission, USAGE_HALF_LIFE};
 use cpu::{CpuScheduler, JobQueue};
+use dropped_rows::DroppedRows;
 use part::{Part, RateSettings};
 use reported_tokens::ReportedTokens;
 use tickets::{TicketLimits, TicketTable};
@@ -56,6 +59,12 @@ pub struct HostStatus {
     pub parts: Vec<PartStatus>,
     /// From 0 (idle) to 1 (refusing work).
     pub pressure: f32,
+    /// Since the node started: the rows that trainers say their gates gave to its experts, and those that the experts
+    /// have learned from.
+    #[serde(default)]
+    pub rows_sent: u64,
+    #[serde(default)]
+    pub rows_learned: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,6 +101,9 @@ pub struct Host {
     shard_tickets: Mutex<TicketTable>,
     notice_turn: Mutex<usize>,
     reported_tokens: Mutex<ReportedTokens>,
+    dropped_rows: Mutex<DroppedRows>,
+    rows_sent: AtomicU64,
+    rows_learned: AtomicU64,
 }
 
 struct OwnedPart {
@@ -123,6 +135,9 @@ impl Host {
             shard_tickets: Mutex::new(TicketTable::new(TicketLimits::FOR_SHARDS)),
             notice_turn: Mutex::default(),
             reported_tokens: Mutex::default(),
+            dropped_rows: Mutex::default(),
+            rows_sent: AtomicU64::new(0),
+            rows_learned: AtomicU64::new(0),
             world,
             net,
             dht,
@@ -162,7 +177,9 @@ impl Host {
             PartStatus { part: part.id, version: summary.version, serving, bias: summary.bias }
         };
         let parts = self.parts.lock().values().map(describe).collect();
-        HostStatus { parts, pressure: self.pressure() }
+        let [rows_sent, rows_learned] =
+            [&self.rows_sent, &self.rows_learned].map(|rows| rows.load(Ordering::Relaxed));
+        HostStatus { parts, pressure: self.pressure(), rows_sent, rows_learned }
     }
 
     /// A part that has come back answers as it was handed over, until its council has confirmed the new epoch.
@@ -204,6 +221,7 @@ impl Host {
             self.shard_tickets.lock().expire(self.world.now());
             self.admission.lock().decay(UPKEEP_INTERVAL);
             self.cpu.decay();
+            self.dropped_rows.lock().review(self.world.now(), UPKEEP_INTERVAL);
             for held in self.parts.lock().values() {
                 held.part.summary.lock().recent_bytes *= kept;
             }

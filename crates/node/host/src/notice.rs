@@ -1,10 +1,11 @@
 //! Load balancing at a host: it counts each expert's rows against its fair share, and every forward reply has a
-//! notice of the experts' routing biases and of the host's pressure.
+//! notice of the experts' routing biases and of how many rows the host wants.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 
-use hivemesh_ids::PartId;
-use hivemesh_protocol::calls::{BIASES_MAX, Forward, HostNotice};
+use hivemesh_ids::{PartId, PeerId};
+use hivemesh_protocol::calls::{BIASES_MAX, Forward, HostNotice, RowOutcomes};
 use hivemesh_trust::Bookmark;
 
 use crate::{Host, OwnedPart};
@@ -17,13 +18,23 @@ const LINK_USED_FULL: f64 = 0.85;
 const FAIR_ROWS_MAX: f32 = 16_384.0;
 
 impl Host {
+    pub(crate) fn count_outcomes(&self, caller: PeerId, outcomes: RowOutcomes) {
+        self.rows_sent.fetch_add(outcomes.sent(), Ordering::Relaxed);
+        self.world.meter().count("rows_sent", "", outcomes.sent());
+        // Its own trainer's calls cross no link, so they say nothing of it.
+        if caller != self.net.id() {
+            let member = self.net.member_behind(caller);
+            self.dropped_rows.lock().note(member, outcomes, self.world.now());
+        }
+    }
+
     /// Counts the message's rows and fair rows toward each expert's next bias. Only trainers send fair rows, so
     /// probes and storms don't move the biases.
     pub(crate) fn count_demand(&self, message: &Forward) {
         if message.fair_rows.is_empty() {
             return;
         }
-        let appetite = HostNotice::appetite(self.pressure());
+        let appetite = self.load_notice().appetite();
         let by_layer =
             BTreeMap::from_iter(message.fair_rows.iter().map(|&(layer, rows)| (usize::from(layer), rows)));
         for (&id, OwnedPart { part, .. }) in self.parts.lock().range(..PartId(self.spec.experts())) {
@@ -65,10 +76,17 @@ impl Host {
         let (mut biases, mut rows_learned) = (Vec::new(), Vec::new());
         for (&id, held) in experts.cycle().skip(first).take(count.min(BIASES_MAX)) {
             let summary = held.part.summary.lock();
-            biases.push((id, (summary.bias / HostNotice::BIAS_UNIT) as i16));
+            biases.push((id, summary.bias));
             rows_learned.push(summary.rows_learned as f32);
         }
-        HostNotice { rows_learned, biases, certificates, pressure: (self.pressure() * 255.0) as u8 }
+        HostNotice { rows_learned, biases, certificates, ..self.load_notice() }
+    }
+
+    /// The part of a notice from which the host and its trainers work out the same appetite.
+    fn load_notice(&self) -> HostNotice {
+        let dropped_share = self.dropped_rows.lock().dropped_share();
+        let [pressure, dropped] = [self.pressure(), dropped_share].map(|share| (share * 255.0) as u8);
+        HostNotice { pressure, dropped, ..HostNotice::default() }
     }
 
     /// From 0 to 1: the higher of the queues' delay and the link's use. A full downlink shows in no queue of ours,

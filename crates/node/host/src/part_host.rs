@@ -172,6 +172,10 @@ impl PartHost for Host {
         let bytes_per_s = self.held(id).map_or(0.0, |part| part.bytes_per_s());
         (bytes_per_s / self.net.uplink_bytes_per_s() as f64) as f32
     }
+
+    fn expert_share(&self) -> f32 {
+        self.dropped_rows.lock().expert_share()
+    }
 }
 
 impl Host {

@@ -6,6 +6,11 @@ use std::time::Duration;
 /// The gate's scores have a standard deviation of about 1, so this is enough to empty or to fill any expert.
 pub(crate) const BIAS_MAX: f32 = 8.0;
 
+/// The bias that a gate takes for a number that anybody may have chosen.
+pub fn bounded_bias(bias: f32) -> f32 {
+    if bias.is_nan() { 0.0 } else { bias.clamp(-BIAS_MAX, BIAS_MAX) }
+}
+
 /// How fast a new expert's bias moves when its load is off by a factor of e. It evens a skewed gate
 /// out in about 20 s.
 const FIRST_GAIN_PER_S: f32 = 0.04;

@@ -65,6 +65,7 @@ mod trainable;
 mod transformer;
 mod trunk;
 
+pub use balance::bounded_bias;
 pub use batch::Batch;
 pub use bench::Bench;
 pub use checkpoint::CheckpointError;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use hivemesh_ids::PartId;
 
 use crate::ModelSpec;
-use crate::balance::BIAS_MAX;
+use crate::balance::bounded_bias;
 
 /// Prefixes that the gate's search keeps at each axis, for each expert that it is to choose.
 const BEAM_PER_CHOICE: usize = 4;
@@ -76,8 +76,7 @@ impl Routes {
     /// clamped, and a part that isn't an expert is ignored.
     pub fn set(&mut self, expert: PartId, bias: Option<f32>) {
         let Some(skew) = self.skew.get(expert.0 as usize) else { return };
-        let clamped = |bias: f32| if bias.is_nan() { 0.0 } else { bias.clamp(-BIAS_MAX, BIAS_MAX) };
-        let mut best = bias.map_or(ABSENT, |bias| clamped(bias) + skew);
+        let mut best = bias.map_or(ABSENT, |bias| bounded_bias(bias) + skew);
         let layer = self.layers.partition_point(|tree| tree.first_expert <= expert.0) - 1;
         let tree = &mut self.layers[layer];
         let mut prefix = (expert.0 - tree.first_expert) as usize;

@@ -33,6 +33,8 @@ pub struct Forward {
     /// tells a host which experts are in demand. Empty from a caller that has no gate.
     #[serde(deserialize_with = "at_most::<LAYERS_MAX, _, _>")]
     pub fair_rows: Vec<(u8, f32)>,
+    /// What became of the rows that this trainer's steps have had for this host, since it last told the host.
+    pub outcomes: RowOutcomes,
     /// The tokens that the swarm has trained on, if the caller follows enough experts to know.
     pub swarm_tokens: Option<f32>,
     /// Experts answer at this precision, or at that of the rows that they were sent if it is lower.
@@ -46,6 +48,25 @@ pub struct Forward {
     /// Which councils' certificates it has already, so that those are not sent again with the proofs.
     #[serde(deserialize_with = "at_most::<BOOKMARKS_MAX, _, _>")]
     pub bookmarks: Vec<Bookmark>,
+}
+
+/// Only a trainer knows whether its step used an answer, and of the calls that never reached their host.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowOutcomes {
+    pub used: u32,
+    /// Refused, lost or too late.
+    pub dropped: u32,
+}
+
+impl RowOutcomes {
+    pub fn sent(self) -> u64 {
+        u64::from(self.used) + u64::from(self.dropped)
+    }
+
+    pub fn add(&mut self, more: Self) {
+        self.used = self.used.saturating_add(more.used);
+        self.dropped = self.dropped.saturating_add(more.dropped);
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,28 +119,35 @@ pub enum OutputBody {
 /// What a host says of itself: how the gates should weigh its experts, and its proofs of ownership.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct HostNotice {
-    /// Each expert's selection bias, in [`HostNotice::BIAS_UNIT`]s.
+    /// Each expert's selection bias, unrounded. Balancing brings experts near to ties, which trainers must break as an
+    /// export does.
     #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
-    pub biases: Vec<(PartId, i16)>,
+    pub biases: Vec<(PartId, f32)>,
     /// How many rows those experts have learned from since they were made, in the same order.
     #[serde(deserialize_with = "at_most::<BIASES_MAX, _, _>")]
     pub rows_learned: Vec<f32>,
     /// From 0 (idle) to 255 (refusing work).
     pub pressure: u8,
+    /// How many of its rows trainers' steps have lately gone without, from 0 (none) to 255 (all).
+    pub dropped: u8,
     /// Those of the ownership certificates wanted that it holds, each with a version of its epoch.
     #[serde(deserialize_with = "at_most::<CERTIFICATES_MAX, _, _>")]
     pub certificates: Vec<(PartId, Version, OwnershipCertificate)>,
 }
 
 impl HostNotice {
-    /// The finest that covers a bias's range. Balancing brings experts near to ties, which an export must break as trainers do.
-    pub const BIAS_UNIT: f32 = 1.0 / 4096.0;
     /// A host that is refusing work wants this much less of it. It is below 1, so that its experts still learn.
     const PRESSURE_RELIEF: f32 = 0.9;
+    /// Rounds go without up to this share of their rows by design, so a host that drops no more wants no fewer.
+    const DROPPED_SHARE_USUAL: f32 = 0.1;
+    /// What is left of the appetite of a host whose answers are all dropped. Those rows show when it is in time again.
+    const TIMELINESS_MIN: f32 = 0.02;
 
-    /// How many rows a host wants at a pressure from 0 to 1, relative to an idle one.
-    pub fn appetite(pressure: f32) -> f32 {
-        1.0 - Self::PRESSURE_RELIEF * pressure
+    /// How many rows the host wants, relative to one that is idle and in time.
+    pub fn appetite(&self) -> f32 {
+        let [pressure, dropped] = [self.pressure, self.dropped].map(|level| f32::from(level) / 255.0);
+        let timeliness = ((1.0 - dropped) / (1.0 - Self::DROPPED_SHARE_USUAL)).powi(2);
+        (1.0 - Self::PRESSURE_RELIEF * pressure) * timeliness.clamp(Self::TIMELINESS_MIN, 1.0)
     }
 }
 

@@ -12,6 +12,10 @@ const ROUND_GRACE: f32 = 1.15;
 /// With half of its rows back, a round also stops at this many times the usual round: more than a
 /// tenth of the hosts may have crashed together.
 const ROUND_OVERRUN: f32 = 1.4;
+/// No answer is dropped sooner than this. Where rounds take tens of milliseconds, a sound host often overruns them.
+const WAIT_MIN: Duration = Duration::from_millis(300);
+/// A host that is further than this is waited for only as if it were this far.
+const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 
 /// The results that came in time, and the share of the rows that were refused, failed or still unanswered.
 pub struct RoundResults<T> {
@@ -21,12 +25,14 @@ pub struct RoundResults<T> {
 }
 
 /// Waits for most of the calls, whose sizes are `rows` and which were made at `began`. The rest stay in `pending`.
+/// Nothing is dropped before `least` has passed.
 pub async fn gather<T>(
     world: &World,
     pending: &mut Replies<T>,
     rows: &[usize],
     began: Instant,
     usual: Option<Duration>,
+    least: Duration,
 ) -> RoundResults<T> {
     let total = rows.iter().sum::<usize>().max(1) as f32;
     let mut results: Vec<_> = rows.iter().map(|_| None).collect();
@@ -34,7 +40,7 @@ pub async fn gather<T>(
     let mut limit: Option<Duration> = None;
     loop {
         let arrival = match limit {
-            Some(limit) => world.before(began + limit, pending.next()).await.flatten(),
+            Some(limit) => world.before(began + limit.max(least), pending.next()).await.flatten(),
             None => pending.next().await,
         };
         let Some(arrival) = arrival else { break };
@@ -49,6 +55,12 @@ pub async fn gather<T>(
             .min();
     }
     RoundResults { results, missed_share: 1.0 - answered as f32 / total, took: world.since(began) }
+}
+
+/// The least wait for experts whose hosts have these round trips. A few hosts that are further than the rest would
+/// otherwise miss every round, however idle they are.
+pub fn least_wait(round_trips: impl Iterator<Item = Duration>) -> Duration {
+    round_trips.max().unwrap_or_default().min(ROUND_TRIP_MAX).mul_f32(ROUND_GRACE).max(WAIT_MIN)
 }
 
 /// How long the whole round may take, given that `share` of its rows were back after `elapsed`.

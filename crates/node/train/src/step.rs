@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, Client, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
-use hivemesh_ids::PartId;
+use hivemesh_ids::{PartId, PeerId};
 use hivemesh_model::{Batch, Pass, Quantized};
 
 use crate::Shared;
@@ -40,9 +40,9 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     for round in 0..rounds {
         let (visits, tickets);
         (pass, visits) = step.dispatch(pass).await;
-        let mut calls = step.call_forward(visits);
+        let pending = step.call_forward(visits);
         let pulls = exchange.pull(round + 1);
-        let answers = step.gather(&mut calls, "forward_rows").await;
+        let answers = step.gather_answers(pending).await;
         (pass, tickets) = step.take_outputs(pass, answers).await;
         expert_tickets.push(tickets);
         shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
@@ -94,7 +94,11 @@ struct Calls<T> {
     replies: Replies<T>,
     rows: Vec<usize>,
     began: Instant,
+    least_wait: Duration,
 }
+
+/// A round's forward calls, and the host of each.
+type ForwardCalls = (Calls<Answer<Quantized>>, Vec<Option<PeerId>>);
 
 /// A round's backward calls, and for each of the round's visits the ticket that was spent on it, if any.
 type BackwardCalls = (Calls<GradientAck<InputGradient>>, Vec<Option<Ticket>>);
@@ -130,15 +134,26 @@ impl<'a> Step<'a> {
         (pass, calls)
     }
 
-    fn call_forward(&self, calls: Vec<(PartId, Quantized)>) -> Calls<Answer<Quantized>> {
+    fn call_forward(&self, calls: Vec<(PartId, Quantized)>) -> ForwardCalls {
         let client = self.client.with_reply_bits(self.client.spec().precision().output);
         let rows: Vec<usize> =
             calls.iter().map(|(_, input)| input.rows(client.spec().expert_width)).collect();
         client.world().meter().count("visits", "asked", rows.iter().sum::<usize>() as u64);
         let began = client.world().now();
         let describe = |(part, input): &(PartId, Quantized)| (*part, input.wire_bytes());
+        let hosts = calls.iter().map(|&(part, _)| client.owner(part)).collect();
+        let least_wait = round::least_wait(calls.iter().filter_map(|&(part, _)| client.round_trip(part)));
         let replies = self.trainer.instalments.send(&client, calls, describe, Client::forward_paced);
-        Calls { replies, rows, began }
+        (Calls { replies, rows, began, least_wait }, hosts)
+    }
+
+    /// The answers that come in time. Each host is told how many of its own did.
+    async fn gather_answers(&mut self, (mut calls, hosts): ForwardCalls) -> Vec<Option<Answer<Quantized>>> {
+        let answers = self.gather(&mut calls, "forward_rows").await;
+        for ((host, rows), answer) in hosts.into_iter().zip(calls.rows).zip(&answers) {
+            host.inspect(|&host| self.client.count_outcome(host, rows, answer.is_some()));
+        }
+        answers
     }
 
     /// Makes the calls that failed again, so that a busy moment doesn't show as a worse model.
@@ -150,7 +165,7 @@ impl<'a> Step<'a> {
                 break;
             }
             self.trainer.client.world().sleep(SCORING_BACKOFF * attempt).await;
-            let replies = self.call_forward(left.iter().map(|&call| calls[call].clone()).collect()).replies;
+            let replies = self.call_forward(left.iter().map(|&call| calls[call].clone()).collect()).0.replies;
             left.into_iter().zip(replies.all().await).for_each(|(call, result)| answers[call] = result.ok());
         }
         answers
@@ -206,7 +221,9 @@ impl<'a> Step<'a> {
         let rows = spent.iter().flatten().map(|ticket| ticket.len / width).collect();
         let began = client.world().now();
         let replies = self.trainer.instalments.send_gradients(&client, calls.into_iter().flatten().collect());
-        (pass, (Calls { replies, rows, began }, spent))
+        let least_wait =
+            round::least_wait(spent.iter().flatten().filter_map(|ticket| client.round_trip(ticket.part)));
+        (pass, (Calls { replies, rows, began, least_wait }, spent))
     }
 
     async fn take_input_gradients(&mut self, mut pass: Pass, (mut calls, spent): BackwardCalls) -> Pass {
@@ -235,7 +252,8 @@ impl<'a> Step<'a> {
     /// Waits for a round, and adds its rows to `counter` by their outcome.
     async fn gather<T>(&mut self, calls: &mut Calls<T>, counter: &'static str) -> Vec<Option<T>> {
         let (world, usual) = (self.trainer.client.world(), self.trainer.planner.lock().usual_round());
-        let round = round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual).await;
+        let round =
+            round::gather(world, &mut calls.replies, &calls.rows, calls.began, usual, calls.least_wait).await;
         self.trainer.planner.lock().note_round(round.took);
         for (result, &rows) in round.results.iter().zip(&calls.rows) {
             let outcome = match result {

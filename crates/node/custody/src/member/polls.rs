@@ -136,6 +136,7 @@ impl Member {
                 context.config.checkpoint_bytes.1,
             ),
             is_starved: self.starvation.lock().is_starved(self.world().now()),
+            experts_declined: (256.0 * (1.0 - context.host.expert_share())) as u8,
         }
     }
 }

@@ -131,6 +131,8 @@ pub struct MemberReport {
     pub rating: u8,
     /// It has lately been too short of processor to answer calls in time.
     pub is_starved: bool,
+    /// How much of its share of experts it can't serve in time for trainers' rounds, in 256ths.
+    pub experts_declined: u8,
 }
 
 /// The memory that a member's parts may take.
@@ -147,6 +149,10 @@ pub struct Room {
 }
 
 impl MemberReport {
+    pub fn expert_share(&self) -> f32 {
+        1.0 - f32::from(self.experts_declined) / 256.0
+    }
+
     pub fn capacity(&self) -> f32 {
         self.rating.clamp(1, RATING_MAX).into()
     }

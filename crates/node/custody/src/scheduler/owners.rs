@@ -9,7 +9,7 @@ use hivemesh_ids::{PartId, PeerId};
 
 use super::members::MemberTable;
 use super::past_owners::PastOwners;
-use super::placement::{HostLoad, HostTable};
+use super::placement::{HostLoad, HostTable, lottery_number};
 use super::stagnation::Stagnation;
 use crate::config::Layout;
 use crate::limits::{COPIES_MIN, MEMBER_DOUBTED};
@@ -291,8 +291,11 @@ impl OwnerPlanner {
             }
         }
         // The part with the lowest epoch is last in each list, and moves first. So no part is taken out of service
-        // twice running.
-        movable.values_mut().for_each(|parts| parts.sort_by_key(|(_, record)| Reverse(record.epoch)));
+        // twice running. Ties go by lot. By number, a newcomer would get whole layers, and biases can steer rows away
+        // from a host only to others in the same layer.
+        for (&(owner, _), parts) in &mut movable {
+            parts.sort_by_key(|(part, record)| (Reverse(record.epoch), lottery_number(owner, part.0)));
+        }
         // Only so many parts may be out of service at once, between their release and their start. An unsaved part
         // doesn't count, since moving it costs nothing. Nor does one that waits for its holders or for room, which
         // would hold up the others for as long.
@@ -362,13 +365,17 @@ impl OwnerPlanner {
     }
 
     fn hosts(&self, council_state: &CouncilState, members: &MemberTable) -> HostTable {
-        // Slow links are spared shards only while they are at most half of all. Otherwise the few others would have
+        // Slow links are spared parts only while they are at most half of all. Otherwise the few others would have
         // to take them all.
         let slow = members.available().filter(|(_, report)| report.rating == 0).count();
         let spares_slow = 2 * slow <= members.available().count();
         // The same goes for sparing starved hosts any part.
         let starved = members.available().filter(|(_, report)| report.is_starved).count();
         let spares_starved = 2 * starved <= members.available().count();
+        // If most hosts' answers are dropped, moving experts among them would mend nothing.
+        let mut expert_shares = Vec::from_iter(members.available().map(|(_, report)| report.expert_share()));
+        expert_shares.sort_by(f32::total_cmp);
+        let usual_share = expert_shares.get(expert_shares.len() / 2).copied().unwrap_or(1.0);
         let host = |(peer, report): (PeerId, &super::MemberReport)| HostLoad {
             peer,
             share: members.all.get(&peer).map_or(1.0, |member| member.weight)
@@ -379,6 +386,8 @@ impl OwnerPlanner {
                 true => CAPACITY_SLOW,
                 false => report.capacity(),
             },
+            expert_share: (report.expert_share() / usual_share).min(1.0),
+            is_slow: report.rating == 0 && spares_slow,
             parts_max: report.parts_max.unwrap_or(u32::MAX),
             room: report.room,
             part_bytes: self.layout.memory_bytes.into(),

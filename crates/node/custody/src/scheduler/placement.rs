@@ -13,6 +13,8 @@ use super::Room;
 const SHARD_SHARE_BEHIND_NAT: f32 = 0.6;
 /// A shard moves to a faster link only for this much gain, since every trainer loses a gradient by it.
 const RATED_GAIN_MIN: f32 = 1.5;
+/// The share of new experts for a link that is far slower than most. It gets one only if the others have no room.
+const NEW_EXPERT_SHARE_SLOW: f32 = 1e-4;
 
 #[derive(Clone, Debug)]
 pub struct HostLoad {
@@ -22,6 +24,10 @@ pub struct HostLoad {
     /// Multiplies its share of shards. It follows the link's speed, because a shard's host can't turn calls away as
     /// an expert's can.
     pub capacity: f32,
+    /// Multiplies its share of experts. It is below 1 once trainers have dropped too many of its answers.
+    pub expert_share: f32,
+    /// It is given no experts that others can take, but keeps those that it has for as long as it serves them in time.
+    pub is_slow: bool,
     pub parts_max: u32,
     pub room: Option<Room>,
     /// The memory that an expert takes, and a shard.
@@ -38,7 +44,9 @@ pub struct HostTable(pub Vec<HostLoad>);
 impl HostLoad {
     fn relative_load(&self, is_shard: bool, more: u32) -> f32 {
         let for_shards = self.capacity * if self.open { 1.0 } else { SHARD_SHARE_BEHIND_NAT };
-        let share = self.share * if is_shard { for_shards } else { 1.0 };
+        let for_experts =
+            self.expert_share * if self.is_slow && more > 0 { NEW_EXPERT_SHARE_SLOW } else { 1.0 };
+        let share = self.share * if is_shard { for_shards } else { for_experts };
         (self.counts[usize::from(is_shard)] + more) as f32 / share
     }
 

@@ -295,3 +295,44 @@ fn starved_hosts_hand_their_parts_over_unless_most_are_starved() {
         assert_eq!(harness.counts(false), expected);
     }
 }
+
+#[test]
+fn a_host_whose_answers_are_dropped_has_fewer_experts_unless_most_are_like_it() {
+    for (late, declined, expected) in [(1, 255, [8, 8, 8, 0]), (1, 128, [7, 7, 7, 3]), (3, 255, [6; 4])] {
+        let mut harness = Harness::of(4, 24, 0);
+        harness.run(A_WHILE);
+        harness.reports.values_mut().rev().take(late).for_each(|report| report.experts_declined = declined);
+        harness.run(3 * A_WHILE);
+        assert_eq!(harness.counts(false), expected);
+    }
+}
+
+#[test]
+fn a_slow_link_keeps_its_experts_but_is_given_only_those_that_nobody_else_has_room_for() {
+    let rate =
+        |harness: &mut Harness| harness.reports.values_mut().take(3).for_each(|report| report.rating = 4);
+    for (parts_max, expected) in [(None, [4, 4, 4, 0]), (Some(3), [3; 4])] {
+        let mut harness = Harness::of(4, 12, 0);
+        rate(&mut harness);
+        harness.reports.values_mut().for_each(|report| report.parts_max = parts_max);
+        harness.run(A_WHILE);
+        assert_eq!(harness.counts(false), expected);
+    }
+    let mut harness = Harness::of(4, 12, 0);
+    harness.run(A_WHILE);
+    rate(&mut harness);
+    harness.run(3 * A_WHILE);
+    assert_eq!(harness.counts(false), [3; 4]);
+}
+
+#[test]
+fn a_latecomer_gets_experts_of_every_layer() {
+    let mut harness = Harness::of(4, 256, 0);
+    let late = harness.reports.pop_last().unwrap();
+    harness.run(A_WHILE);
+    harness.reports.extend([late]);
+    harness.run(3 * A_WHILE);
+    let mut by_layer = [0; 4];
+    harness.owned(peer(4)).iter().for_each(|(part, _)| by_layer[part.0 as usize / 64] += 1);
+    assert!(by_layer.iter().all(|experts| (8..=24).contains(experts)), "{by_layer:?}");
+}

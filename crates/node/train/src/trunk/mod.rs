@@ -224,7 +224,9 @@ impl TrunkExchange {
     ) -> ShardTickets {
         let (PendingPulls { stage, parts, mut replies, began }, world) = (pulls, self.client.world());
         let results =
-            round::gather(world, &mut replies, &vec![1; parts.len()], began, usual_round).await.results;
+            round::gather(world, &mut replies, &vec![1; parts.len()], began, usual_round, Duration::ZERO)
+                .await
+                .results;
         let mut results: BTreeMap<_, _> = parts.iter().copied().zip(results).collect();
 
         let mut tickets = ShardTickets::new();

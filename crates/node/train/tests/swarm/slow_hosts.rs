@@ -57,8 +57,7 @@ fn bits(spec: &Arc<ModelSpec>, parts: &[TrainablePart], answers: fn(PartId) -> b
 /// An export makes every visit that its gate chooses. Rounds are meant to spare a tenth of them, and the loss shows
 /// only slowly that they drop more: it takes three times as long as this test to pass 0.03 bits.
 #[test]
-#[should_panic(expected = "of the export's visits to experts were dropped in training")]
-fn known_bug_the_export_uses_slow_hosts_experts_no_more_than_training_did() {
+fn the_export_uses_slow_hosts_experts_no_more_than_training_did() {
     hivemesh_testbed::run(1, |bed| async move {
         bed.set_links(Links::steady(10.0));
         let spec = Arc::new(ModelSpec { grid: vec![2, 3, 4], ..small_spec() });
