@@ -331,16 +331,19 @@ impl OwnerCache {
         visits: impl Iterator<Item = (PartId, usize)>,
         routes: &Routes,
     ) {
-        let mut by_layer = BTreeMap::<usize, usize>::new();
+        let mut by_layer = BTreeMap::<usize, Vec<_>>::new();
         for (part, rows) in visits.filter(|&(part, _)| spec.is_expert(part)) {
-            let entry = &mut self.parts[part.0 as usize];
-            entry.visits += rows as u64;
-            entry.discount.count(rows, entry.bias, entry.fair_rows);
-            *by_layer.entry(spec.layer_of(part)).or_default() += rows;
+            by_layer.entry(spec.layer_of(part)).or_default().push((part, rows));
         }
-        for (layer, rows) in by_layer {
+        for (layer, visits) in by_layer {
+            let layer_rows = visits.iter().map(|&(_, rows)| rows).sum();
+            for (part, rows) in visits {
+                let entry = &mut self.parts[part.0 as usize];
+                entry.visits += rows as u64;
+                entry.discount.count(rows, layer_rows, entry.bias, entry.fair_rows);
+            }
             let experts = spec.experts_in(layer).map(PartId).filter(|&expert| routes.has(layer, expert));
-            self.share_out(layer as u8, rows as f32, experts.collect());
+            self.share_out(layer as u8, layer_rows as f32, experts.collect());
         }
     }
 
