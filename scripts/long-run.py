@@ -3,8 +3,9 @@
 
 It uses the public commands alone, on loopback. 300 million tokens take about an hour on five cores. It exits with 0 if
 
-- at each comparison the export's loss is within 0.03 bits of what trainers get with those weights on the same text, and
-- the export's mean loss over each quarter of the run is no higher than over the one before.
+- at each comparison the export's loss is within 0.03 bits of what trainers get with those weights on the same text,
+- the export's mean loss over each quarter of the run is no higher than over the one before, and
+- from each comparison to the next, each host's experts learn from three quarters of the rows sent to them.
 
 For a comparison the learning rate is 0. The weights then stand still, while the trainers go on under their usual load.
 """
@@ -21,6 +22,7 @@ from pathlib import Path
 from statistics import mean
 
 GAP_BITS_MAX = 0.03
+LEARNED_SHARE_MIN = 0.75
 NODES, SLOW_NODES = 5, 2
 CONTEXT = 64
 SCORE_EVERY_S = 20
@@ -33,6 +35,8 @@ class Swarm:
         self.options, self.nodes, self.began = options, {}, time.time()
         #: What was counted while the rate was 0, or before this run.
         self.idle_tokens = 0
+        #: For each host, the rows sent and learned from when `learned_shares` was last called.
+        self.rows = [(0, 0)] * NODES
 
     def say(self, words):
         print(f"{time.time() - self.began:5.0f} s  {words}", flush=True)
@@ -60,6 +64,9 @@ class Swarm:
         (out / "run/run.toml").write_text(f"{before}every_s = {SCORE_EVERY_S}\ntokens = {scored}{after}")
 
         for index in range(NODES):
+            if self.options.slow_mbps and index == NODES - SLOW_NODES:
+                self.until("the others train", lambda node: node and node["progress"]["tokens"])
+                time.sleep(self.options.slow_late_s)
             name, how = (
                 f"node{index}",
                 [made["invite"], "--port", "0"] if index else ["--key", "run", "--found"],
@@ -123,6 +130,14 @@ class Swarm:
             return exported, trained
         self.say("the weights still moved")
 
+    def learned_shares(self) -> list[float]:
+        """For each host that has been sent rows since the last call, the share that it learned from."""
+        before = self.rows
+        self.rows = [(node["host"]["rows_sent"], node["host"]["rows_learned"]) for node in self.statuses()]
+        rows = [(now[0] - then[0], now[1] - then[1]) for now, then in zip(self.rows, before, strict=True)]
+        self.say("rows learned from, by host: " + ", ".join(f"{learned} of {sent}" for sent, learned in rows))
+        return [learned / sent for sent, learned in rows if sent]
+
     def compare(self):
         """The export's loss less the trainers', for the same weights."""
         self.order("pause")
@@ -150,7 +165,7 @@ class Swarm:
 
 def long_run(swarm, options):
     swarm.found()
-    quarters, gaps = [[], [], [], []], []
+    quarters, gaps, shares = [[], [], [], []], [], []
     while len(gaps) < options.comparisons:
         time.sleep(options.sample_s)
         tokens, (exported, biases, _) = swarm.tokens(), swarm.export()
@@ -166,6 +181,7 @@ def long_run(swarm, options):
         )
         if tokens >= options.tokens * (len(gaps) + 1) / options.comparisons:
             gaps.append(swarm.compare())
+            shares.append(min(swarm.learned_shares()))
 
     means = [mean(quarter) if quarter else math.nan for quarter in quarters]
     return {
@@ -174,6 +190,9 @@ def long_run(swarm, options):
         ),
         f"the quarters' means: {', '.join(f'{one:.4f}' for one in means)}": all(
             map(float.__ge__, means, means[1:])
+        ),
+        f"the least share of a host's rows learned from: {', '.join(f'{one:.3f}' for one in shares)}": (
+            min(shares) >= LEARNED_SHARE_MIN
         ),
     }
 
@@ -190,6 +209,7 @@ def main():
     parser.add_argument("--sample-s", type=float, default=30, help="between exports")
     parser.add_argument("--held-out-windows", type=int, default=256, help="give fewer with slow nodes")
     parser.add_argument("--slow-mbps", type=float, help="two nodes have this uplink, and the others 50")
+    parser.add_argument("--slow-late-s", type=float, default=20, help="they join this long into the training")
     parser.add_argument(
         "--from", dest="start", type=lambda path: Path(path).resolve(), help="an export to start from"
     )
