@@ -78,3 +78,20 @@ the known issue of [an owner that serves other weights than its version names](b
 With one row an answer, 6 to 27% of an expert's answers were over the limit after one check, up to 5% after four, and up to 1% after ten. With four rows it was up to 10% after one check, and with 16 rows up to 0.5%.
 After a check of a quiet row the export was up to 0.2 bits from a trainer's score, just as before any check: `known_bug_an_export_is_what_trainers_see_after_they_have_checked_only_a_quiet_answer`.
 So the limit lengthens that known issue by a few checks. We kept it, since without it one true answer lets in noise of any size, and tried no other rule. The tests of whole nodes pass on four other seeds.
+
+## The trainer computes it from the save
+
+Both known issues came from asking whether to believe a large answer. We had shown that no rule can tell before the save has come, and then kept a verdict, with a size limit, a lapse and a rule for failed checks, each to patch a hole in the last.
+But a trainer that has the save needn't believe anything. It runs the expert's rows through the saved weights, which is what the export does. So the verdicts are deleted, and `saved_experts.rs` keeps a few saves.
+
+- The first answer that the filter takes out starts the fetch. A step waits for it until 3 s after it began, and a score 30 s. A save is fetched again every 20 s while its expert moves on.
+- The expert still gets the loss's gradient and the penalty. The penalty goes by what the host answered, so it ends when the served expert has shrunk.
+- No large answer enters a step any more, however many true ones came before. A `garbage` host's experts now give their saved answers, where they used to give none.
+
+**Not chosen, by reasoning.** Clipping outputs in the model itself would need no fetch, but changes every saved model and every program that runs one. Scaling a large answer down to the filter's limit lets noise of that size in.
+
+**Tests.** The two expected failures imitated a node's verdicts in the model's own tests, and there are none left to imitate. `an_export_is_what_trainers_see_from_their_first_call_to_a_large_expert` replaces both, with whole nodes and the same 0.03 bits, on each of a trainer's first twenty calls.
+`no_noise_gets_in_under_cover_of_a_large_expert` replaces the tests of verdicts that lapse.
+
+**What it costs, and what is left.** Fetches take at most 3% of the downlink, and the saves 32 MB. Nothing was run at `loom`'s size, where a fetch takes 5 to 25 s and the budget allows one in 80 s at 10 Mbps.
+Steps go without the expert until its save has come, as they do without a straggler. So do scores if the council can't be asked, if memory is full, or if more experts are large than the budget can fetch, as a liar with many can arrange.

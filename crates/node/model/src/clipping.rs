@@ -3,9 +3,9 @@
 //! A size is a root mean square, relative to the upper quartile of the layer's answers to the same batch. A fifth of
 //! the hosts can't move that quartile far.
 //!
-//! An export has no filter, so honest experts must stay within it. Nothing in the loss opposes a large output, since
-//! the next norm hides its size, so a penalty does. One that is outside it all the same is let through once its save
-//! has borne it out (`journal/bug-large-experts.md`).
+//! An export has no filter, so a trainer computes from the expert's save what the filter has taken out. That is slow,
+//! and honest experts should stay within it. Nothing in the loss opposes a large output, since the next norm hides its
+//! size, so a penalty does (`journal/bug-large-experts.md`).
 
 use std::collections::BTreeMap;
 
@@ -17,14 +17,11 @@ use crate::matrix::{root_mean_square, scale};
 /// The largest size of an input gradient, and of the EMA of an expert's outputs. Single honest answers were seen to
 /// reach 3.3.
 const MEAN_RATIO_MAX: f32 = 4.0;
-/// The largest size of a single output. It leaves room for rare tokens, because dropping an honest output would train
-/// a different function from the one that is saved.
+/// The largest size of a single output. It leaves room for rare tokens, because each output that is over it costs a
+/// fetch of its expert's save.
 const SINGLE_RATIO_MAX: f32 = 16.0;
 /// Outputs up to this size have no penalty. Nearly all are, even without one.
 const UNPENALIZED_RATIO_MAX: f32 = 2.0;
-/// An expert that was too large has shrunk once its EMA is down to this. With few rows an answer, the EMA wanders by
-/// more than 1.
-const SHRUNK_RATIO_MAX: f32 = 2.5;
 /// With fewer answers than this, a liar's may be the quartile.
 const ANSWERS_MIN: usize = 4;
 const SIZE_EMA_RATE: f32 = 0.1;
@@ -55,33 +52,16 @@ pub(crate) fn clip<'a>(answers: impl Iterator<Item = (f32, &'a mut Vec<f32>)>) {
 #[derive(Default)]
 pub struct OutputFilter {
     means: BTreeMap<PartId, f32>,
-    /// With the size of the largest answer that was.
-    borne_out: BTreeMap<PartId, f32>,
 }
 
 impl OutputFilter {
-    /// The experts that are left out for their usual size, or are used only because their saves bear them out.
+    /// The experts whose answers are left out for their usual size.
     pub fn too_large(&self) -> Vec<PartId> {
-        let large = self
-            .means
-            .iter()
-            .filter(|&(part, &mean)| mean > MEAN_RATIO_MAX || self.borne_out.contains_key(part));
-        large.map(|(&part, _)| part).collect()
+        self.means.iter().filter(|&(_, &mean)| mean > MEAN_RATIO_MAX).map(|(&part, _)| part).collect()
     }
 
-    /// Takes the size of a large expert's answer, if its save gives the same. It is then used, as an export would use it,
-    /// until it has shrunk or the next check says otherwise. One true answer excuses none that is far larger.
-    pub fn set_borne_out(&mut self, part: PartId, size: Option<f32>) {
-        let before = self.borne_out.remove(&part).unwrap_or(0.0);
-        self.borne_out.extend(size.map(|size| (part, size.max(before))));
-    }
-
-    pub fn is_borne_out(&self, part: PartId) -> bool {
-        self.borne_out.contains_key(&part)
-    }
-
-    /// Leaves out huge outputs, and those of experts that are steadily too large, as if they had not answered. Their
-    /// tokens' other experts then take their place. Returns what it took from each place, for [`Pass::shrink`].
+    /// Takes out huge outputs, and those of experts that are steadily too large. Returns what it took from each place,
+    /// for [`Pass::shrink`].
     ///
     /// [`Pass::shrink`]: crate::Pass::shrink
     pub fn drop_outliers(
@@ -101,13 +81,7 @@ impl OutputFilter {
                 let mean = self.means.entry(part).or_insert(1.0);
                 *mean += SIZE_EMA_RATE * ((size / quartile).min(SINGLE_RATIO_MAX) - *mean);
                 let is_outlier = *mean > MEAN_RATIO_MAX || size > SINGLE_RATIO_MAX * quartile;
-                if *mean <= SHRUNK_RATIO_MAX {
-                    self.borne_out.remove(&part);
-                }
-                let is_excused =
-                    self.borne_out.get(&part).is_some_and(|shown| size <= MEAN_RATIO_MAX * shown);
-                let is_dropped = is_outlier && !is_excused;
-                dropped[place] = outputs[place].take_if(|_| is_dropped).map(|(_, rows)| rows);
+                dropped[place] = outputs[place].take_if(|_| is_outlier).map(|(_, rows)| rows);
             }
         }
         dropped
@@ -133,42 +107,6 @@ mod tests {
         let mut answers = [1.0, 1.0, 1.0, 1.0, 1.0, 1.0, 1.0, -1.0].map(|value| vec![value]);
         clip(answers.iter_mut().map(|answer| (root_mean_square(answer), answer)));
         assert!(answers[7][0] > -0.1, "a reversed gradient is used");
-    }
-
-    #[test]
-    fn an_expert_that_its_save_bears_out_is_used_until_it_is_not_or_has_shrunk() {
-        let (spec, mut filter) = (ModelSpec::tiny(), OutputFilter::default());
-        let is_kept = |filter: &mut OutputFilter, size: f32| {
-            let output = |part| Some((PartId(part), vec![if part == 0 { size } else { 1.0 }]));
-            let answer =
-                |()| filter.drop_outliers(&spec, &mut Vec::from_iter((0..8).map(output)))[0].is_none();
-            [(); 40].map(answer)[39]
-        };
-        assert!(!is_kept(&mut filter, 100.0));
-        filter.set_borne_out(PartId(0), Some(100.0));
-        assert!(
-            [100.0, 3.0, 100.0]
-                .iter()
-                .all(|&size| is_kept(&mut filter, size) && filter.too_large() == [PartId(0)])
-        );
-        filter.set_borne_out(PartId(0), None);
-        assert!(!is_kept(&mut filter, 100.0));
-        filter.set_borne_out(PartId(0), Some(100.0));
-        assert!(is_kept(&mut filter, 1.0) && filter.too_large().is_empty() && !is_kept(&mut filter, 100.0));
-    }
-
-    #[test]
-    fn one_true_answer_excuses_no_noise_that_is_far_larger() {
-        let (spec, mut filter) = (ModelSpec::tiny(), OutputFilter::default());
-        let mut is_kept = |true_size: f32, size: f32| {
-            filter.set_borne_out(PartId(0), Some(true_size));
-            let output = |part| Some((PartId(part), vec![if part == 0 { size } else { 1.0 }]));
-            filter.drop_outliers(&spec, &mut Vec::from_iter((0..8).map(output)))[0].is_none()
-        };
-        assert_eq!([1000.0; 20].map(|noise| is_kept(1.0, noise)), [false; 20]);
-        assert!(!is_kept(1.0, 10.0));
-        // A quiet answer of an honest large expert doesn't undo a loud one.
-        assert!(is_kept(50.0, 150.0) && is_kept(5.0, 150.0) && !is_kept(50.0, 1000.0));
     }
 
     #[test]

@@ -2,8 +2,8 @@
 
 use faer::MatRef;
 
-use crate::ModelSpec;
 use crate::matrix::{add_matmul, matmul, view};
+use crate::{ModelSpec, Quantized};
 
 /// A view of an expert's weights.
 pub(crate) struct Expert<'a> {
@@ -40,6 +40,13 @@ impl GradientFactors {
             add_matmul(d_input, 1.0, view(&d_hidden, hidden).transpose(), view(&x, width));
             add_matmul(d_output, 1.0, view(&dy, width).transpose(), view(&active, hidden));
         }
+    }
+}
+
+impl ModelSpec {
+    /// What an expert with these saved `weights` answers to `rows`.
+    pub fn expert_output(&self, weights: &Quantized, rows: &[f32]) -> Vec<f32> {
+        Expert::new(self, &weights.values()).forward(rows)
     }
 }
 

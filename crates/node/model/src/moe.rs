@@ -35,7 +35,7 @@ struct ExpertCall {
     /// For each row, its token, and the weight of the reply in that token's output.
     rows: Vec<(usize, f32)>,
     reply: Option<Vec<f32>>,
-    /// In place of a reply, one that was too large to use.
+    /// What the host answered, if that was too large to use. Any `reply` was then computed from the save.
     left_out: Option<Vec<f32>>,
     /// The size of the gradient that was sent for the reply.
     sent_norm: f32,
@@ -122,18 +122,18 @@ impl MoeLayer {
         }
     }
 
-    /// For each visit that was answered, the gradient of its reply, with the penalty on one that is too large. A reply
-    /// that was left out gets the penalty alone, which brings an honest expert back within the filter.
+    /// For each visit that was answered, the gradient of its reply, with the penalty on one that is too large. That
+    /// goes by what the host answered, and brings an honest expert back within the filter.
     pub fn reply_gradients(&mut self, d_mixed: &[f32], penalizes: bool) -> Vec<Option<Vec<f32>>> {
         let (width, usual) = (self.width, root_mean_square(d_mixed));
         let size =
-            |call: &ExpertCall| Some(root_mean_square(call.reply.as_ref().or(call.left_out.as_ref())?));
+            |call: &ExpertCall| Some(root_mean_square(call.left_out.as_ref().or(call.reply.as_ref())?));
         let sizes: Vec<Option<f32>> = self.calls.iter().map(size).collect();
         let quartile = upper_quartile(sizes.iter().flatten().copied()).filter(|_| penalizes);
         let gradient = |(call, size): (&mut ExpertCall, Option<f32>)| {
-            let (reply, size) = (call.reply.as_ref().or(call.left_out.as_ref())?, size?);
+            let (reply, size) = (call.left_out.as_ref().or(call.reply.as_ref())?, size?);
             let mut dy = Vec::with_capacity(reply.len());
-            // The weights of a reply that was left out are zero.
+            // Without a reply the weights are zero.
             for &(token, weight) in &call.rows {
                 dy.extend(d_mixed[token * width..][..width].iter().map(|value| weight * value));
             }
@@ -164,10 +164,11 @@ impl MoeLayer {
         d_scores
     }
 
-    /// Takes one input gradient for each visit, and returns the gradient of `x`. Experts that were left out add nothing.
+    /// Takes one input gradient for each visit, and returns the gradient of `x`. A host whose answer was left out is not
+    /// believed about this either.
     pub fn input_gradient(&self, returned: &mut impl Iterator<Item = Option<Vec<f32>>>) -> Vec<f32> {
         let fits = |call: &ExpertCall, rows: &Vec<f32>| {
-            call.reply.as_ref().is_some_and(|reply| rows.len() == reply.len())
+            call.left_out.is_none() && call.reply.as_ref().is_some_and(|reply| rows.len() == reply.len())
         };
         let mut returned: Vec<_> =
             self.calls.iter().map(|call| returned.next().flatten().filter(|rows| fits(call, rows))).collect();

@@ -87,7 +87,7 @@ impl Pass {
     }
 
     /// After `combine`, takes the outputs that were kept from it for their size, in the same order. Their experts get
-    /// a gradient that only makes them smaller.
+    /// a gradient that makes them smaller, and the gradients of their inputs are ignored.
     pub fn shrink(&mut self, left_out: Vec<Option<Vec<f32>>>) {
         let mut left_out = left_out.into_iter();
         let round = self.rounds.last_mut().expect("shrink follows combine");

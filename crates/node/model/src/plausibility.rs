@@ -52,8 +52,6 @@ const NEGLIGIBLE: f32 = 0.25;
 const DRIFT_STEPS_MAX: u64 = 128;
 /// Ten steps can move an expert by its whole size, so only an answer within this many of a save must be like it.
 const EXPERT_STEPS_NEAR: u64 = 2;
-/// A save bears a large answer out if they disagree by no more. It is then at least half as large.
-const BORNE_OUT_DISAGREEMENT_MAX: f32 = 0.2;
 const ROWS_COMPARED_MAX: usize = 8;
 
 /// What an owner answered to one forward call. Only an expert's first rows are compared, so see [`Served::trimmed`].
@@ -63,12 +61,6 @@ pub enum Served {
 }
 
 impl Served {
-    /// The root mean square of an expert's answer.
-    pub fn size(&self, spec: &ModelSpec) -> Option<f32> {
-        let Self::Expert { output, .. } = self else { return None };
-        Some(root_mean_square(&output.dequantize(spec.expert_width).ok()?))
-    }
-
     /// As many of an expert's rows as are compared: the loudest, and a run of others that begins by the secret `draw`. An
     /// owner that knew which they are could answer the rest with noise.
     pub fn trimmed(&self, spec: &ModelSpec, draw: u32) -> Option<Self> {
@@ -199,17 +191,6 @@ impl ModelSpec {
         let (expected, served) = self.side_by_side(part, weights, answer)?;
         let is_shrinking = is_young && dot(&served, &served) < dot(&expected, &expected);
         (!is_shrinking).then(|| disagreement_of(&expected, &served))
-    }
-
-    /// Whether `checkpoint` gives much the same as the owner answered, so that an answer's size is the model's own.
-    pub fn bears_out(&self, part: PartId, checkpoint: &[u8], answer: &Served) -> bool {
-        let saved = Checkpoint::decode(self, part, checkpoint).ok();
-        saved.and_then(|saved| self.side_by_side(part, saved.weights.values(), answer)).is_some_and(
-            |(expected, served)| {
-                dot(&served, &served) > 0.0
-                    && disagreement_of(&expected, &served) <= BORNE_OUT_DISAGREEMENT_MAX
-            },
-        )
     }
 
     /// What these weights give for the call, and what was served.
@@ -499,12 +480,12 @@ mod tests {
     }
 
     #[test]
-    fn an_owner_that_answers_only_its_first_rows_truly_is_not_borne_out() {
+    fn an_owner_that_answers_only_its_first_rows_truly_is_found_false() {
         let spec = Arc::new(ModelSpec::tiny());
         let mut expert = TrainablePart::initial(&spec, PART);
         let (saved, input, width) = (train(&mut expert, &spec, 0..100), rows(&spec, 999), spec.expert_width);
         let quantize = |rows: &[f32]| Quantized::new(rows, width, Bits::Eight);
-        // How many of 64 checks bear it out, and how many find it false, with noise of that size in those rows.
+        // How many of 64 checks find it false, with noise of that size in those rows.
         let judge = |false_rows: std::ops::Range<usize>, ratio: f32| {
             let mut output = expert.forward(&input);
             let size = ratio * root_mean_square(&output);
@@ -515,15 +496,11 @@ mod tests {
             let answer = Served::Expert { input: quantize(&input), output: quantize(&output) };
             let checks = || (0..64).map(|draw| answer.trimmed(&spec, draw).unwrap());
             let is_false = |one: &Served| spec.disagreement(PART, &saved, one, true).unwrap() > 0.5;
-            (
-                checks().filter(|one| spec.bears_out(PART, &saved, one)).count(),
-                checks().filter(is_false).count(),
-            )
+            checks().filter(is_false).count()
         };
-        assert_eq!(judge(0..0, 1.0), (64, 0));
-        assert_eq!([judge(8..64, 100.0), judge(40..41, 100.0)], [(0, 64); 2]);
-        let (borne_out, found_false) = judge(8..64, 1.0);
-        assert!(borne_out <= 8 && found_false >= 48, "{borne_out} and {found_false}");
+        assert_eq!(judge(0..0, 1.0), 0);
+        assert_eq!([judge(8..64, 100.0), judge(40..41, 100.0)], [64; 2]);
+        assert!(judge(8..64, 1.0) >= 48);
     }
 
     #[test]

@@ -152,7 +152,7 @@ impl Node {
         let archive =
             Archive::new(net.clone(), dht.clone(), spec.parts(), run.councils(), config.invite.organiser())
                 .sharing(seen.clone());
-        let saves = crate::shards::saved_shards(spec.clone(), archive.clone(), custody.clone());
+        let saves = crate::shards::saved_parts(spec.clone(), archive.clone(), custody.clone());
         let trainer =
             batches.map(|batches| Trainer::start_with(client.clone(), batches, config.steps, Some(saves)));
         let suspects =
@@ -161,14 +161,7 @@ impl Node {
             world.spawn(crate::shards::keep_complaining(world.clone(), trainer.clone(), archive.clone()));
             world.spawn(count::find_untrained(client.clone(), archive.clone()));
             world.spawn(
-                SpotCheck {
-                    client: client.clone(),
-                    archive,
-                    trainer,
-                    suspects: suspects.clone(),
-                    borne_out: Mutex::default(),
-                }
-                .run(),
+                SpotCheck { client: client.clone(), archive, trainer, suspects: suspects.clone() }.run(),
             );
         }
         world.spawn(address_book::keep_updating(net.clone(), dht.clone(), remembered));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use hivemesh_custody::{Archive, Custody};
 use hivemesh_model::ModelSpec;
-use hivemesh_train::{SavedShards, Trainer};
+use hivemesh_train::{SavedParts, Trainer};
 use hivemesh_world::World;
 
 const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
@@ -17,8 +17,9 @@ pub(crate) async fn keep_complaining(world: World, trainer: Trainer, archive: Ar
     }
 }
 
-pub(crate) fn saved_shards(spec: Arc<ModelSpec>, archive: Archive, custody: Custody) -> SavedShards {
-    SavedShards(Arc::new(move |part| {
+/// It also serves for an expert whose answers are too large to believe.
+pub(crate) fn saved_parts(spec: Arc<ModelSpec>, archive: Archive, custody: Custody) -> SavedParts {
+    SavedParts(Arc::new(move |part| {
         let (spec, archive) = (spec.clone(), archive.clone());
         let is_saving_stopped = custody.lacks_holders();
         Box::pin(async move {

@@ -2,7 +2,7 @@
 //! saves. The call is an ordinary one and the save comes from another holder, so the owner can't tell when.
 //!
 //! Parts are drawn at random, but those that the trainer has a reason to doubt are checked at once. The save is what
-//! tells a lying host from the honest heir of a large expert, which the trainer then uses as an export would.
+//! tells a lying host from the honest heir of a large expert.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -15,7 +15,6 @@ use hivemesh_ids::{PartId, PeerId, Version};
 use hivemesh_model::{Bits, Quantized, Served};
 use hivemesh_train::Trainer;
 use hivemesh_world::{Offence, Suspicion};
-use parking_lot::Mutex;
 use rand::Rng as _;
 use rand::seq::IteratorRandom as _;
 
@@ -34,7 +33,7 @@ const SECOND_LOOK_AFTER: Duration = Duration::from_secs(45);
 /// Doubted parts are checked this many times as often as others.
 const DOUBT_SPEEDUP: u32 = 10;
 /// Each is checked only once in this time. A large expert is checked again sooner: one that has just grown is in its
-/// next save, and one that is used for its save's sake may stop being like it.
+/// next save, and its host may turn to noise.
 const DOUBT_AGAIN_AFTER: Duration = Duration::from_secs(600);
 /// An expert's answers from before the second look, of which one should be of about the version that gets saved.
 const SAMPLES_KEPT_MAX: usize = 256;
@@ -44,35 +43,16 @@ const LOOKS_MAX: usize = 6;
 /// the save. An owner takes at least 50 ms for a step.
 const STEPS_PER_CALL: f64 = 3.0;
 const CALLED_EVERY_MIN: Duration = Duration::from_millis(200);
-/// Other parts' checks can hold up a large expert's next one for any time, and its host can fail the calls that are sampled.
-const BORNE_OUT_FOR: Duration = DOUBT_AGAIN_AFTER.saturating_mul(2);
 
 pub(crate) struct SpotCheck {
     pub client: Client,
     pub archive: Archive,
     pub trainer: Trainer,
     pub suspects: Arc<Suspects>,
-    /// When each large expert's save last bore it out.
-    pub borne_out: Mutex<BTreeMap<PartId, Instant>>,
 }
 
 impl SpotCheck {
     pub async fn run(self) {
-        tokio::join!(biased; self.keep_checking(), self.let_verdicts_lapse());
-    }
-
-    async fn let_verdicts_lapse(&self) {
-        let world = self.client.world();
-        loop {
-            world.sleep(SAMPLE_PATIENCE).await;
-            let is_old = |_: &PartId, since: &mut Instant| world.since(*since) >= BORNE_OUT_FOR;
-            for (part, _) in self.borne_out.lock().extract_if(.., is_old) {
-                self.trainer.set_borne_out(part, None);
-            }
-        }
-    }
-
-    async fn keep_checking(&self) {
         let (world, mut checked) = (self.client.world(), BTreeMap::<PartId, Instant>::new());
         let mut rng = world.rng();
         loop {
@@ -114,7 +94,7 @@ impl SpotCheck {
 
     /// `Some` if it has accused the owner.
     async fn check(&self, part: PartId, offence: Offence) -> Option<()> {
-        let first = self.find_mismatch(part, VecDeque::new(), Vec::new()).await?;
+        let first = self.find_mismatch(part, VecDeque::new()).await?;
         let mut second = self.look_again(part, &first, None).await?;
         for _ in 2..LOOKS_MAX {
             if second.may_be_swung {
@@ -137,9 +117,10 @@ impl SpotCheck {
         call_every: Option<Duration>,
     ) -> Option<SaveMismatch> {
         let until = self.client.world().now() + SECOND_LOOK_AFTER;
-        let (samples, own) =
+        let (mut samples, own) =
             tokio::join!(biased; self.keep_answers(part, until), self.call_often(part, before, call_every));
-        self.find_mismatch(part, samples, own).await.filter(|found| found.confirms(before))
+        samples.extend(own);
+        self.find_mismatch(part, samples).await.filter(|found| found.confirms(before))
     }
 
     /// Training may call an expert too seldom to meet a version that is near a save.
@@ -186,34 +167,22 @@ impl SpotCheck {
         samples
     }
 
-    /// Of the next call and the `earlier` ones, it compares that which is nearest to the save. An owner can tell the check's
-    /// `own` calls from others, so a look that has any bears no expert out.
-    async fn find_mismatch(
-        &self,
-        part: PartId,
-        earlier: VecDeque<CallSample>,
-        own: Vec<CallSample>,
-    ) -> Option<SaveMismatch> {
+    /// Of the next call and the `earlier` ones, it compares that which is nearest to the save.
+    async fn find_mismatch(&self, part: PartId, earlier: VecDeque<CallSample>) -> Option<SaveMismatch> {
         let (world, spec) = (self.client.world(), self.client.spec().clone());
         let latest = world.within(SAMPLE_PATIENCE, self.client.sample(part)).await??;
         let (owner, epoch) = (latest.host, latest.version);
-        let (looked, is_ordinary) = ((world.now(), latest.version.step), own.is_empty());
+        let looked = (world.now(), latest.version.step);
         let save = self.archive.fetch_avoiding(part, spec.checkpoint_bytes(part), Some(owner)).await;
         // A later epoch may have begun from a snapshot.
         let is_comparable = |save: &PartState| save.version <= epoch || save.version.same_epoch(epoch);
-        let Some(PartState { version: saved, bytes, .. }) = save.ok().flatten().filter(is_comparable) else {
-            // An earlier check says nothing of what its host answers now.
-            self.trainer.set_borne_out(part, None);
-            return None;
-        };
-        let earlier =
-            earlier.into_iter().chain(own).filter(|one| one.host == owner && one.version.same_epoch(epoch));
+        let PartState { version: saved, bytes, .. } = save.ok().flatten().filter(is_comparable)?;
+        let earlier = earlier.into_iter().filter(|one| one.host == owner && one.version.same_epoch(epoch));
         let CallSample { version: served, answer, .. } =
             [latest].into_iter().chain(earlier).min_by_key(|one| one.version.step.abs_diff(saved.step))?;
         let is_large = self.trainer.large_experts().contains(&part);
         let draw = world.rng().random();
         let (kept, answer) = (answer.trimmed(&spec, draw), answer.trimmed(&spec, draw).unwrap_or(answer));
-        let size = answer.size(&spec);
         let compare = move || {
             let is_drift = |steps| spec.is_drift(part, &bytes, &answer, steps) == Some(true);
             let (steps, is_expert) = (served.step.abs_diff(saved.step), spec.is_expert(part));
@@ -222,13 +191,9 @@ impl SpotCheck {
                     disagreement > DISAGREEMENT_MAX && !is_drift(if is_expert { 0 } else { steps });
                 (disagreement, is_mismatch, is_mismatch && is_drift(steps))
             };
-            let is_borne_out = is_large && is_ordinary && spec.bears_out(part, &bytes, &answer);
-            (is_borne_out, spec.disagreement(part, &bytes, &answer, !is_large).map(judge))
+            spec.disagreement(part, &bytes, &answer, !is_large).map(judge)
         };
-        let (is_borne_out, judged) = world.compute(compare).await;
-        self.trainer.set_borne_out(part, size.filter(|_| is_borne_out));
-        self.borne_out.lock().extend(is_borne_out.then(|| (part, world.now())));
-        let (disagreement, is_mismatch, may_be_swung) = judged?;
+        let (disagreement, is_mismatch, may_be_swung) = world.compute(compare).await?;
         world.meter().observe("served_disagreement_percent", 100.0 * f64::from(disagreement));
         is_mismatch.then_some(SaveMismatch {
             owner,

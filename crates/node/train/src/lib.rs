@@ -12,6 +12,7 @@ mod instalments;
 mod memory;
 mod pacing;
 mod round;
+mod saved_experts;
 mod step;
 mod trunk;
 
@@ -35,6 +36,7 @@ use bad_gradients::BadGradients;
 pub use instalments::Instalments;
 use memory::TrainerMemory;
 use pacing::{EXPERTS_WANTED_SHARE, StepPlanner, steps_in_flight_max};
+use saved_experts::{Patience, SavedExperts};
 use trunk::{TrunkExchange, catch_up};
 
 /// Keeps a limit of zero from dividing.
@@ -47,10 +49,10 @@ pub struct TrainConfig {
     pub step_tokens_max: Option<usize>,
 }
 
-/// Fetches a shard's last save, which its council vouches for as no lender can.
+/// Fetches a part's last save, which its council vouches for as no lender or owner can.
 #[derive(Clone)]
-pub struct SavedShards(pub Arc<dyn Fn(PartId) -> SavedShard + Send + Sync>);
-pub type SavedShard = Pin<Box<dyn Future<Output = Option<(Version, Quantized)>> + Send>>;
+pub struct SavedParts(pub Arc<dyn Fn(PartId) -> SavedPart + Send + Sync>);
+pub type SavedPart = Pin<Box<dyn Future<Output = Option<(Version, Quantized)>> + Send>>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -96,7 +98,7 @@ pub struct Trainer {
 struct Shared {
     client: Client,
     batches: Arc<dyn Batches>,
-    saves: Option<SavedShards>,
+    saves: Option<SavedParts>,
     planner: Mutex<StepPlanner>,
     /// While the trainer is enabled, once the trunk has been built.
     exchange: Mutex<Weak<TrunkExchange>>,
@@ -110,12 +112,14 @@ struct Shared {
     idle_since: Mutex<Instant>,
     resumed: Notify,
     output_filter: Mutex<OutputFilter>,
+    saved_experts: SavedExperts,
     bad_gradients: BadGradients,
     status: Mutex<TrainStatus>,
 }
 
 impl Trainer {
-    /// For a swarm without councils. It takes a lender's word for a shard whose owner is away.
+    /// For a swarm without councils. It takes a lender's word for a shard whose owner is away, and goes without an
+    /// answer that is too large.
     pub fn start(client: Client, batches: Arc<dyn Batches>, config: TrainConfig) -> Self {
         Self::start_with(client, batches, config, None)
     }
@@ -124,7 +128,7 @@ impl Trainer {
         client: Client,
         batches: Arc<dyn Batches>,
         config: TrainConfig,
-        saves: Option<SavedShards>,
+        saves: Option<SavedParts>,
     ) -> Self {
         client.watch_all();
         let shared = Arc::new(Shared {
@@ -138,6 +142,7 @@ impl Trainer {
             idle_since: Mutex::new(client.world().now()),
             resumed: Notify::new(),
             output_filter: Mutex::default(),
+            saved_experts: SavedExperts::new(client.clone(), saves.clone()),
             bad_gradients: BadGradients::default(),
             status: Mutex::default(),
             client,
@@ -174,6 +179,15 @@ impl Trainer {
     /// The mean loss on these batches in bits a token, by the experts as they are served. It takes the place of
     /// a step, and sends no gradient. `None` without the whole trunk, or without enough experts to train.
     pub async fn score(&self, batches: &[Batch]) -> Option<f32> {
+        self.mean_loss(batches, Patience::Score).await
+    }
+
+    /// The same, as a training step would see it: without the answers that come too late for its rounds.
+    pub async fn rehearse(&self, batches: &[Batch]) -> Option<f32> {
+        self.mean_loss(batches, Patience::Step).await
+    }
+
+    async fn mean_loss(&self, batches: &[Batch], patience: Patience) -> Option<f32> {
         let (shared, spec) = (&self.shared, self.shared.client.spec());
         let exchange = shared
             .exchange
@@ -187,23 +201,19 @@ impl Trainer {
             {
                 return None;
             }
-            nats += step::score(shared, &exchange, batch.clone()).await * batch.tokens() as f32;
+            let loss = match patience {
+                Patience::Score => step::score(shared, &exchange, batch.clone()).await,
+                Patience::Step => step::rehearse(shared, &exchange, batch.clone()).await,
+            };
+            nats += loss * batch.tokens() as f32;
             tokens += batch.tokens() as f32;
         }
         Some(nats / tokens / std::f32::consts::LN_2).filter(|bits| bits.is_finite())
     }
 
-    /// The experts whose outputs are steadily too large. Unless its save bears one out, this trainer only shrinks it.
+    /// The experts whose outputs are steadily too large. This trainer computes their rows from their saves.
     pub fn large_experts(&self) -> Vec<PartId> {
         self.shared.output_filter.lock().too_large()
-    }
-
-    pub fn is_borne_out(&self, expert: PartId) -> bool {
-        self.shared.output_filter.lock().is_borne_out(expert)
-    }
-
-    pub fn set_borne_out(&self, expert: PartId, size: Option<f32>) {
-        self.shared.output_filter.lock().set_borne_out(expert, size);
     }
 
     /// A shard that has come from its owner quite unlike the time before.

@@ -5,12 +5,13 @@ use std::time::{Duration, Instant};
 
 use hivemesh_client::{Answer, Client, Gradient, GradientAck, InputGradient, Payload, Replies, Ticket};
 use hivemesh_ids::{PartId, PeerId};
-use hivemesh_model::{Batch, Pass, Quantized};
+use hivemesh_model::{Batch, ModelSpec, Pass, Quantized};
 
 use crate::Shared;
 use crate::pacing::StepStats;
 use crate::round;
-use crate::trunk::TrunkExchange;
+use crate::saved_experts::Patience;
+use crate::trunk::{ShardTickets, TrunkExchange};
 
 /// If a fifth of the calls fail, under 1% of the rows then go unanswered.
 const SCORING_ATTEMPTS: u32 = 3;
@@ -30,23 +31,10 @@ struct Step<'a> {
 }
 
 pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) {
-    let (world, tokens, rounds) = (trainer.client.world(), batch.tokens(), trainer.client.spec().rounds);
+    let (world, tokens) = (trainer.client.world(), batch.tokens());
     let mut step = Step::new(trainer, trainer.client.clone(), &batch);
-    let usual_round = || trainer.planner.lock().usual_round();
-    let mut pass = exchange.begin(batch);
-    let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
-
-    let (began, mut expert_tickets, mut shard_tickets) = (world.now(), Vec::new(), Vec::new());
-    for round in 0..rounds {
-        let (visits, tickets);
-        (pass, visits) = step.dispatch(pass).await;
-        let pending = step.call_forward(visits);
-        let pulls = exchange.pull(round + 1);
-        let answers = step.gather_answers(pending).await;
-        (pass, tickets) = step.take_outputs(pass, answers).await;
-        expert_tickets.push(tickets);
-        shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
-    }
+    let (mut pass, tickets) = step.forward(exchange, exchange.begin(batch)).await;
+    let StepTickets { began, first_tickets, expert_tickets, shard_tickets } = tickets;
     let turn = exchange.memory.turn_for_loss().await;
     let (nats, mut pass) = step.compute(move || (pass.loss(), pass)).await;
     drop(turn);
@@ -71,6 +59,14 @@ pub async fn run(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Ba
     trainer.note_step(tokens, nats, world.since(began));
 }
 
+/// The mean loss in nats that a step would see on this batch, with the stragglers that it would drop. No gradient is sent.
+pub async fn rehearse(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> f32 {
+    let mut step = Step::new(trainer, trainer.client.probing(), &batch);
+    let (mut pass, _) = step.forward(exchange, exchange.begin_forward_only(batch)).await;
+    let _turn = exchange.memory.turn_for_loss().await;
+    step.compute(move || pass.loss()).await
+}
+
 /// The batch's mean loss in nats. No gradient is sent, and unlike a step it waits for every expert that will answer.
 pub async fn score(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: Batch) -> f32 {
     // A score must leave the model as it is, even its biases: the run may be paused, or have ended.
@@ -81,12 +77,28 @@ pub async fn score(trainer: &Arc<Shared>, exchange: &Arc<TrunkExchange>, batch: 
         let visits;
         (pass, visits) = step.dispatch(pass).await;
         let pulls = exchange.pull(round + 1);
-        let answers = step.call_with_retries(visits).await;
-        (pass, _) = step.take_outputs(pass, answers).await;
+        let answers = step.call_with_retries(&visits).await;
+        (pass, _) = step.take_outputs(pass, visits, answers, Patience::Score).await;
         exchange.load(pulls, &mut pass, None).await;
     }
     let _turn = exchange.memory.turn_for_loss().await;
     step.compute(move || pass.loss()).await
+}
+
+/// It is rounded as a host's answer is, and like that it is `None` if its numbers are enormous.
+fn answer_of_save(spec: &ModelSpec, weights: &Quantized, input: &Quantized) -> Option<Vec<f32>> {
+    let output = spec.expert_output(weights, &input.dequantize(spec.expert_width).ok()?);
+    Quantized::new(&output, spec.expert_width, spec.precision().output).dequantize(spec.expert_width).ok()
+}
+
+/// What a step has gathered on its way forward, to spend on its way back.
+struct StepTickets {
+    /// When the first shards had been pulled.
+    began: Instant,
+    first_tickets: ShardTickets,
+    /// For each round, those of its visits, and those of the shards that come after it.
+    expert_tickets: Vec<Vec<Option<Ticket>>>,
+    shard_tickets: Vec<ShardTickets>,
 }
 
 /// A round's calls, on their way.
@@ -115,6 +127,27 @@ impl<'a> Step<'a> {
             elapsed: Duration::ZERO,
             missed_share: 0.0,
         }
+    }
+
+    /// Takes the pass through all its rounds, up to the loss.
+    async fn forward(&mut self, exchange: &Arc<TrunkExchange>, mut pass: Pass) -> (Pass, StepTickets) {
+        let trainer = self.trainer;
+        let usual_round = || trainer.planner.lock().usual_round();
+        let first_tickets = exchange.load(exchange.pull(0), &mut pass, usual_round()).await;
+
+        let (began, mut expert_tickets, mut shard_tickets) =
+            (self.client.world().now(), Vec::new(), Vec::new());
+        for round in 0..trainer.client.spec().rounds {
+            let (visits, tickets);
+            (pass, visits) = self.dispatch(pass).await;
+            let pending = self.call_forward(visits.clone());
+            let pulls = exchange.pull(round + 1);
+            let answers = self.gather_answers(pending).await;
+            (pass, tickets) = self.take_outputs(pass, visits, answers, Patience::Step).await;
+            expert_tickets.push(tickets);
+            shard_tickets.push(exchange.load(pulls, &mut pass, usual_round()).await);
+        }
+        (pass, StepTickets { began, first_tickets, expert_tickets, shard_tickets })
     }
 
     /// Runs a round's layers, and returns each expert's rows.
@@ -157,7 +190,7 @@ impl<'a> Step<'a> {
     }
 
     /// Makes the calls that failed again, so that a busy moment doesn't show as a worse model.
-    async fn call_with_retries(&self, calls: Vec<(PartId, Quantized)>) -> Vec<Option<Answer<Quantized>>> {
+    async fn call_with_retries(&self, calls: &[(PartId, Quantized)]) -> Vec<Option<Answer<Quantized>>> {
         let mut answers: Vec<_> = calls.iter().map(|_| None).collect();
         for attempt in 0..SCORING_ATTEMPTS {
             let left: Vec<usize> = (0..calls.len()).filter(|&call| answers[call].is_none()).collect();
@@ -175,19 +208,42 @@ impl<'a> Step<'a> {
     async fn take_outputs(
         &mut self,
         mut pass: Pass,
+        visits: Vec<(PartId, Quantized)>,
         answers: Vec<Option<Answer<Quantized>>>,
+        patience: Patience,
     ) -> (Pass, Vec<Option<Ticket>>) {
         let trainer = self.trainer.clone();
+        let (mut pass, tickets, doubted): (_, Vec<Option<Ticket>>, _) = self
+            .compute(move || {
+                let read = |answer: Option<Answer<Quantized>>| {
+                    let answer = answer?;
+                    let rows = trainer.client.output_rows(&answer.output, &answer.ticket).ok()?;
+                    Some(((answer.ticket.part, rows), answer.ticket))
+                };
+                let (mut outputs, tickets): (Vec<_>, _) =
+                    answers.into_iter().map(read).map(Option::unzip).unzip();
+                let left_out =
+                    trainer.output_filter.lock().drop_outliers(trainer.client.spec(), &mut outputs);
+                let outputs = Vec::from_iter(outputs.into_iter().map(|output| Some(output?.1)));
+                if left_out.iter().any(Option::is_some) {
+                    return (pass, tickets, Some((outputs, left_out)));
+                }
+                pass.combine(outputs);
+                (pass, tickets, None)
+            })
+            .await;
+        let Some((mut outputs, left_out)) = doubted else { return (pass, tickets) };
+
+        // In place of an answer that is too large to believe, the step takes what an export would compute.
+        let doubted = tickets.iter().zip(&left_out).filter(|(_, answer)| answer.is_some());
+        let doubted = doubted.flat_map(|(ticket, _)| ticket).map(|ticket| (ticket.part, ticket.version));
+        let saves = self.trainer.saved_experts.get(&Vec::from_iter(doubted), patience).await;
+        let spec = self.client.spec().clone();
         self.compute(move || {
-            let read = |answer: Option<Answer<Quantized>>| {
-                let answer = answer?;
-                let rows = trainer.client.output_rows(&answer.output, &answer.ticket).ok()?;
-                Some(((answer.ticket.part, rows), answer.ticket))
-            };
-            let (mut outputs, tickets): (Vec<_>, _) =
-                answers.into_iter().map(read).map(Option::unzip).unzip();
-            let left_out = trainer.output_filter.lock().drop_outliers(trainer.client.spec(), &mut outputs);
-            pass.combine(outputs.into_iter().map(|output| Some(output?.1)).collect());
+            for ((part, input), output) in visits.iter().zip(&mut outputs) {
+                saves.get(part).inspect(|weights| *output = answer_of_save(&spec, weights, input));
+            }
+            pass.combine(outputs);
             pass.shrink(left_out);
             (pass, tickets)
         })

@@ -212,6 +212,7 @@ impl Shared {
     pub(crate) async fn keep_measuring(self: Arc<Self>) {
         loop {
             self.client.world().sleep(MEASURE_EVERY).await;
+            self.saved_experts.forget_unused();
             let used = self.client.net().link_used();
             let is_training = self.status().activity == Activity::Training;
             let (lag, cores, mut planner) =

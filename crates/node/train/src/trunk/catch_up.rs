@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 
 use super::reference::{DISTANCE_MOVED, Reference};
 use super::{ShardState, TrunkExchange};
-use crate::SavedShards;
+use crate::SavedParts;
 
 /// The pause between checks of the copies, and between attempts to fetch one.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -288,7 +288,7 @@ impl CatchUp {
         shard: &ShardState,
         patience: Duration,
     ) -> Option<(Version, Quantized)> {
-        let (world, SavedShards(fetch)) = (self.exchange.client.world(), self.exchange.saves.as_ref()?);
+        let (world, SavedParts(fetch)) = (self.exchange.client.world(), self.exchange.saves.as_ref()?);
         let Some((version, weights)) = world.within(patience, fetch(part)).await.flatten() else {
             shard.copy.lock().follow_own_copy(self.exchange.draw(), world.now());
             return None;

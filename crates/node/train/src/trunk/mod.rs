@@ -26,7 +26,7 @@ use self::congestion::Congestion;
 use self::copies::ShardCopy;
 use crate::memory::TrainerMemory;
 use crate::round;
-use crate::{BadGradients, Instalments, SavedShards};
+use crate::{BadGradients, Instalments, SavedParts};
 
 /// A step pushes one byte of the trunk's gradient for this many numbers that it sends to experts,
 /// so pushes are a steady seventh of its bytes on any link.
@@ -52,7 +52,7 @@ pub struct TrunkExchange {
     template: Mutex<Trunk>,
     instalments: Arc<Instalments>,
     bad_gradients: BadGradients,
-    saves: Option<SavedShards>,
+    saves: Option<SavedParts>,
     /// The shards whose answers have been doubted, for a spot check.
     jumped: Mutex<BTreeSet<PartId>>,
 }
@@ -88,7 +88,7 @@ impl TrunkExchange {
         instalments: Arc<Instalments>,
         bad_gradients: BadGradients,
         memory: TrainerMemory,
-        saves: Option<SavedShards>,
+        saves: Option<SavedParts>,
     ) -> Self {
         let (spec, now) = (client.spec().clone(), client.world().now());
         let draw = client.world().rng().random::<u32>() as usize;

@@ -1,13 +1,29 @@
 //! Honest experts that are outside the trainers' filter.
 
 use hivemesh_links::Host;
+use hivemesh_model::Batch;
 use hivemesh_sim::small_text;
+use hivemesh_train::Trainer;
+use hivemesh_world::Attack;
 
-use crate::harness::{Harness, PART, ROW, play, race_in};
+use crate::harness::{Harness, PART, play, race_in};
 
 const SETS: [&str; 2] = ["model.grid=[4,4]", "traffic.probes.backward_share=0"];
 
-/// Returns the trainers, which have all noticed it.
+/// The text by which `judge_export` scores, so many times.
+fn batches(count: usize) -> Vec<Batch> {
+    vec![Batch::new(small_text().held_out[..504].iter().map(|&byte| byte.into()).collect(), 8); count]
+}
+
+fn trainer(swarm: &Harness, host: Host) -> Trainer {
+    swarm.node(host).unwrap().trainer().unwrap().clone()
+}
+
+async fn score(swarm: &Harness, host: Host, times: usize) -> f64 {
+    swarm.machine(host).run(trainer(swarm, host).score(&batches(times))).await.flatten().unwrap().into()
+}
+
+/// Returns the trainers, none of which has called it since it grew.
 async fn stop_with_a_large_expert(swarm: &Harness) -> Vec<Host> {
     swarm.wait(60).await;
     swarm.set_working(false);
@@ -19,72 +35,59 @@ async fn stop_with_a_large_expert(swarm: &Harness) -> Vec<Host> {
             let _lost = client.backward(&answer.ticket, &louder).await;
         }
     }
-    let trainers = swarm.plan().members.iter().filter(|member| member.trains()).map(|member| member.host);
-    let trainers = Vec::from_iter(trainers);
-    // A trainer takes a few answers to notice.
-    let batches = vec![
-        hivemesh_model::Batch::new(
-            small_text().held_out[..504].iter().map(|&byte| byte.into()).collect(),
-            8
-        );
-        20
-    ];
-    for &host in &trainers {
-        let trainer = swarm.node(host).unwrap().trainer().unwrap().clone();
-        swarm.machine(host).run(trainer.score(&batches)).await;
-        assert_eq!(trainer.large_experts(), [PART]);
+    swarm.plan().members.iter().filter(|member| member.trains()).map(|member| member.host).collect()
+}
+
+/// A trainer takes a few answers to notice.
+async fn notice(swarm: &Harness, trainers: &[Host]) {
+    for &host in trainers {
+        score(swarm, host, 20).await;
+        assert_eq!(trainer(swarm, host).large_experts(), [PART]);
     }
-    trainers
 }
 
 #[test]
 fn trainers_see_what_is_exported_though_training_stopped_with_an_expert_outside_their_filter() {
     race_in(&SETS, async |swarm| {
         let trainers = stop_with_a_large_expert(swarm).await;
+        notice(swarm, &trainers).await;
         swarm.judge_export(&small_text().held_out, &trainers).await.unwrap();
         assert_eq!(swarm.node(trainers[0]).unwrap().status().suspects, []);
     });
 }
 
-/// Its host could turn to noise meanwhile.
+/// Nothing is waited for or tried again here: neither a check, nor an answer that is loud enough for one.
 #[test]
-fn a_large_expert_is_left_out_again_when_it_cannot_be_compared_with_its_save() {
-    play(&SETS, async |swarm| {
-        let host = stop_with_a_large_expert(swarm).await[0];
-        let node = swarm.node(host).unwrap();
-        let (trainer, client) = (node.trainer().unwrap(), node.client().clone());
-        node.client().world().spawn(async move {
-            loop {
-                let _lost = client.forward(PART, &ROW).await;
-                client.world().sleep(std::time::Duration::from_secs(1)).await;
+fn an_export_is_what_trainers_see_from_their_first_call_to_a_large_expert() {
+    race_in(&SETS, async |swarm| {
+        let trainers = stop_with_a_large_expert(swarm).await;
+        let exported = swarm.judge_export(&small_text().held_out, &[]).await.unwrap();
+        for &host in &trainers {
+            for call in 0..20 {
+                let scored = score(swarm, host, 1).await;
+                assert!(
+                    (exported - scored).abs() < 0.03,
+                    "call {call}: the export has {exported} bits, and not {scored}"
+                );
             }
-        });
-        swarm.until("its save bears it out", 300, || trainer.is_borne_out(PART)).await;
-        swarm.wait(120).await;
-        swarm.until("it is still in use", 60, || trainer.is_borne_out(PART)).await;
-
-        swarm.kill_a_majority(&[host, swarm.owner(PART).unwrap()]);
-        swarm.until("it is left out", 240, || !trainer.is_borne_out(PART)).await;
-        assert_eq!(trainer.large_experts(), [PART]);
+            assert_eq!(trainer(swarm, host).large_experts(), [PART]);
+        }
     });
 }
 
-/// As when its host fails the calls that are sampled, or other parts' checks take all the time.
+/// Its host may turn to noise at any time, however often it has answered truly.
 #[test]
-fn a_large_expert_is_left_out_again_when_it_has_long_gone_unchecked() {
+fn no_noise_gets_in_under_cover_of_a_large_expert() {
     play(&SETS, async |swarm| {
-        let node = swarm.node(stop_with_a_large_expert(swarm).await[0]).unwrap();
-        let (trainer, client) = (node.trainer().unwrap(), node.client().clone());
-        let calling = node.client().world().spawn_owned(async move {
-            loop {
-                let _lost = client.forward(PART, &ROW).await;
-                client.world().sleep(std::time::Duration::from_secs(1)).await;
-            }
-        });
-        swarm.until("its save bears it out", 300, || trainer.is_borne_out(PART)).await;
-        drop(calling);
-        swarm.wait(900).await;
-        assert!(trainer.is_borne_out(PART));
-        swarm.until("it is left out", 420, || !trainer.is_borne_out(PART)).await;
+        let trainers = stop_with_a_large_expert(swarm).await;
+        notice(swarm, &trainers).await;
+        let exported = swarm.judge_export(&small_text().held_out, &trainers).await.unwrap();
+        let liar = swarm.owner(PART).unwrap();
+        let host = *trainers.iter().find(|&&host| host != liar).unwrap();
+        swarm.turn(liar, Attack::Garbage);
+        // Its other experts' noise is quieter, and takes some answers to notice.
+        score(swarm, host, 20).await;
+        let scored = score(swarm, host, 1).await;
+        assert!((exported - scored).abs() < 0.03, "the export has {exported} bits, and not {scored}");
     });
 }
