@@ -57,4 +57,11 @@ downlink, and [was replaced](slow-links.md).
 [A new user](following-the-guides.md#again-before-the-release) saw a paused run's saved loss go from 2.16 to 2.37, with nearly every bias up by 1. A bias moves in proportion to the time since the
 part's last step. After a pause one message makes all of a host's experts step, so its few rows counted for the whole pause. A test with one message after two minutes moved a bias by 1, the most that it may.
 
-The rows now count for the time since the first of them came, and 3 s more, which changes nothing while messages are under 3 s apart. A host that hears from trainers less often balances more slowly. We don't know what sent the message in that paused run, and couldn't make it happen again.
+The rows now count for the time since the first of them came, and 3 s more, which changes nothing while messages are under 3 s apart. A host that hears from trainers less often balances more slowly.
+
+**What sent the message.** We had looked for rows, and there needn't have been any: biases *rose*, so hosts had heard of fair rows and got no rows. A step counts its fair rows before it sends, and a message took them along only as it left.
+If the messages of the last step before a pause never left, because the trainer had stalled or its pacer refused them, the fair rows stayed behind, and each host's next keepalive brought them 20 s later.
+`rows_that_never_left_their_trainer_do_not_move_a_bias_later` does that. It fits what the user saw, but that run's record is gone, so we can't show that it was this.
+
+A message now takes its fair rows when it is made, and loses them with its rows. There are other senders, such as a node that has yet to hear of the pause, or a Python trainer. So a host whose run is paused or over also moves no bias, whoever calls
+(`nobodys_message_moves_a_bias_while_the_run_is_paused`). It still takes gradients, since steps that have begun go on.

@@ -110,7 +110,13 @@ impl Client {
         };
         let (calls, items): (Vec<_>, Vec<_>) = calls.into_iter().map(describe).unzip();
         let mut sampled = self.shared.sampler.take(&items);
-        let request = Forward { first_number, items, ..self.keepalive() };
+        // Rows that never leave take their fair rows with them. A later keepalive would say that the gate had passed
+        // the host's experts over.
+        let fair_rows = match to {
+            Destination::Experts(host) => self.take_fair_rows(host),
+            _ => Vec::new(),
+        };
+        let request = Forward { first_number, items, fair_rows, ..self.keepalive() };
         let reply = async {
             match to {
                 Destination::Experts(host) | Destination::Shards(host) => {
@@ -215,6 +221,10 @@ impl Client {
         }
     }
 
+    pub(crate) fn take_fair_rows(&self, host: PeerId) -> Vec<(u8, f32)> {
+        if self.is_probe { Vec::new() } else { self.shared.owners.lock().take_fair_rows(host) }
+    }
+
     /// Sends one message, and takes in what the reply says about its host.
     pub(crate) async fn exchange(
         &self,
@@ -230,10 +240,6 @@ impl Client {
         }
         let is_pull =
             request.items.first().is_some_and(|item| matches!(item.input, ForwardInput::Pull { .. }));
-        // A message that is held back loses its rows and their fair rows together, or the host would seem passed over.
-        if !is_pull && !self.is_probe {
-            request.fair_rows = self.shared.owners.lock().take_fair_rows(host);
-        }
         let Some(sent) = self.shared.throttle.admit(host, reply_bytes, self.world().now()) else {
             self.world().meter().count("refusals", "caller_throttle", 1);
             return Err(CallError::Busy);

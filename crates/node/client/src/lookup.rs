@@ -159,7 +159,8 @@ impl Client {
         let (now, share) = (self.world().now(), (self.world().cpu_share() / UPKEEP_CORES).min(1.0));
         let keepalives = self.shared.owners.lock().take_keepalives(now, share);
         for (host, certificates_wanted) in keepalives {
-            let (client, keepalive) = (self.clone(), Forward { certificates_wanted, ..self.keepalive() });
+            let (client, fair_rows) = (self.clone(), self.take_fair_rows(host));
+            let keepalive = Forward { certificates_wanted, fair_rows, ..self.keepalive() };
             self.world().spawn(async move {
                 // A call would have the handshake's packets sent twice for speed, which a keepalive doesn't need.
                 let world = client.world();

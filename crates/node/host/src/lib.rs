@@ -23,7 +23,7 @@ mod turnaround;
 mod waypoints;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -87,6 +87,7 @@ pub struct Host {
     shard_shares: Vec<f64>,
     rates: Mutex<RateSettings>,
     peak_rate: f32,
+    is_paused: AtomicBool,
     refused_trainers: Mutex<BTreeSet<PeerId>>,
     parts: Mutex<BTreeMap<PartId, OwnedPart>>,
     /// Parts that were handed over, and answer forward calls until callers have found their heirs.
@@ -124,6 +125,7 @@ impl Host {
             shard_shares: spec.shard_shares(),
             rates: Mutex::new(RateSettings { planned: config.planned, rate_scale: 1.0 }),
             peak_rate: config.peak_rate.unwrap_or(1.0),
+            is_paused: AtomicBool::new(false),
             refused_trainers: Mutex::default(),
             parts: Mutex::default(),
             draining: Mutex::default(),
@@ -152,6 +154,12 @@ impl Host {
     /// Multiplies every part's learning rate.
     pub fn set_rate_scale(&self, scale: f32) {
         self.rates.lock().rate_scale = scale;
+    }
+
+    /// While the run is paused or over, no message moves a routing bias, whoever sends it. Gradients still count,
+    /// since steps that have begun go on.
+    pub fn set_paused(&self, is_paused: bool) {
+        self.is_paused.store(is_paused, Ordering::Relaxed);
     }
 
     /// The tokens that the swarm has trained on, as most of the recent callers have it.

@@ -31,7 +31,7 @@ impl Host {
     /// Counts the message's rows and fair rows toward each expert's next bias. Only trainers send fair rows, so
     /// probes and storms don't move the biases.
     pub(crate) fn count_demand(&self, message: &Forward) {
-        if message.fair_rows.is_empty() {
+        if message.fair_rows.is_empty() || self.is_paused.load(Ordering::Relaxed) {
             return;
         }
         let appetite = self.load_notice().appetite();

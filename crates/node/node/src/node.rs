@@ -238,6 +238,7 @@ impl Node {
         let (paused, mut snapshot_orders) = self.0.orders.read(|set| (set.paused(), set.snapshot_orders()));
         let progress = self.progress();
         self.0.host.set_rate_scale(snapshot_orders.rate_scale * progress.rate);
+        self.0.host.set_paused(paused || progress.has_ended);
         snapshot_orders.last = self.last_snapshot(&progress);
         let signed = self.0.orders.read(|set| postcard::to_stdvec(&set.signed_rollback()));
         self.0.custody.set_signed_rollback(signed.unwrap_or_default().into());

@@ -372,3 +372,22 @@ fn a_host_that_is_busy_with_a_calls_first_copy_is_waited_for_though_it_refuses_t
         assert_eq!(copies.load(Ordering::Relaxed), 2);
     });
 }
+
+/// As when a trainer stalls in its last step before a pause. Its next keepalive used to carry that step's fair rows.
+#[test]
+fn rows_that_never_left_their_trainer_do_not_move_a_bias_later() {
+    hivemesh_testbed::run(10, |bed| async move {
+        let swarm = Swarm::start(&bed, small_spec(), 1, 1).await;
+        let (owner, client) = (&swarm.members[0], &swarm.members[1].client);
+        let stalled = client.asked_at(client.world().now());
+        bed.sleep(seconds(3)).await;
+        client.count_visits([(EXPERT, 900)].into_iter(), &client.routes());
+        let calls = vec![(EXPERT, Quantized::new(&rows(900), small_spec().expert_width, Bits::Four))];
+        let results = swarm.members[1].run(stalled.forward_quantized(calls).all()).await;
+        assert_eq!(results[0].as_ref().err(), Some(&CallError::Starved));
+
+        bed.sleep(seconds(60)).await;
+        let biases = Vec::from_iter(owner.host.status().parts.iter().map(|part| part.bias));
+        assert_eq!(biases, vec![0.0; biases.len()]);
+    });
+}

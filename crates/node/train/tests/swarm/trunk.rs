@@ -10,7 +10,7 @@ use hivemesh_ids::{PartId, Version};
 use hivemesh_model::{ModelSpec, Quantized};
 use hivemesh_protocol::trunk::Borrow;
 use hivemesh_testbed::Testbed;
-use hivemesh_train::{Activity, SavedShards, TrainConfig, Trainer};
+use hivemesh_train::{Activity, SavedParts, TrainConfig, Trainer};
 
 use crate::harness::*;
 use crate::training::{TEXT, start_trainer};
@@ -225,7 +225,7 @@ fn a_newcomer_trains_on_the_save_of_a_shard_whose_owner_is_away_and_not_on_a_len
 
         let council_answers = Arc::new(AtomicBool::new(false));
         let answers = council_answers.clone();
-        let saves = SavedShards(Arc::new(move |part| {
+        let saves = SavedParts(Arc::new(move |part| {
             let weights = small_spec().weights_in(part, Some(&states[&part].bytes)).unwrap();
             Box::pin(std::future::ready(answers.load(Relaxed).then_some((states[&part].version, weights))))
         }));
@@ -252,7 +252,7 @@ fn a_trainer_doubts_a_shard_that_stands_still_while_its_saves_move_away() {
     hivemesh_testbed::run(14, |bed| async move {
         let swarm = Swarm::start(&bed, small_spec(), HOSTS, 1).await;
         swarm.members.iter().for_each(|member| member.host.set_rate_scale(0.0));
-        let saves = SavedShards(Arc::new(|part| {
+        let saves = SavedParts(Arc::new(|part| {
             let served = small_spec().weights_in(part, None).unwrap();
             let far = Quantized::new(&vec![9.0; served.width()], served.width(), served.bits());
             Box::pin(std::future::ready(Some((Version { generation: 0, epoch: 1, step: 500 }, far))))
@@ -293,8 +293,7 @@ fn a_newcomer_doubts_a_shard_whose_save_has_negated(is_negated: fn(PartId, usize
             );
             saved.insert(part, (state.version, Quantized::new(&opposite, served.width(), served.bits())));
         }
-        let saves =
-            SavedShards(Arc::new(move |part| Box::pin(std::future::ready(saved.get(&part).cloned()))));
+        let saves = SavedParts(Arc::new(move |part| Box::pin(std::future::ready(saved.get(&part).cloned()))));
         let (client, text) = (swarm.members[HOSTS + 1].client.clone(), Arc::new(bytes::Bytes::from(TEXT)));
         let newcomer =
             Trainer::start_with(client, text, TrainConfig { step_tokens_max: Some(128) }, Some(saves));
