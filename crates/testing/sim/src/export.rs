@@ -1,6 +1,8 @@
 //! The model that a user takes out must be the one that the trainers have been training.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::join_all;
 use hivemesh_custody::PartHost;
@@ -16,10 +18,43 @@ use crate::limits::HEALING_MAX;
 const GAP_BITS_MAX: f64 = 0.03;
 /// Enough to visit every expert of a small model many times, and few enough for one round of calls.
 const SCORED_TOKENS: usize = 512;
+/// A step may lose a straggler by chance. It doesn't in so many running, unless its trainer always goes without a host.
+const REHEARSALS_MAX: usize = 5;
+/// Of the rows that gates give to a host's experts, they must learn from this share.
+pub const LEARNED_SHARE_MIN: f64 = 0.75;
+/// Many steps, so that those which are under way at either end make little difference.
+const ROWS_COUNTED_FOR: Duration = Duration::from_secs(30);
+/// Fewer rows are a call or two, of which one may be lost by chance.
+const ROWS_JUDGED_MIN: u64 = 100;
 pub const SCORES_DIFFER: &str = "the export scores";
 
 impl Swarm {
-    /// Stops all work, downloads every part as `export` does, and has each of the `trainers` score `text` beside it.
+    /// For each running node, the rows that its experts have been sent since it started, and those they learned from.
+    pub fn rows_sent_and_learned(&self) -> BTreeMap<Host, (u64, u64)> {
+        let rows = |host| {
+            self.node(host).map(|node| node.host().status()).map(|it| (host, (it.rows_sent, it.rows_learned)))
+        };
+        self.plan().members.iter().filter_map(|member| rows(member.host)).collect()
+    }
+
+    /// An export makes every visit that its gate chooses, so steps under their real load must soon make most of them
+    /// too, at every host. At rest a slow host is in time, and no comparison of losses would show it.
+    pub async fn judge_steps(&self) -> Result<(), String> {
+        let neglected_host = async || {
+            let before = self.rows_sent_and_learned();
+            self.bed().sleep(ROWS_COUNTED_FOR).await;
+            self.rows_sent_and_learned().into_iter().find_map(|(host, (sent, learned))| {
+                let (sent_before, learned_before) = before.get(&host)?;
+                let (sent, learned) = (sent.checked_sub(*sent_before)?, learned.checked_sub(*learned_before)?);
+                (sent >= ROWS_JUDGED_MIN && (learned as f64) < LEARNED_SHARE_MIN * sent as f64)
+                    .then(|| format!("{host:?}'s experts learned from {learned} of {sent} rows, and an export uses them all"))
+            })
+        };
+        self.wait_until_clear(HEALING_MAX, neglected_host).await
+    }
+
+    /// Stops all work, downloads every part as `export` does, and has each of the `trainers` take `text` beside it, both
+    /// as a score, which waits for every answer, and as a step, which doesn't.
     /// Returns the export's bits per byte.
     pub async fn judge_export(&self, text: &[u8], trainers: &[Host]) -> Result<f64, String> {
         self.set_working(false);
@@ -47,11 +82,19 @@ impl Swarm {
         let exported = model.bits_per_token_over(&Vec::from_iter(tokens.chunks_exact(context + 1)), 1);
         for &host in trainers {
             let Some(trainer) = self.node(host).and_then(|node| node.trainer().cloned()) else { continue };
-            let batch = Batch::new(tokens.clone(), context);
-            let score = self.machine(host).run(async move { trainer.score(&[batch]).await }).await.flatten();
-            let seen = f64::from(score.ok_or_else(|| format!("{host:?} can't score the model"))?);
-            if !(..GAP_BITS_MAX).contains(&(exported - seen).abs()) {
-                return Err(format!("{SCORES_DIFFER} {exported:.3} bits, and {host:?} sees {seen:.3}"));
+            let (batches, machine) = ([Batch::new(tokens.clone(), context)], self.machine(host));
+            let compare = |seen: Option<Option<f32>>, how| {
+                let seen =
+                    f64::from(seen.flatten().ok_or_else(|| format!("{host:?} can't score the model"))?);
+                let is_near = (..GAP_BITS_MAX).contains(&(exported - seen).abs());
+                is_near.then_some(()).ok_or_else(|| {
+                    format!("{SCORES_DIFFER} {exported:.3} bits, and {host:?} sees {seen:.3} {how}")
+                })
+            };
+            compare(machine.run(trainer.score(&batches)).await, "in a score")?;
+            let mut attempts = 1..REHEARSALS_MAX;
+            while let Err(why) = compare(machine.run(trainer.rehearse(&batches)).await, "in its steps") {
+                attempts.next().ok_or(why)?;
             }
         }
         Ok(exported)

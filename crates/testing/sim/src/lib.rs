@@ -30,6 +30,7 @@ use hivemesh_corpus::Text;
 
 pub use command::{Args, main};
 pub use draw::Extras;
+pub use export::LEARNED_SHARE_MIN;
 pub use growth::CouncilGrowth;
 pub use history::events;
 pub use logging::start as start_logging;

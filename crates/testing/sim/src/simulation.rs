@@ -201,6 +201,10 @@ impl Simulation {
             .map(|it| self.has_drawn(it));
         let trainers = swarm.plan().members.iter().filter(|member| member.trains() && !lies.contains(&true));
         let (text, trainers) = (&self.text.held_out, Vec::from_iter(trainers.map(|member| member.host)));
+        // Hosts refuse a named liar's gradients, and a liar's own counts prove nothing.
+        if !self.scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Hostile { .. })) {
+            swarm.judge_steps().await?;
+        }
         let harm = match swarm.judge_export(text, &trainers).await {
             Ok(bits) if bits < wrecked_at => return Ok(()),
             Ok(bits) if bits.is_finite() && swarm.losses() > 0 => {

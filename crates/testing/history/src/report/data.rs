@@ -65,6 +65,9 @@ pub struct NodeData {
     pub sent_bytes: u64,
     pub applied_visits: u64,
     pub trunk_gap_s: f64,
+    /// The rows that gates gave to its experts, and those that the experts learned from.
+    pub rows_sent: u64,
+    pub rows_learned: u64,
 }
 
 impl NodeData {
@@ -181,8 +184,18 @@ impl RunData {
         match note {
             Note::Member(node, member) => {
                 let (samples, cpu_s, sent_bytes, applied_visits, trunk_gap_s) = Default::default();
-                let new =
-                    NodeData { member, since: t, samples, cpu_s, sent_bytes, applied_visits, trunk_gap_s };
+                let (rows_sent, rows_learned) = (0, 0);
+                let new = NodeData {
+                    member,
+                    since: t,
+                    samples,
+                    cpu_s,
+                    sent_bytes,
+                    applied_visits,
+                    trunk_gap_s,
+                    rows_sent,
+                    rows_learned,
+                };
                 self.nodes.entry(node).or_insert(new);
             }
             Note::Sample(sample) => self.take_sample(t, sample)?,
@@ -232,6 +245,8 @@ impl RunData {
         node.cpu_s += usage.map_or(0.0, |usage| usage.cpu_s);
         node.sent_bytes += meter.total("bytes_sent");
         node.applied_visits += meter.counter("visits", "applied");
+        node.rows_sent += meter.total("rows_sent");
+        node.rows_learned += meter.total("visits_hosted");
         node.trunk_gap_s = node.trunk_gap_s.max(trunk_gap_s);
         self.meters.entry(node.member.role).or_default().merge(&meter);
         if node.member.role != RecordedRole::Storm {

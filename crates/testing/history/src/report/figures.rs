@@ -66,6 +66,7 @@ pub struct Figures {
     pub calls_by_role: BTreeMap<RecordedRole, Counts>,
     pub top5_call_share: Option<f64>,
     pub experts_updated_share: Option<f64>,
+    pub least_learned_share: Option<f64>,
     pub experts_callable_at_end_share: Option<f64>,
     pub nat_trainer_rate_share: Option<f64>,
     pub node_rss_mb: Spread,
@@ -156,6 +157,9 @@ impl Figures {
                 data.experts().iter().filter(updated).count() as f64,
                 data.experts as f64,
             ),
+            least_learned_share: volunteers()
+                .filter_map(|node| ratio(node.rows_learned as f64, node.rows_sent as f64))
+                .min_by(f64::total_cmp),
             experts_callable_at_end_share: data.callable_share.map(rounded),
             nat_trainer_rate_share: nat_trainer_rate_share(&trainers().collect::<Vec<_>>()),
             node_rss_mb: volunteers().filter_map(rss_mb).collect(),

@@ -55,9 +55,10 @@ impl Figures {
         ]
     }
 
-    pub(super) fn shares(&self) -> [(&'static str, String); 6] {
+    pub(super) fn shares(&self) -> [(&'static str, String); 7] {
         [
             ("experts updated", percent(self.experts_updated_share)),
+            ("worst host's rows learned from", percent(self.least_learned_share)),
             ("experts callable at the end", percent(self.experts_callable_at_end_share)),
             ("visits to the top 5% of experts", percent(self.top5_call_share)),
             ("NAT trainers' rate, of open ones'", percent(self.nat_trainer_rate_share)),
