@@ -20,3 +20,17 @@ The mean bias stayed at -0.1 for ten minutes, where the old program's had reache
 Longer runs went past 0.03 bits, for [another reason, which is open](bug-slow-hosts-experts.md).
 
 **What it costs.** A host under pressure sheds load over tens of seconds, and not at once. The slow hosts' pressure was 0.5 to 0.75 both before and after. A forward message has 5 bytes for each layer in which its host has experts.
+
+## Two seeds that differed at rest
+
+Balancing leaves experts near to ties. In one toy export, noise of 0.002 on the biases moved the loss between 3.209 and 3.315 bits. So two small differences between trainers and the export were enough to fail the simulator's judge.
+
+**Seed 9000499: rounding.** Trainers heard biases cut to 1/4096, and the export has 32 bits. It scored 4.3656, with cut biases 4.3340, and the trainer 4.3331.
+We could have rounded the export too. But that changes what every saved model means, and leaves two places that must agree. Notices now carry the 32 bits, which costs one or two bytes for each expert in a reply.
+
+**Seed 9000249: the discount.** A trainer lowered a positive bias by 0.002 for each row beyond four shares. With 1,024 experts and steps of 16 tokens, any row is beyond that, and only further rows drain the bucket, so at rest it never emptied.
+One trainer discounted 85 experts, by at most 0.007. The export scored 3.2972, and with that trainer's routes 3.2198, which was the trainer's score.
+
+We wanted to delete the discount, and found no way. Without it one host that publishes a bias of 8 draws every token of its layers, and nothing but a trainer's own count can show that. A lower limit on biases would change saved models, and 2 still draws seven shares.
+So it now has no effect until the excess is more than all of a step's rows for the layer, and at least 256. A fixed allowance of 64 rows mended the seed too, but one repetitive sequence of `loom` can send an expert several hundred.
+A liar gains two steps' tokens, once. In `far.toml` and `slow.toml`, whose steps are large, neither rule ever discounted an honest bias.

@@ -108,7 +108,7 @@ We meant to run 2,000 new seeds on the final code, and had the cores for about 5
 | 8100000 to 8100399 | `576ba0fc` | none |
 | 9000000 to about 9000580 | `2b161058` | 9000034 and 9000293, [since mended](bug-reader-after-a-recovery.md), and the three below |
 
-The first and last batches were stopped, so a few of their seeds never ended. **Three seeds still fail. We found no cause, tried no fix, and have no test for them.** `hivemesh lab sim --seeds N` replays each.
+The first and last batches were stopped, so a few of their seeds never ended. **Three seeds still fail. We found no cause, tried no fix, and have no test for them.** (The causes of the first two [were found later](bug-export-routing.md#two-seeds-that-differed-at-rest).) `hivemesh lab sim --seeds N` replays each.
 
 - **9000249.** The export scores 3.297 bits and a trainer 3.220, for minutes with all at rest. The run has 1,024 experts, a blackout and a long partition. That trainer saw every expert, had the same biases as their hosts, and held none to be steadily too large.
 - **9000499.** The export scores 4.366 bits and a trainer 4.333, where 0.03 is allowed. It has 1,024 experts too.
