@@ -42,7 +42,7 @@ Each figure is a node's, from one run.
 
 ## The baseline
 
-For 200 nodes it gives 23.3 and 24.0 useful tokens/s a node on seeds 1 and 3, and 24.3 and 24.5 from 240 s on
+For 200 nodes it gives 23.3, 21.3 and 24.0 useful tokens/s a node on seeds 1 to 3, and 24.3, 22.0 and 24.5 from 240 s on
 ([the table](../docs/performance.md#the-stand-in)). At K = 16, seed 1 gives 19.5 and 19.0, so the coarser toy is a fifth lower. With a bench of
 35.4 ms in place of 31.1, it gives 20.0 from 240 s on: calls that take 17% longer cost 18% of the rate.
 
@@ -53,6 +53,7 @@ For 200 nodes it gives 23.3 and 24.0 useful tokens/s a node on seeds 1 and 3, an
 - Seed 2 never formed. Two open nodes with 10 and 11 Mbps down, one of them the leader, were offered twice what their toy links carry from the moment that
   parts were placed, and retries kept it so. Trainers complained, and six hosts were shunned. Nothing brakes control traffic on a flooded downlink,
   which may be true of a real link of 1.3 Mbps too. A swarm that hasn't formed in 100 s now gets its full-size links until it has. That avoids the burst, and doesn't cure the weight.
+  Seed 2 then formed at 112 s, and is the slowest of the three. Seeds 1 and 3 ran before that change.
 - For 1,000 nodes at K = 32 it gave 12.1, with 29% of the bytes in the DHT, councils and relaying, and three late joins. For 4,000 at K = 64 it never formed. Neither says
   anything of those swarms. The cure is to charge control traffic a K-th of its bytes, in the links and in the pacer alike, which we didn't try.
 
